@@ -39,3 +39,6 @@ In the simulator's deployment 120 new seeds passed, 60 of them with `lost-majori
 
 The table above was read against the diff. Each replacement is as strict about safety, and gives up only the receipts that the cost names. `f13_no_release_is_short_though_all_four_witnesses_fail_in_turn` demands `lost` only
 if a receipt was given, which is right, since none now is.
+
+Two of those replacements had stopped demanding that a release comes promptly, and now do so again: `f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_return` and `f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them`.
+Someone who did not write that change read it, and found that it only adds demands. Both passed on a busy machine.

@@ -10,3 +10,8 @@ Three minutes later the ledger still lacked the numbers, so every other front wo
 **Test.** `f10_a_front_that_was_frozen_while_the_ledger_lost_its_disks_gives_its_copies_back` in `attacks` failed without the fix, and passes with it. It covers a release, and not a model or a list.
 
 **Cost.** Every 15 seconds each front sends the ledger one request, and one more for each file of a model and each long list.
+
+## The attempt to break it
+
+It was only read, and nothing was found. The ledger never deletes a whole blob, so a front does not keep putting back what was removed on purpose. A release that the log names is not charged to the fronts' quota.
+A look that fails is simply repeated 15 seconds later, and releases are tried before models and lists. No existing test was changed.

@@ -20,3 +20,19 @@ Both failed without the fix, and pass with it. The second shows only the missing
 A cold start that makes a key before it has the register logs one more entry before it counts.
 
 **Other runs.** With the fix, the tests of `attacks` passed, as did 30 new seeds of the simulator's deployment with `lost-majority`. The planted bug was not run through `planted-bugs/run`.
+
+## The attempt to break it
+
+Its tests were run again, and pass. No existing test was changed by the fix. The fence itself held, by reading, against late, repeated and reordered closes, and against a ledger that drops or refills its last entries.
+Then each thing that a group writes outside itself was taken in turn.
+
+| Write | If it is late, repeated or from a stale copy |
+|---|---|
+| A watermark | It did not name one history, since a cold start can inherit entries that were never committed. That gave a short release on real processes, and is fixed as [K2f](bug-k2f-uncommitted-batches-hid-a-rollback.md) |
+| A key | A copy that was shut out still gave new ones, which cost slots. That was shown on real processes, and is fixed as [K2g](bug-k2g-a-shut-out-copy-gave-new-keys.md) |
+| A close | `unused` is fenced. `frozen` has moved the watermark first. `lost` overrides the others, and the log refuses a charge that follows it. Only read |
+| A release's entry | The log charges a range once. If a stale copy wins, its counts were whole, and the other copy gives up its open slots. Only read |
+| A partial aggregate | It is given only if every slot was closed there just as the ledger says. Only read |
+| A release's numbers | They are stored under the hash that was charged. Only read |
+
+The sentence above, that a start holds a key which the earlier generation lacks only if it made one, was wrong. It can inherit one from an entry that was never committed, and K2f's fix covers that.

@@ -20,3 +20,6 @@ and `a_leader_takes_no_command_until_its_first_entry_is_committed` in `replica`'
 
 **Cost.** After an election, commands wait for one more commit, and for up to 20 ms until they are tried again. That was not timed. Snapshots of the aggregators change their format.
 A watermark in the ledger now also shows how often its group has changed leader.
+
+**Other runs.** With this fix and K2g's, `replica`'s `group` passed, as did the tests of rollbacks, slots and keys in `accidents`, and of clones, builds and watermarks in `attacks`.
+So did 12 new seeds of the simulator's deployment with `lost-majority`, and 41 of its replicas.

@@ -13,3 +13,8 @@ The plain cases were sound already, and now have tests: `three_of_five_go_on_whe
 With the fix, eight more runs under load restarted a third machine from 0 to 8 s after the two disks hung, with the lead on a hung machine, on the one that restarted, or on another. All went on, and lost nothing.
 
 **Cost.** None.
+
+## The attempt to break it
+
+Nothing was found. Its three tests were run again on a busy machine, with the rest of `group`, and passed. By reading, each machine is asked at most once, so the loop ends, and the further reports are used only if `decide` accepts them all together.
+Two older tests now call `demand_every_note`, which makes the same check as the lines that it replaced.
