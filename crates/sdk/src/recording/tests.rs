@@ -427,6 +427,7 @@ fn a_refused_description_does_not_leave_later_rows_with_the_old_one() {
     warn(&tally, 5);
     drop(tally);
     let tally = handset.open();
+    assert_eq!(scores(&tally), [5]);
     assert!(
         tally
             .test_rows(WARNINGS.into())
