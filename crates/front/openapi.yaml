@@ -699,6 +699,10 @@ components:
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
         hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
     ReleaseReport:
+      description: >-
+        Its numbers are about the uploads that were counted in its slots, within the job's bounds. They leave out phones
+        that did not get through, which `hours_uneven` shows only if fewer upload than before, and may leave out phones that
+        installed the app after the job began.
       type: object
       required: [job, slots, hours_missed, hours_uneven, caveats, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:

@@ -4,8 +4,9 @@
 //! usual thing. So this remembers the last days on which the whole fleet uploaded, however long ago they were. A day with
 //! far fewer uploads is never one of them. The fleet may still grow at any pace, and shrink slowly.
 //!
-//! A phone uploads once a day, so one day is enough to show that the fleet is at least so large. The whole fleet is
-//! therefore the largest of those days. Their medians say only how it is spread over the hours.
+//! A phone uploads once in a day of witnessed time, however long that day lasts, so one day is enough to show that the
+//! fleet is at least so large. The whole fleet is therefore the largest of those days. Their medians say only how it is
+//! spread over the hours.
 
 use std::collections::VecDeque;
 
@@ -68,15 +69,20 @@ impl FullDays {
             }
             full.push_front(own);
             full.truncate(DAYS_KEPT);
+            // A day with an outage shows the fleet's size, but not its spread, so it is used only if all had one.
+            let had_outage = |day: &Hours| day.contains(&0) && is_short(0, sum(*day) / 24);
+            let all_had = full.iter().all(had_outage);
             let median = |hour: usize| {
-                let mut counts: Vec<_> = full.iter().map(|day| day[hour]).collect();
-                *counts.select_nth_unstable((full.len() - 1) / 2).1
+                let days = full.iter().filter(|day| all_had || !had_outage(day));
+                let mut counts: Vec<_> = days.map(|day| day[hour]).collect();
+                let middle = (counts.len() - 1) / 2;
+                *counts.select_nth_unstable(middle).1
             };
             let medians = (full.len() >= LEAST_DAYS).then(|| std::array::from_fn(median));
             levels.push(Level {
                 from,
                 index,
-                phones: full.iter().map(least_phones).fold(0, u64::max),
+                phones: full.iter().copied().map(sum).fold(0, u64::max),
                 medians,
             });
         }
@@ -99,7 +105,7 @@ impl FullDays {
             if medians.is_none() && is_short(sum(before), phones) {
                 return true;
             }
-            let phones = phones.max(least_phones(&before)).max(medians.map_or(0, sum));
+            let phones = phones.max(sum(before)).max(medians.map_or(0, sum));
             let shares = medians.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
             let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
             whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
@@ -110,15 +116,6 @@ impl FullDays {
 
 fn hours_of(day: Day, uploads: impl Fn(Slot) -> u64) -> Hours {
     std::array::from_fn(|hour| uploads(day.slots().start.plus(hour as u32)))
-}
-
-/// How many different phones made a day's uploads, at least. If witnessed time stood still until after midnight, the day's
-/// last hour with more than a trickle holds later days' uploads too. So that one counts no more than the two before it.
-fn least_phones(day: &Hours) -> u64 {
-    let all = sum(*day);
-    let Some(last) = day.iter().rposition(|uploads| *uploads > all / 100) else { return all };
-    let before = |hours: usize| last.checked_sub(hours).map_or(0, |hour| day[hour]);
-    all - day[last].saturating_sub(before(1).min(before(2)))
 }
 
 fn is_short(own: u64, full: u64) -> bool {

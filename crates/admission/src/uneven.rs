@@ -312,16 +312,41 @@ mod tests {
     }
 
     #[test]
+    fn phones_that_all_came_in_one_hour_are_missed_when_they_are_shut_out() {
+        const USUAL: u64 = 1_000_000;
+        let first_unmarked = |before: &[u64], left: u64| {
+            let (start, marked) = (before.len() as u32, uneven(&[before, &[left; 24 * 10]].concat()));
+            (start..start + 24 * 10).find(|hour| !marked.contains(hour))
+        };
+        let piled = |hour: usize| [vec![0; hour], vec![24 * USUAL], vec![0; 23 - hour]].concat();
+        // A launch in the day's last hour, or one that an outage follows at once.
+        assert_eq!([23, 12].map(|hour| first_unmarked(&piled(hour), USUAL / 2)), [None; 2]);
+        // The fleet has doubled when an outage ends, and the new phones are then shut out.
+        assert_eq!(first_unmarked(&[vec![USUAL / 2; 24 * 9], piled(23)].concat(), USUAL / 2), None);
+    }
+
+    #[test]
     fn time_that_stands_still_over_midnight_does_not_enlarge_the_fleet() {
         for (first, hours, trickle) in
             [(23, 2, 0), (20, 14, 0), (24, 50, 0), (47, 30, 0), (245, 40, 0), (260, 14, 900)]
         {
             let mut uploads = vec![1_000_000; 24 * 60];
-            uploads[first] += uploads[first + 1..][..hours].iter_mut().map(std::mem::take).sum::<u64>();
+            stand_still(&mut uploads, first, first + 1 + hours);
             // Time may pass through the hours between too quickly for more than a few uploads.
             uploads[first + 1..][..hours].fill(trickle);
             let last = uneven(&uploads).pop().unwrap() as usize;
             assert!(last <= first + hours + 48, "{hours} hours piled into hour {first} mark hour {last}");
+        }
+    }
+
+    /// Witnessed time stays in the hour `first` until the hour `resumes`, which is on a later day. A phone uploads once in
+    /// each witnessed day, so the first takes the rest of its day, and the other takes those that are overdue on its own.
+    fn stand_still(uploads: &mut [u64], first: usize, resumes: usize) {
+        for hour in first + 1..resumes {
+            let moved = std::mem::take(&mut uploads[hour]);
+            if let Some(to) = [first, resumes].into_iter().find(|to| to / 24 == hour / 24) {
+                uploads[to] += moved;
+            }
         }
     }
 
@@ -348,7 +373,7 @@ mod tests {
         // Witnessed time stands still for a day, twice.
         let mut uploads = busier_by_day(|_| 1.0);
         for day in [10, 12] {
-            uploads[24 * day - 1] += uploads[24 * day..][..24].iter_mut().map(std::mem::take).sum::<u64>();
+            stand_still(&mut uploads, 24 * day - 1, 24 * day + 24);
         }
         assert!(marked_days(&uploads).last() < Some(&16));
     }
