@@ -9,3 +9,7 @@
 **Test.** "a job that goes by a smaller fleet says so, and shares no chart with one that does not", in `tools/browser/large.test.js`. Without the fix, it failed on the missing sentence.
 
 **Cost.** Replacing a job to give it `fleet_since` starts its chart afresh. The CSV still has both.
+
+## The attempt to break it
+
+A front could add `fleet_since` to a job as it logged it, and so end marks that the engineer wanted. That is [U5c](bug-u5c-a-front-logged-another-job.md). The console's change was only read.

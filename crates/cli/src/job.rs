@@ -118,8 +118,8 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     // The front compiles it too, but only here can a mistake be shown in its file.
     let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time))?;
     let before = client.jobs().await?;
-    let report =
-        client.create_sql_job(&file.query()).await?.verified(&job.name, &target.folder.open()?.trust()?)?;
+    let (query, trust) = (file.query(), target.folder.open()?.trust()?);
+    let report = client.create_sql_job(&query).await?.verified_against(&query, &file.schema, &trust)?;
     if before.iter().any(|logged| logged.id == report.summary.id) {
         say!("This job is logged already.\n");
         show(&report);
@@ -128,9 +128,10 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     show(&report);
     let plan = query::plan(&job, &file.schema, &Fleet::default())?;
     plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
-    say!("\nLogged. It counts no upload that is made before {} UTC.", date(job.slots.start.time()));
+    let start = report.job.slots.start;
+    say!("\nLogged. It counts no upload that is made before {} UTC.", date(start.time()));
     if let Some(shortest) = job.releases.first() {
-        let due = job.slots.start.plus(shortest.length).time() + GRACE_SECONDS;
+        let due = start.plus(shortest.length).time() + GRACE_SECONDS;
         say!("Its first release is due at {} UTC.", date(due));
     }
     say!("Follow it with: tally release list{} {}", target.folder.option(), job.name);

@@ -8,16 +8,16 @@ use axum::{
     extract::{Path, RawQuery, State},
     http::header::CONTENT_TYPE,
     response::IntoResponse,
-    routing::get,
+    routing::{get, post},
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, ReleaseReport, ReleaseSummary, Selection, UnknownShare, VerifiedLog,
-    VerifyingClient,
+    Client, Error, Format, JobReport, Query, ReleaseReport, ReleaseSummary, Selection, UnknownShare,
+    VerifiedLog, VerifyingClient,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
-use transport::{BearerToken, Problem, StatusCode};
+use transport::{BearerToken, Bytes, Problem, StatusCode};
 
 use super::TIMEOUT;
 
@@ -42,6 +42,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
     };
     Ok(Router::new()
         .route("/api/schema", get(schema))
+        .route("/api/sql/jobs", post(create))
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
@@ -53,6 +54,16 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
 /// The pages mark a sum of cohorts if the schema has values that the job lacks.
 async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Problem> {
     reader.client.schema_or(reader.schema.as_ref()).await.map(Json).map_err(as_problem)
+}
+
+/// The front compiles the SQL, and could log another job in its place.
+async fn create(State(reader): State<Arc<Reader>>, body: Bytes) -> Result<Json<JobReport>, Problem> {
+    let query: Query = serde_json::from_slice(&body).map_err(|why| Problem::bad_request("bad_json", why))?;
+    let verify = async {
+        let schema = reader.client.schema_or(None).await?;
+        reader.client.create_sql_job(&query).await?.verified_against(&query, &schema, &reader.trust)
+    };
+    verify.await.map(Json).map_err(as_problem)
 }
 
 /// True numbers would still mislead under another job's question.

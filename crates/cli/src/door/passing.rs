@@ -34,7 +34,7 @@ pub(super) fn public(deployment: &Deployment) -> Result<Router> {
 pub(super) fn private(deployment: &Deployment, token: BearerToken) -> Result<Router> {
     let fronts = Replicas::new(Client::tls(deployment.tls()?).with_token(token), deployment.fronts()?);
     let mut router = reading(["/api/health", "/api/jobs", "/api/time"].map(|it| (it, JSON)));
-    for path in ["/api/sql/jobs", "/api/sql/plan", "/api/sql/try"] {
+    for path in ["/api/sql/plan", "/api/sql/try"] {
         let send = async move |State(fronts): State<Replicas>, body: Body| {
             let body = read_body(body, MAX_BODY_BYTES, TIMEOUT).await?;
             call(&fronts, Method::POST, path, body).await.map(|answer| typed(JSON, answer))

@@ -318,6 +318,49 @@ fn another_jobs_numbers_do_not_pass_for_those_of_the_job_that_was_asked_for() {
 }
 
 #[test]
+fn a_front_cannot_log_another_job_than_an_engineer_wrote() {
+    const SQL: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1, releases = '1d') \
+                       COUNT(*) AS warnings FROM warnings WHERE action = 'blocked'";
+    let operator = Operator::start();
+    let (engineer, liar) =
+        (operator.cluster.deployment().api(api::Role::Engineer).unwrap(), LyingFront::start(&operator));
+    let folder = liar.engineers_folder.path();
+    fs::copy(folder.join("admin/reader.token"), folder.join("admin/engineer.token")).unwrap();
+    let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+    let (address, secret) = door.link.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
+    let browser = Client::plain().with_token(secret.parse().unwrap());
+
+    for (name, logged, is_honest) in [
+        ("honest", SQL.into(), true),
+        ("question", SQL.replace("= 'blocked'", "<> 'blocked'"), false),
+        ("budget", SQL.replace("0.1", "0.2"), false),
+        ("fleet", SQL.replace("0.1", "0.1, fleet_since = '2000-01-01'"), false),
+    ] {
+        let query = |sql: &str| api::Query {
+            name: name.into(),
+            sql: sql.into(),
+            fleet: Default::default(),
+            after: vec![],
+        };
+        let report = persist("the job", || wait(engineer.create_sql_job(&query(&logged))));
+        liar.lie("/api/sql/jobs", json!(report).to_string());
+        let file = folder.join(format!("{name}.sql"));
+        fs::write(&file, SQL).unwrap();
+        let body = json!(query(SQL)).to_string().into();
+        let answer = wait(browser.call(Method::POST, address, "/api/sql/jobs", body, TIMEOUT)).unwrap();
+        let outcomes = [
+            liar.run(&["job", "create", file.to_str().unwrap()]),
+            (answer.status.is_success(), String::from_utf8_lossy(&answer.body).into()),
+        ];
+        assert_eq!(outcomes.each_ref().map(|it| it.0), [is_honest; 2], "{name}: {outcomes:?}");
+        for (_, text) in outcomes {
+            assert!(text.contains(&report.summary.id.to_string()), "{name}: {text}");
+            assert_eq!(text.contains("is not what this SQL asks for"), !is_honest, "{name}: {text}");
+        }
+    }
+}
+
+#[test]
 fn neither_a_front_nor_a_jobs_names_can_draw_on_a_terminal_or_put_a_formula_in_a_spreadsheet() {
     const DRAWING: &str = "\r\x1b[2K\u{9b}2J\nforged line";
     let drawing = edited(|job| (job.name, job.counters[0].name) = (DRAWING.into(), DRAWING.into()));

@@ -24,8 +24,8 @@ use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, JobReport, JobSummary, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection, Table,
-    VerifiedLog, label, shared_limit,
+    Client, Error, JobReport, JobSummary, Query, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
+    Table, VerifiedLog, label, move_long_lists_out, shared_limit,
 };
 use crate::engineers::held_back;
 
@@ -301,6 +301,28 @@ impl JobReport {
         let summary =
             JobSummary { name: job.name.clone(), slots: job.slots, owner, description, ..self.summary };
         Ok(Self { summary, job, ..self })
+    }
+
+    /// This answer to creating `query`, verified, if its job is what that SQL compiles to under `schema`. The front
+    /// chooses only what the SQL leaves open: the start and the owner.
+    pub fn verified_against(self, query: &Query, schema: &Schema, trust: &Trust) -> Result<Self, Error> {
+        let report = self.verified(&query.name, trust)?;
+        let Notes { owner, renewal_of, .. } = Notes::of(&report.job);
+        let own = query::compile(&query.name, &query.sql, schema, report.job.slots.start).map(|mut job| {
+            let notes = Notes::of(&job);
+            let owner = if notes.owner.is_empty() { owner } else { notes.owner };
+            job.notes = Notes { owner, renewal_of, ..notes }.text();
+            move_long_lists_out(&mut job);
+            job
+        });
+        if own.is_ok_and(|own| own == report.job) {
+            return Ok(report);
+        }
+        Err(Error::Garbled(format!(
+            "the job that it logged, {}, is not what this SQL asks for. Either the front lies, or its version or its \
+             schema has just changed. `tally job show` shows that job, and `tally job retire` stops it",
+            report.summary.id
+        )))
     }
 }
 
