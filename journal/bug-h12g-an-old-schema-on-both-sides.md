@@ -12,3 +12,10 @@ The console's sums of cohorts likewise said nothing of values that the job does 
 `an_engineer_reads_rates_subtotals_percentiles_and_domains` now expects exactly `older_apps may_be_outgrown` in the export of its job `scores`, where it expected exactly the first.
 
 **Cost.** The API has one more kind of caveat. Every sum, average and percentile of a declared column has it, even if the schema has never grown.
+
+## The attempt to break it
+
+An independent review ran `a_front_cannot_hide_that_the_readers_own_schema_has_outgrown_a_job` again, and by reading found no way for a front to hide `may_be_outgrown`.
+Old apps are missing from single cohorts too, and not only from their sum, which is [H12h](bug-h12h-a-cohort-lacked-old-apps.md).
+
+The changed test of rates is as strict as before. It still matches the whole cell of caveats between its commas, and `scores` takes an average of a declared column, so the second caveat is due. Its demand on the job `rates` is unchanged.

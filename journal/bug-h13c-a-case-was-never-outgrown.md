@@ -12,3 +12,7 @@ Only the console adds up cohorts. The API, exports and the command line give eac
 **Test.** "a sum over a CASE or a test is marked once the schema lets it come out as something that the job lacks", in `tools/browser/large.test.js`, failed in Chromium without the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+An independent review read each kind of expression that a group can be. A `CASE` with no `ELSE` is refused by the compiler, and a clamp is never a group. It found nothing, and ran only the console's tests.

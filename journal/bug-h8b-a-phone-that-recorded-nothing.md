@@ -14,3 +14,9 @@ A job that tests the column already had the caveat `older_apps`. One that groups
 `a_refused_description_does_not_leave_later_rows_with_the_old_one` expected the row to be dropped, and now expects it to have no version. `phones_are_counted_and_an_engineer_reads_the_release` now expects the caveat in its export.
 
 **Cost.** More jobs have the caveat. A row whose own columns are wrong is still dropped: that is a mistake in the app, which its tests are told of.
+
+## The attempt to break it
+
+An independent review tried another of the phone's columns than `model_version`, through the phones' own code. A job that grouped by it lacked the old apps and had no caveat, which is [H12h](bug-h12h-a-cohort-lacked-old-apps.md).
+
+The changed tests were read. The export's still compares the same bytes. The SDK's still refuses a row with the old version, and the new test beside it demands that the row is kept.

@@ -13,3 +13,7 @@ An operator who writes a whole day's offer by hand in that hour is still noticed
 **Test.** `a_job_that_comes_late_after_midnight_has_missed_that_hour_though_nothing_has_closed`, in `commands`, found 0 hours missed without the fix.
 
 **Cost.** One more entry in the log for such a job. A job that is created through a front needs none, unless its offer is delayed past midnight.
+
+## The attempt to break it
+
+An independent review read the orders in which offers with and without a job can follow each other, before and during an hour, and found none that hides a late job. It ran nothing.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use phone::HOURS_AGO;
 use protocol::{CheckedJob, Job, Slots};
-use question::{Expr, Notes, Question};
+use question::{Notes, Question};
 use serde::{Deserialize, Serialize};
 
 use crate::{Schema, Values, noise::can_run_out};
@@ -13,7 +13,6 @@ use crate::{Schema, Values, noise::can_run_out};
 const MAX_OUTGROWN: usize = 16;
 /// The columns that the library works out, whatever the schema.
 const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
-const MODEL_VERSION: &str = "model_version";
 
 /// One such thing. `Display` gives its name in exports.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,7 +22,7 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
-    /// An app that lacks a column or a value which the job tests skips it, and so keeps from it rows that it would count.
+    /// An app that lacks a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
     /// sure that those are still the whole ranges.
@@ -108,14 +107,10 @@ impl Caveat {
     }
 }
 
-/// A job does not say how old its columns and values are, so any that a schema declares may be new. A job that only groups
-/// by one loses nothing, since rows that lack it are in no cohort. They would be in its subtotals. The model's version
-/// is the exception: an old app can run a model that it cannot name, and its rows belong in that model's cohort.
+/// A job does not say how old its columns and values are, so any that a schema declares may be new. That holds for those
+/// that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
-    let read = question.filter.iter().chain(question.select.values()).flat_map(Expr::columns);
-    let mut columns = if question.rollup { question.columns(job) } else { read.collect() };
-    columns.retain(|column| !IN_EVERY_APP.contains(column));
-    !columns.is_empty() || question.columns(job).contains(MODEL_VERSION)
+    question.columns(job).iter().any(|column| !IN_EVERY_APP.contains(column))
 }
 
 impl fmt::Display for Caveat {

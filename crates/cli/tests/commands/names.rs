@@ -48,7 +48,7 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     check_in(&stage, first, START).await;
     stage.advance_to(START.plus(13)).await;
     site.ok("release get sites --wait");
-    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,12,,a,1,1,1,2,2,2";
+    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,12,older_apps,a,1,1,1,2,2,2";
     eventually(|| {
         site.run("release export sites").and_then(|csv| csv.contains(row).then_some(()).ok_or(csv))
     });
@@ -70,7 +70,7 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
         format!(
             "job_id,subtotal,release_start,release_end,hours_missed,hours_uneven,caveats,site,uploads,uploads_low,uploads_high,\
              warnings,warnings_low,warnings_high,shown,shown_low,shown_high\n\
-             {first},0,{row},,,\n{second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,23,,a,1,1,1,,,,2,2,2\n"
+             {first},0,{row},,,\n{second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,23,older_apps,a,1,1,1,,,,2,2,2\n"
         )
     );
     assert_eq!(site.ok(&format!("release export {}", second.short())).lines().count(), 2, "an id is one job");

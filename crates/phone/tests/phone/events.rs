@@ -212,6 +212,28 @@ fn a_job_that_groups_by_the_models_version_is_marked_for_older_apps() {
     assert!(query::Caveat::of(&job).contains(&query::Caveat::OlderApps));
 }
 
+/// The same holds for any other column: a phone has its memory whether or not its app can say how much.
+#[test]
+fn a_job_that_only_groups_is_marked_if_an_old_app_is_missing_from_its_cohort() {
+    let upto = |most| format!("column = [{{ name = 'memory', of = 'phone', from = 1, to = {most} }}]");
+    let [without, narrow, new] =
+        [upto(8).replace("memory", "other"), upto(8), upto(16)].map(|text| text.parse::<Schema>().unwrap());
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) memory, COUNT(*) AS n FROM check_ins GROUP BY 1";
+    let asked = query::compile("a", sql, &new, protocol::Slot(0)).unwrap();
+    let caveats = query::Caveat::of(&asked);
+    let mut world = World::new([job_with("a", |job| {
+        (job.question, job.counters, job.dimensions) = (asked.question, asked.counters, asked.dimensions);
+    })]);
+    let cohorts = [without, narrow, new].map(|schema| {
+        let description = schema.allowed_description(&[("memory".into(), phone::Value::Integer(12))]);
+        let mut phone = Phone::open(world.config().with_schema(schema), MemoryStorage::default()).unwrap();
+        phone.describe(description).unwrap();
+        world.collect(&mut phone)[0].len()
+    });
+    assert_eq!(cohorts, [0, 0, 1]);
+    assert_eq!(caveats, [query::Caveat::OlderApps], "the cohort has one of its three phones");
+}
+
 #[test]
 fn a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count() {
     let [old, new] = old_and_new();
@@ -231,13 +253,15 @@ fn a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count() {
         assert!(sent == recorded || caveats == [query::Caveat::OlderApps], "{what} is short, and unmarked");
     }
     for what in [
-        "kind, COUNT(*) AS n FROM warnings GROUP BY kind",
+        "hours_ago, COUNT(*) AS n FROM warnings GROUP BY hours_ago",
         "COUNT(*) AS n FROM warnings WHERE hours_ago <= 1",
         "COUNTIF(warnings_seen > 0) / COUNT(*) AS warned FROM check_ins",
     ] {
         let (sent, caveats) = answer_of(&old, what, &new);
         assert!(sent[0] == 1 && caveats.is_empty(), "{what}: {sent:?}, {caveats:?}");
     }
+    let (sent, caveats) = answer_of(&old, "kind, COUNT(*) AS n FROM warnings GROUP BY kind", &new);
+    assert!(sent[0] == 1 && caveats == [query::Caveat::OlderApps], "{sent:?}, {caveats:?}");
 }
 
 #[test]
