@@ -23,7 +23,7 @@ A cold start that makes a key before it has the register logs one more entry bef
 
 ## The attempt to break it
 
-Its tests were run again, and pass. No existing test was changed by the fix. The fence itself held, by reading, against late, repeated and reordered closes, and against a ledger that drops or refills its last entries.
+Its tests were run again, and pass. With `late-close-not-fenced` applied by hand, beside K2f's planted bug, the first fails with a short release. No existing test was changed by the fix. The fence itself held, by reading, against late, repeated and reordered closes, and against a ledger that drops or refills its last entries.
 Then each thing that a group writes outside itself was taken in turn.
 
 | Write | If it is late, repeated or from a stale copy |

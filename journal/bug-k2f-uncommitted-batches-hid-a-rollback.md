@@ -17,6 +17,7 @@ Such entries can also hold a key that the earlier generation lacks, which [K2e's
 **Tests.** `f13_batches_that_were_never_committed_do_not_hide_a_rollback` in `attacks` failed without the fix, and passes with it. The planted bug is `uncommitted-batches-hide-a-rollback`.
 The parts have tests of their own: `f13_batches_and_elections_that_were_never_committed_cover_nothing_of_the_next_leader` and `f13_a_copy_that_inherited_an_unlogged_key_counts_nothing_until_it_has_read_the_ledger_again` in `aggregator-host`,
 and `a_leader_takes_no_command_until_its_first_entry_is_committed` in `replica`'s `group`.
+The planted bug was applied by hand and caught, and the test in `replica` failed with the second rule taken out. The two tests in `aggregator-host` pass, and were not run without the fix.
 
 **Cost.** After an election, commands wait for one more commit, and for up to 20 ms until they are tried again. That was not timed. Snapshots of the aggregators change their format.
 A watermark in the ledger now also shows how often its group has changed leader.
