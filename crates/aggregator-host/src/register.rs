@@ -8,6 +8,9 @@
 //! - if a receipt's watermark got there first, the new generation has seen it, and knows whether it lacks that upload;
 //! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
 //!
+//! An empty register shows nothing, so it counts towards a takeover only once two others have been taken over, or all four have
+//! been heard. Until then the group writes [`BLANK`] there, which asks what a witness holds and hides no loss.
+//!
 //! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
 //! take the register from the other, which can then neither give a receipt nor log a close.
 //!
@@ -22,12 +25,15 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use transport::Client;
-use witness::{WatermarkKey, WatermarkWriter, client::Witness};
+use transport::{Client, StatusCode};
+use witness::{
+    WatermarkKey, WatermarkWriter,
+    client::{Error, Witness},
+};
 
 use crate::{
     node::{Node, Setback},
-    state::Command,
+    state::{Command, State},
 };
 
 /// How long a round's receipts wait for the witnesses.
@@ -37,6 +43,8 @@ const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const TAKE_OVER_PAUSE: Duration = Duration::from_millis(20);
 const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
+/// It acknowledges nothing and replaces nothing, so only an empty register takes it.
+const BLANK: Watermark = Watermark { generation: Generation { number: 0, nonce: 0 }, batches: 0 };
 
 pub(crate) struct Register {
     writer: WatermarkWriter,
@@ -58,6 +66,8 @@ struct Heard {
     asked_at: Option<Instant>,
     /// Why the last call failed, or why the witness will store nothing of ours.
     trouble: Option<String>,
+    /// It is not Tally's own program, so it has nothing to tell.
+    keeps_no_register: bool,
 }
 
 impl Register {
@@ -121,6 +131,14 @@ impl Register {
         self.heard.borrow().iter().filter(is_ours).count() >= self.quorum
     }
 
+    /// Whether `generation` has judged what a witness of every quorum held, or else all that any witness can tell.
+    fn has_heard_enough(&self, generation: Generation) -> bool {
+        let heard = self.heard.borrow();
+        let is_ours = |heard: &Heard| heard.held.is_some_and(|held| held.generation == generation);
+        heard.iter().filter(|it| is_ours(it)).count() + self.quorum > heard.len()
+            || heard.iter().all(|it| is_ours(it) || it.held == Some(BLANK) || it.keeps_no_register)
+    }
+
     /// Whether too few witnesses serve us for any receipt to be given.
     pub fn is_out_of_reach(&self) -> bool {
         self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.quorum
@@ -175,8 +193,15 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
             (wanted.filter(|wanted| wanted.covers(ours)).unwrap_or(ours), replaces)
         }
     };
+    // Once our watermark is in a register that was empty, nobody can tell that the witness knew nothing.
+    let only_asks = replaces.is_none_or(|held| held == BLANK)
+        && held.is_none_or(|held| held.generation != ours.generation)
+        && !register.has_heard_enough(ours.generation)
+        && node.replica.read(State::must_hear_the_witnesses)?;
+    let (written, replaces) = if only_asks { (BLANK, None) } else { (ours, replaces) };
     let asked_at = Instant::now();
-    let write = register.witnesses[witness].write_watermark(&register.writer, sent(ours), replaces.map(sent));
+    let write =
+        register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
     let answer = write.await.map(received);
     let foreign = answer.as_ref().ok().copied().filter(|held| held.generation != ours.generation);
     let is_later =
@@ -185,6 +210,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         let heard = &mut heard[witness];
         heard.trouble =
             answer.as_ref().err().map(ToString::to_string).or(is_later.then(|| TAKEN_OVER.into()));
+        heard.keeps_no_register =
+            matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::NOT_FOUND);
         heard.held = answer.as_ref().ok().copied().or(heard.held);
         heard.asked_at = answer.is_ok().then_some(asked_at).or(heard.asked_at);
     });
@@ -196,7 +223,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         // This replica may only be behind, so the decision is made in the log's order.
         node.replica.propose(Command::CheckWatermark(held)).await?;
     }
-    Ok(held.generation == ours.generation)
+    Ok(held.generation == ours.generation && !only_asks)
 }
 
 fn sent(Watermark { generation, batches }: Watermark) -> witness::Watermark {

@@ -43,6 +43,8 @@ pub(super) struct History {
     /// Whether this generation has taken over the register at the witnesses. Until then a receipt of an earlier one may be
     /// unknown to it, or still on its way out.
     has_register: bool,
+    /// Whether any generation of this history has taken it over. Until then the registers are rightly empty.
+    ever_had_register: bool,
     overlap: Overlap,
     /// When each generation that got as far as `started_at` started, oldest first.
     starts: VecDeque<Start>,
@@ -110,10 +112,16 @@ impl State {
         (!self.awaits_ledger() && !self.history.has_register).then_some(self.history.now)
     }
 
+    /// Whether a witness may know of receipts that this generation has yet to judge.
+    pub fn must_hear_the_witnesses(&self) -> bool {
+        self.history.ever_had_register && !self.history.has_register
+    }
+
     /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.
     pub fn accounts_for(&self, shown: Watermark) -> bool {
         shown.generation == self.history.now.generation
             || self.history.past.iter().any(|end| end.covers(shown))
+            || shown == Watermark::default()
     }
 
     /// Whether the ledger shows that the generation of `shown` started before ours. One that we have not read of did not, since
@@ -206,6 +214,7 @@ impl Default for History {
             past: [none; BLANKS].into(),
             started_at: Some(0),
             has_register: true,
+            ever_had_register: false,
             overlap: Overlap::None,
             starts: [Start::default(); BLANKS].into(),
             began_empty: false,
@@ -239,6 +248,7 @@ impl History {
 
     pub fn note_take_over(&mut self, generation: Generation) {
         self.has_register |= generation == self.now.generation;
+        self.ever_had_register |= generation == self.now.generation;
         if self.has_register && self.overlap == Overlap::Possible {
             // So that the watermark is one which the ledger cannot hold yet.
             self.step();

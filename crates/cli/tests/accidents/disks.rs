@@ -359,7 +359,7 @@ fn copy_of(process: &Process, backup: &str) -> PathBuf {
     process.data_folder().with_file_name(backup)
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
 

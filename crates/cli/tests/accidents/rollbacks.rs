@@ -10,7 +10,7 @@ use protocol::{Entry, GroupId, Weight, decode};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    disks::{back_up, restore},
+    disks::{back_up, copy, restore},
     stage::{Stage, cut_power, eventually, hours, slot},
     tap::Link,
 };
@@ -130,6 +130,7 @@ async fn f13_a_rollback_of_hours_is_reported_though_the_group_could_not_reach_th
 async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_of_it() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
+    until_each_has_a_register(&witnesses).await;
     cut_power(witnesses[..1].to_vec());
     snapshot(&stage, "empty");
     save_some_unseen_by_the_ledger(&stage).await;
@@ -272,6 +273,7 @@ async fn f13_an_address_that_leads_to_another_group_after_a_power_cut_loses_no_s
 async fn f13_no_release_is_short_though_all_four_witnesses_fail_in_turn() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
+    until_each_has_a_register(&witnesses).await;
     cut_power(witnesses[..2].to_vec());
     snapshot(&stage, "empty");
     stage.tap.set(Link::Cut);
@@ -292,20 +294,93 @@ async fn f13_no_release_is_short_though_all_four_witnesses_fail_in_turn() {
 
 /// Three witnesses hold the watermark. Two of those lose it, and the third is silent when the group comes back.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "hour 1 was released with")]
-async fn known_issue_k22b_a_rollback_is_reported_though_two_witnesses_forget_and_the_third_is_silent() {
+async fn f13_a_group_that_finds_two_empty_registers_waits_for_the_fourth_witness() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
+    stage.save_some().await;
     cut_power(witnesses[..1].to_vec());
-    snapshot(&stage, "empty");
+    snapshot(&stage, "earlier");
     save_some_unseen_by_the_ledger(&stage).await;
     forget_watermarks(&witnesses[1..3]);
     witnesses[3].pause();
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Aggregator, "earlier");
+    let upload = stage.seal().await;
+    // A second cold start must not take what the first one wrote for evidence.
+    for _ in 0..2 {
+        stage.until_waiting_for(stage.all(Role::Aggregator), "the witnesses").await;
+        let began = Instant::now();
+        while began.elapsed() < WATCH_FOR {
+            assert_eq!(stage.send(&upload).await, None);
+            sleep(Duration::from_millis(100)).await;
+        }
+        cut_power(stage.all(Role::Aggregator));
+        stage.all(Role::Aggregator).iter().for_each(|process| process.start().unwrap());
+    }
+    witnesses[3].resume();
+    stage.deliver(&upload).await;
+    stage.go_to(3).await;
+    assert_lost(&stage, 1).await;
+}
+
+/// The group then sees just what it would after a power cut, which must lose nothing.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "hour 1 was released with")]
+async fn known_issue_k22c_a_rollback_is_reported_though_every_witness_that_knew_of_it_has_forgotten() {
+    let stage = Stage::start().await;
+    snapshot(&stage, "empty");
+    save_some_unseen_by_the_ledger(&stage).await;
+    forget_watermarks(&stage.all(Role::Witness));
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "empty");
     stage.deliver(&stage.seal().await).await;
     stage.go_to(3).await;
     assert_lost(&stage, 1).await;
+}
+
+/// The group then sees just what it would after a power cut with one witness down.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "hour 1 was released with")]
+async fn known_issue_k22c_a_rollback_is_reported_though_two_witnesses_go_back_and_the_third_is_silent() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    stage.save_some().await;
+    cut_power(witnesses[..1].to_vec());
+    let registers = |witness: &Process| witness.data_folder().join("watermarks");
+    let backup = |witness: &Process| witness.data_folder().with_file_name("earlier");
+    for witness in &witnesses[1..3] {
+        witness.kill();
+        copy(&registers(witness), &backup(witness));
+        witness.start().unwrap();
+    }
+    stage.save_some().await;
+    snapshot(&stage, "earlier");
+    save_some_unseen_by_the_ledger(&stage).await;
+    forget_watermarks(&witnesses[1..3]);
+    witnesses[1..3].iter().for_each(|witness| copy(&backup(witness), &registers(witness)));
+    witnesses[3].pause();
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Aggregator, "earlier");
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(3).await;
+    assert_lost(&stage, 1).await;
+}
+
+/// Two registers are left to judge, and every quorum includes one of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_power_cut_loses_nothing_with_one_witness_emptied_and_another_silent() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    cut_power(witnesses[..1].to_vec());
+    stage.save_some().await;
+    witnesses[0].start().unwrap();
+    witnesses[0].pause();
+    cut_power(stage.all(Role::Aggregator));
+    forget_watermarks(&witnesses[1..2]);
+    stage.cluster.start_all().unwrap();
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
 }
 
 /// Backs up the aggregators without a restart, which would by itself leave a trace at three witnesses.
@@ -326,6 +401,18 @@ async fn save_some_unseen_by_the_ledger(stage: &Stage) {
     stage.save_some().await;
     cut_power(stage.all(Role::Aggregator));
     stage.tap.set(Link::Open);
+}
+
+/// A witness that is stopped before the group's first write is like one that has lost its disk.
+async fn until_each_has_a_register(witnesses: &[&Process]) {
+    eventually("a register at every witness", async || {
+        for witness in witnesses {
+            let mut files = fs::read_dir(witness.data_folder().join("watermarks"))?.flatten();
+            ensure!(files.any(|file| file.file_name().to_string_lossy().ends_with("-0")), "one has none");
+        }
+        Ok(())
+    })
+    .await;
 }
 
 /// Kills the witnesses, and deletes their registers.

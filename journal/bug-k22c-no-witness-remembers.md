@@ -1,0 +1,30 @@
+# K22c: a short rollback goes unseen if no witness can show it
+
+This bug is open, and is what [K22b](bug-k22b-two-empty-registers-hid-a-rollback.md) leaves.
+
+**How it showed.** Uploads were saved, every witness lost its register, and the group's disks were restored to before those uploads. The hour was released short, with no mark.
+So it was when one witness had missed the uploads, two went back to old registers, and the fourth was frozen.
+
+**Cause.** The witnesses hold the only record of a group's last receipts, since the ledger gets a watermark every ten minutes in which it is in service. That record is gone if all the witnesses that held it lose it.
+It is also missed if two of them go back to old disks, or one does and another is emptied, while the third is silent and the fourth never had it.
+K22b's page lists three narrow cases in which two empty disks still suffice.
+
+**Why it is not fixed.** With every register empty, the group sees exactly what it sees after a power cut in which only the witnesses lost their disks. To report those hours lost would throw away acknowledged uploads that every replica still has, against P1 and P6.
+With old disks it sees exactly a power cut with one witness down, so it would have to wait for all four at every cold start. One witness could then stop it, and three old disks would still hide the rollback.
+
+This is beyond P1, which covers the loss of a minority of a group's disks, and beyond the one forgetful witness that P4 allows. The README states the condition.
+
+**Tests.** Two tests in `accidents` are expected to fail: `known_issue_k22c_a_rollback_is_reported_though_every_witness_that_knew_of_it_has_forgotten` and
+`known_issue_k22c_a_rollback_is_reported_though_two_witnesses_go_back_and_the_third_is_silent`.
+
+The same sentence of the README passed over the cost of [K23](bug-k23-lost-and-then-served.md): a release whose numbers are lost after it was charged stays `pending`. It now says so.
+
+## A second reading
+
+Both arguments hold for the evidence that is kept today. In each case a harmless history gives the group the same disks, the same ledger and the same answers, so no rule at the cold start can act in one and not in the other.
+They do not show that no other design could do better. Two could, and neither was built:
+
+- A close could wait for all four witnesses after every cold start. That mends the case of two old disks, and no other. It would let one witness, an outside party, hold up every release by staying silent.
+- Every receipt could wait for its watermark to be stored in one more place, such as the ledger. That mends both cases until that place is restored too, and no upload could be saved while the ledger is down.
+
+Whatever stores hold the watermark, a rollback of all of them together cannot be seen from inside.
