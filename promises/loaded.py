@@ -129,7 +129,7 @@ class Play(changes.Play):
         self.expect("recovers-unaided", f"every node is ready {when}", lambda: all(machine.is_ready() for machine in self.all()), 40)
 
     def wrong_clock(self, machine, error_s):
-        """Witnesses, the ledger and fronts take the time from a plan. The others have only their real clocks."""
+        """Witnesses, the ledger, fronts and relays take the time from a plan. The others have only their real clocks."""
         if machine.name in self.clock.errors:
             self.wrong_clocks([machine], error_s)
         else:
