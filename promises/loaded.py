@@ -100,7 +100,7 @@ class Play(changes.Play):
         return time.monotonic() - self.began
 
     def say(self, text):
-        print(f"{self.now_s():6.1f} s, load {os.getloadavg()[0]:3.0f}: {text}", flush=True)
+        print(f"{self.now_s():6.1f} s, load {os.getloadavg()[0]:3.0f}, proxies {self.cluster.network.lag_s():.2f} s behind: {text}", flush=True)
 
     def is_flowing(self):
         """By the fronts' counts, which only pace the script. The phones' record is judged afterwards."""
@@ -174,7 +174,7 @@ def sicken(s, *sicknesses):
             s.expect("minority-costs-little", f"the hour in which it began is released {when}", lambda: s.is_served(slot), 60)
             # A replica gives a hung disk ten seconds.
             s.hold(began + 9 - s.now_s())
-            s.flows_again(when, "minority-costs-little", max(WINDOW_S + 1, began + 60 - s.now_s()))
+            s.flows_again(when, "minority-costs-little", max(WINDOW_S + 1, round(began + 60 - s.now_s())))
             s.heal()
             s.disk(victims.values(), None)
             for machine in victims.values():
