@@ -24,8 +24,8 @@ The servers were attacked on real processes, as [K2d's page](bug-k2d-a-shut-out-
 One more doctored record passed the checker. Its group reported a slot lost both before and after the release's entry, so the entry was never charged, and a front that said `pending` for ever was wrong.
 The checker now goes by the group's first report after that loss. The case is in `a_release_that_is_merely_stuck_is_not_excused_by_a_loss`, which failed before the change.
 
-Two limits were only read, and remain. The judges of `outside/` and `promises/` still accept any report after the entry. And no judge asks whether the group that lost its disks was the one that drew the numbers.
-Each could excuse a release that is stuck beside a real loss of a majority. Neither excuses wrong numbers, or `lost` for a release that was charged.
+The judges of `outside/` and `promises/` go by the first report too. One limit was only read, and remains: no judge asks whether the group that lost its disks was the one that drew the numbers.
+That could excuse a release that is stuck beside a real loss of a majority. It never excuses wrong numbers, or `lost` for a release that was charged.
 
 ## The second attempt
 

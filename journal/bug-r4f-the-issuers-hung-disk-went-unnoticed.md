@@ -10,3 +10,9 @@ When the disks of two aggregators hung, the page came, but the first line of `ta
 **Test.** `an_issuer_whose_disk_hangs_is_not_ready_and_status_names_hung_disks_first`, in `commands`, failed without the fix and passes with it. The run `hung-disks-are-named` of `promises/` plays the same on each role.
 
 **Cost.** None.
+
+## The attempt to break it
+
+`hung-disks-are-named` and `pages` both failed before the fix, and held with it, unchanged. The first hangs the disks of two aggregators, two ledger replicas, two witnesses and the issuer in turn.
+In the second, with the rules' true durations, TallyNoIssuer paged 135 s after the issuer's disk hung, and the first line of `tally status` named that disk.
+An issuer that gets no requests, or that starts on a disk that already hangs, was not tried. For witnesses, `tally status` names them and says that they do not answer, but not that their disks hang.
