@@ -11,3 +11,12 @@ The front ignored every grant and every endorser too, though nobody had taken th
 The unit test in `ledger-client/src/powers.rs` expected the bug in its last line. It now expects the one power that was never taken out to be heeded, and also demands that a power stays out at lower revisions that never ran.
 
 **Cost.** The log shows the revision of each revoked power, and which revocations are of the same power. A change of `revision` no longer adds entries.
+
+## The attempt to break it
+
+"It is then ignored at that revision" was untrue if the same edit raised `revision`. That is [O7l](bug-o7l-a-power-came-back-at-the-revision-that-took-it-out.md), which is fixed. The test in `mishaps` was run again with that fix, and passed.
+
+The unit test's changed line had a second reader. No file in the test lacks `c` between its first use and that line, so to expect `""` was to demand the bug. The line still demands that `a` and `b` stay out,
+and the new lines demand more than the old test did. It is as strict about safety.
+
+By reading, an id keeps 224 bits of its hash, so two powers do not collide. A power that is taken out at the highest `revision`, 4,294,967,295, can never be given again, which fails closed.

@@ -71,7 +71,10 @@ impl Powers {
         let recorded = directory.powers.get(node).unwrap_or(&none);
         // What the file gives has not been taken out, at whatever revision it was given before.
         let is_gone = |id: &&Hash| !given.contains(&at_revision(**id, *revision));
-        let revoked: BTreeSet<_> = first.union(recorded).filter(is_gone).copied().collect();
+        let mut revoked: BTreeSet<_> = first.union(recorded).filter(is_gone).copied().collect();
+        // What has just gone stays out at this file's revision too, though it may never have been given at that.
+        let just_gone = &revoked - &directory.revoked;
+        revoked.extend(just_gone.into_iter().map(|id| id.max(at_revision(id, *revision))));
         let all = &(&given - &first) | &revoked;
         let is_known = all.is_subset(recorded) && revoked.is_subset(&directory.revoked);
         (!is_known).then(|| Directory {
@@ -149,5 +152,11 @@ mod tests {
         for revision in 0..=3 {
             assert_eq!(run(revision, &[&a, &c]), "", "at revision {revision}");
         }
+        assert_eq!(run(4, &[&a, &b]), "ab");
+        assert_eq!(run(6, &[&a]), "a");
+        for revision in 4..=6 {
+            assert_eq!(run(revision, &[&a, &b]), "a", "b was taken out as the revision was raised");
+        }
+        assert_eq!(run(7, &[&a, &b]), "ab");
     }
 }

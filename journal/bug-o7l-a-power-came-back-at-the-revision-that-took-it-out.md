@@ -1,0 +1,12 @@
+# O7l: a power came back at the very revision that took it out
+
+**How it showed.** One edit on a machine raised `revision` and took a power out. A copy of the file that had the new `revision` and still gave the power, and that had never run, then brought the power back.
+It was found by reading [O7j's fix](bug-o7j-an-old-revision-lost-every-power.md), and shown in a unit test.
+
+**Cause.** A power was revoked only at the revisions at which it had been given, and not at that of the file which lacked it.
+
+**Fix.** A power that has just gone is revoked at the file's own revision too, if that is higher.
+
+**Test.** The last lines of the unit test in `ledger-client/src/powers.rs`. They failed without the fix.
+
+**Cost.** Such an edit adds one more entry to the log for each power that it takes out.
