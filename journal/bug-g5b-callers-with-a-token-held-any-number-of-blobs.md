@@ -22,3 +22,5 @@ By reading only. Turns are given in order, so a caller with a token delays other
 - A job's lists were fetched for each request for a release, with no turn. Four are now fetched at a time.
 
 A job that is sent as JSON holds its turn while its body arrives, for up to a minute, as it did before. So four slow senders with an engineer's token now delay jobs in SQL too.
+
+A second reading of those two mends found nothing. No other holder of a retirement's kind of turn asks for a second, and a turn for a list is held only while that list is fetched and decoded. They still have no test.

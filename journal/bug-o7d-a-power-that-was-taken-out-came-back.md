@@ -14,7 +14,7 @@ Having servers refuse settings that the operator's folder had not signed was rej
 **Tests.** In `mishaps`, in `commands`: `a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_replaced`, which was the known issue's test and now also empties every disk of the ledger and the front;
 `an_endorser_that_was_taken_out_only_on_the_machines_stays_out_when_their_folders_are_copied_over`; and `a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_own`.
 `tools/browser/old-roles.test.js`, which the test in `company` runs, does the same for a sign-in role.
-With revoked powers heeded again, the tests of the grant, the endorser and the role all failed. The test of [O7j](bug-o7j-an-old-revision-lost-every-power.md) shows that a relay token is revoked, but no test shows one to a front afterwards.
+With revoked powers heeded again, the tests of the grant, the endorser and the role all failed. The test of [O7j](bug-o7j-an-old-revision-lost-every-power.md) shows that a relay token is revoked, and `a_revoked_relay_token_opens_nothing_though_an_old_file_lists_it`, in `front`, that a front's entrance then disbelieves it.
 
 **Cost.** `front.toml` and `ledger.toml` must have `[powers]`, the directory has a new member, and the ledger has a new route. A node whose file is as `tally init` made it writes nothing.
 Each power that is taken out adds an entry to the log for each node. To give it again, the operator must raise `revision`. That is also so for a power that an old file lacked, since a node cannot tell that from a removal.
@@ -32,6 +32,6 @@ The rest was by reading. The log holds only hashes under the node's key, so it s
 A power that a file lacks by mistake stays revoked after the file is put right, until `revision` is raised. Two nodes that run from one folder with different files revoke whatever only one of them gives.
 Both fail closed, and `tally status` names the power and the cure. They can still stop the service until then, if the power is a relay's token at every front, or a needed endorser at the ledger's leader.
 
-The `quorum` was left as it is. [Changing an endorser](../docs/endorsing.md) raises it and then lowers it again, so to remember it would make that procedure need a new `revision`, which gives back every power in the file.
+The `quorum` was left as it is, and is now the open bug [O7k](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md). [Changing an endorser](../docs/endorsing.md) raises it and then lowers it again, so to remember it would make that procedure need a new `revision`, which gives back every power in the file.
 
 The ledger's test rig now lists its first endorsers, as `tally init` does. That changes no expectation. The step that was added to the test in `company` only adds a check.

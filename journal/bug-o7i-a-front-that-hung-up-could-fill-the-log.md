@@ -9,3 +9,8 @@
 **Test.** `mishaps::a_broken_front_that_hangs_up_early_revokes_no_more_than_one_that_waits`, in `commands`. It failed as above before the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+Its test was run again, and passed. The rest was by reading, and found nothing. Every id that is logged is among those that were counted. A caller who hangs up between the two steps leaves its revocations unlogged, so the node's next report is still news and logs them.
+One who hangs up during the count frees the lock before that is applied, so several counts could pass the bound together while the ledger's disks stall. That was not run. None of those requests goes on to log anything, and once they are applied the node is refused.

@@ -11,3 +11,9 @@ It was not run without the fix, where a front does not know the setting. No host
 
 **Cost.** The token passes through the page's address. The page removes it at once, but the browser's history may keep it until after it has expired. So the code flow stays the default.
 A provider that allows neither a public client nor the implicit flow worked before X15c's fix, and now needs a broker in between.
+
+## The attempt to break it
+
+The test in `company` was run again, and passed. The rest was by reading, and found nothing. The front's setting chooses the flow, and the answer does not, so a token in the address signs nobody in where the code flow is used.
+An attempt is deleted before its answer is checked, so it cannot be used twice, and the address is cleared before any check can fail. The page trusts the token's claims only for the nonce, until the front has checked its signature.
+The page does not compare an `iss` that is missing from the answer, but the front checks the token's own. Whoever reads the token from a browser's history can use it until it expires, as the cost above says.

@@ -69,3 +69,40 @@ impl Entrance {
         is_reached && !self.is_stale.load(Relaxed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use host::Clock;
+    use ledger_client::{Directory, DirectoryCopy, Ledger, Powers, PowersConfig};
+    use transport::{Client, RoleToken};
+
+    use super::*;
+    use crate::{batcher::Batcher, dispatch::Dispatcher, mirror::Mirror, spares::Spares, test_trust};
+
+    #[tokio::test]
+    async fn a_revoked_relay_token_opens_nothing_though_an_old_file_lists_it() {
+        let tokens = [b"stolen".as_slice(), b"kept"].map(Hash::of);
+        let powers_of =
+            |tokens: &[Hash]| Powers::new(PowersConfig::default(), tokens.iter().map(power_of_relay));
+        let mut directory = Directory::default();
+        for file in [&tokens[..], &tokens[1..]] {
+            directory.merge(powers_of(file).news_for(&directory).unwrap());
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let spares = Spares::open(folder.path(), "test").unwrap();
+        spares.store_directory(&[DirectoryCopy { directory, tag: Vec::new() }]).await.unwrap();
+        let ledger = Ledger::new(Vec::new(), &RoleToken::generate());
+        let mirror = Mirror::follow(ledger.clone(), test_trust().into(), Clock::system());
+        let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
+        let powers = powers_of(&tokens);
+        let groups =
+            Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares, powers).await;
+
+        for (token, is_believed) in [("stolen", false), ("made-up", false), ("kept", true)] {
+            let entrance = Entrance::new(true, tokens.to_vec());
+            let headers = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())]);
+            entrance.hear_relay(&headers, &groups);
+            assert_eq!(entrance.relay_heard.lock().unwrap().is_some(), is_believed, "{token}");
+        }
+    }
+}

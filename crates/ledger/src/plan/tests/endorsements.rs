@@ -275,3 +275,30 @@ fn known_issue_o2d_an_offer_that_no_phone_accepted_holds_up_no_later_one_though_
     (1..5).for_each(|day| world.go_to_day(day));
     assert!(world.has_offer(), "offers have stopped");
 }
+
+/// Endorser 0 is being replaced by endorser 2. Both apps also heed endorser 1, and another who has not signed.
+#[test]
+#[should_panic(expected = "an app refuses the offer")]
+fn known_issue_o7k_both_apps_are_served_though_an_old_file_comes_back_while_an_endorser_is_replaced() {
+    use ledger_client::{Power, Powers, PowersConfig};
+
+    let mut world = World::new(&[OLD]);
+    world.endorse(2, &[OLD]);
+    for (day, quorum) in [(0, 2), (3, 3), (6, 2)] {
+        let file = Endorsers { quorum, ..endorsing::policy_of(&world.endorsers) };
+        let powers = Powers::new(PowersConfig::default(), Power::of_endorsers(&file));
+        world.directory.merge(powers.news_for(&world.directory).unwrap_or_default());
+        world.quorum = powers.endorsers(&file, &world.directory).quorum;
+        world.go_to_day(day);
+        let named = world.offer(world.now).endorsements.iter().map(|id| &world.catalog.endorsements()[id]);
+        let is_served = |app: &[Signer]| {
+            endorsing::policy_of(app).require(Subject::Build(OLD), world.now.day(), named.clone()).is_ok()
+        };
+        let are_both_served = is_served(&world.endorsers[..2]) && is_served(&world.endorsers[1..]);
+        match day {
+            0 => {}
+            3 => assert!(are_both_served, "the raised quorum does not serve both"),
+            _ => assert!(are_both_served, "an app refuses the offer"),
+        }
+    }
+}
