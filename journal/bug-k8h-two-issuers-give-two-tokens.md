@@ -1,14 +1,29 @@
-# K8h: two issuers that run at once give an account two tokens
+# K8h: two issuers that ran at once gave an account two tokens
 
-This bug is open. It is older than the fix of [K8f](bug-k8f-the-issuer-waits-for-a-dropped-replica.md), and the documents only warned of it.
+**How it showed.** The issuer is frozen, a second starts from its configuration with an empty disk, and signs for an account. The first thaws, and signs another request of that account.
+So the account could upload twice a day, which broke promise D27 of `promises/`. The bug is older than the fix of [K8f](bug-k8f-the-issuer-waits-for-a-dropped-replica.md).
 
-**How it shows.** The issuer is frozen, a second starts from its configuration with an empty disk, and signs for an account. The first thaws, and signs another request of that account.
-So the account can upload twice a day, which breaks promise D27 of `promises/`. It takes an operator who starts a second issuer, and a caller who can reach both.
+**Cause.** An issuer reads the copies of its register only when it starts, and the keepers (the ledger's replicas and the witnesses) took lines from any process.
 
-**Cause.** An issuer reads the copies of its register only when it starts. Each process appends to a file of its own, and the keepers take lines from any.
+**Fix.** A fencing token. Every request for the register carries the issuer's term. A keeper syncs the highest term that it has seen before it answers, and refuses lower ones. So reading at a start is what takes over.
+Every set that can hold a line shares a good disk with the set that a starting issuer reads, so either the new issuer reads the line or the old one cannot answer it. `issuer/src/copies.rs` has the argument.
 
-**What a fix would take.** A fence. An issuer that starts would first write a rising epoch to most of the replicas and three witnesses, and only then read them. Those would refuse the lines of a lower epoch.
-Every set that can hold a line meets that one, so either the new issuer reads the line or the old one cannot answer. That changes the routes and the disks of both kinds of keeper, and was not tried for lack of time.
-Having each issuer look for the other's lines is not enough: one may be answered by the replicas while the other is answered by the witnesses.
+A term is the time and some random bytes, but safety does not rest on the clock. An issuer that is refused while it starts takes a higher term and reads everything again. It believes one replica or two witnesses, so a witness that lies cannot keep it from starting.
+Once it has started it never raises its term. When a replica and two witnesses have refused it, it is shut out: phones are told to try later, it is not ready, and `tally status` says why.
 
-**Test.** `issuing::known_issue_k8h_an_issuer_that_was_replaced_while_it_was_frozen_gives_no_second_token`, in `commands`, is expected to fail.
+"The last to read may write", with no order, would not do. An issuer must later take over a keeper that was down at its start, and the replaced issuer could take a keeper back in the same way.
+
+**Tests.** In `issuing::` of `commands`:
+- `an_issuer_that_was_replaced_while_it_was_frozen_gives_no_second_token` was the known issue's test. That waited for a 409 from the thawed issuer, which cannot know the account. It now demands no signature until `tally status` names the cause, and the 409 after a restart.
+- `a_replaced_issuer_stays_shut_out_though_a_minority_of_the_keepers_forget_its_successor`
+- `of_two_issuers_that_start_at_once_one_serves_and_no_account_gets_two_tokens`
+- `an_issuer_takes_over_from_one_whose_clock_was_far_ahead`
+
+The planted bug `replaced-issuer-is-admitted` gives every issuer the same term. With it the first three fail with "a second token". All of `issuing::` passes without it, as do 20 seeds of the simulator's round `issuer-power-cuts`.
+
+**Cost.**
+- The routes under `/v1/registers` need `?term=`, and each keeper has a file `issuer/term`, which it replaces at each start of an issuer. A keeper that cannot write, as when its disk is full, can no longer be read at a start.
+- An issuer that is started by mistake shuts out the one that serves, until that is restarted.
+- If an issuer dies while it starts, and the next starts with an earlier clock while the only keeper that heard the first is down, that keeper refuses it until its next restart. The issuer logs that, and goes on with the others.
+- A thawed issuer may write down a request before it learns that it is shut out. It never signs it. But if that line is read at a later start, the account has two requests on file, and a repeat of the signed one is refused too, as with any unanswered line that turns up late.
+- A keeper's lost disk counts as good again only once the newest issuer has refilled it. A replaced issuer that hears from no keeper that remembers its successor is beyond the faults that the register bears.

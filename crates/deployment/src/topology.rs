@@ -282,7 +282,7 @@ fn check_counts(nodes: &[Node]) -> Result<()> {
     ensure!(witnesses == WITNESSES, "there must be {WITNESSES} witnesses, not {witnesses}");
     ensure!(REPLICA_COUNTS.contains(&ledgers), "the ledger needs 3 or 5 replicas, not {ledgers}");
     ensure!(count(Role::Front) > 0, "there must be at least one front");
-    ensure!(count(Role::Issuer) <= 1, "two issuers would give each account two tokens; keep one");
+    ensure!(count(Role::Issuer) <= 1, "of two issuers one would shut the other out; keep one");
     ensure!(count(Role::Aggregator) > 0, "there must be at least one group of aggregators");
     for group in nodes.iter().filter_map(|node| node.group) {
         let replicas = nodes.iter().filter(|node| node.group == Some(group)).count();

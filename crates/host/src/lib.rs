@@ -20,6 +20,6 @@ pub use logging::init_logging;
 pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};
 pub use process::shutdown_signal;
-pub use registers::{RegisterName, Registers};
+pub use registers::{RegisterName, Registers, Term};
 pub use seed::Seed;
 pub use steady::{ClockReading, SteadyClock, describe_offset};

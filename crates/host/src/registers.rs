@@ -15,10 +15,16 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::create_folder;
+use crate::{Seed, create_folder, real_ms, remove_unfinished, replace_file};
 
 /// A record and its checksum. The size divides that of a sector.
 const LINE_BYTES: usize = Registers::RECORD_BYTES + 2;
+/// Holds the highest [`Term`] that was admitted, as one line.
+const TERM_FILE: &str = "term";
+
+/// A fencing token, which ranks the issuer's processes: a number, and then random bytes, so that no two are equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Term([u8; Registers::RECORD_BYTES]);
 
 /// Names one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +40,7 @@ pub struct Registers {
     folder: PathBuf,
     /// How much of each file is whole, and synced.
     lengths: Mutex<BTreeMap<RegisterName, u64>>,
+    term: Mutex<Term>,
 }
 
 impl Registers {
@@ -59,7 +66,24 @@ impl Registers {
             lengths.insert(name, length);
         }
         File::open(folder)?.sync_all()?;
-        Ok(Self { folder: folder.into(), lengths: lengths.into() })
+        // A term that is damaged is lost, as lines are, and the issuer gives it again.
+        let line = fs::read(folder.join(TERM_FILE)).unwrap_or_default();
+        let term = Self::records(&line).next().copied().map(Term).unwrap_or_default();
+        Ok(Self { folder: folder.into(), lengths: lengths.into(), term: term.into() })
+    }
+
+    /// Refuses `term` if a higher one was ever admitted, and returns that. An admission outlives a power cut.
+    pub fn admit(&self, term: Term) -> io::Result<Result<(), Term>> {
+        let mut highest = self.term.lock().expect("no holder panics");
+        if term < *highest {
+            return Ok(Err(*highest));
+        }
+        if term > *highest {
+            remove_unfinished(&self.folder).map_err(io::Error::other)?;
+            replace_file(self.folder.join(TERM_FILE), &Self::line(&term.0)).map_err(io::Error::other)?;
+            *highest = term;
+        }
+        Ok(Ok(()))
     }
 
     /// The line that holds `record`.
@@ -139,6 +163,36 @@ impl Registers {
     }
 }
 
+impl Term {
+    /// The code of a keeper's refusal of a term. Its detail is the higher one.
+    pub const SUPERSEDED: &str = "superseded";
+
+    /// A new term above this one. Its number is at least the time, so that it is nearly always above unknown ones too.
+    pub fn next(self) -> Self {
+        let number = u64::from_be_bytes(*self.0.first_chunk().expect("a term is longer"));
+        let mut bytes = *Seed::generate().bytes().first_chunk().expect("a seed is longer");
+        bytes[..8].copy_from_slice(&number.saturating_add(1).max(real_ms()).to_be_bytes());
+        Self(bytes)
+    }
+
+    /// The reverse of `to_string`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let term = Self(*u128::from_str_radix(text, 16).ok()?.to_be_bytes().last_chunk()?);
+        (term.to_string() == text).then_some(term)
+    }
+
+    /// The term in a URL's query, which is `term=` and nothing but the term.
+    pub fn from_query(query: Option<&str>) -> Option<Self> {
+        Self::parse(query?.strip_prefix("term=")?)
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(to, "{byte:02x}"))
+    }
+}
+
 impl RegisterName {
     /// The reverse of `to_string`.
     pub fn parse(text: &str) -> Option<Self> {
@@ -183,6 +237,17 @@ mod tests {
 
     fn lines(numbers: std::ops::Range<u8>) -> Vec<u8> {
         numbers.flat_map(|number| Registers::line(&[number; Registers::RECORD_BYTES])).collect()
+    }
+
+    #[test]
+    fn a_term_shuts_out_lower_ones_after_reopening_too() {
+        let (folder, old) = (tempfile::tempdir().unwrap(), Term::default().next());
+        let (registers, new) = (Registers::open(folder.path()).unwrap(), old.next());
+        let answers = [old, old, new, old].map(|term| registers.admit(term).unwrap());
+        assert_eq!(answers, [Ok(()), Ok(()), Ok(()), Err(new)]);
+        let registers = Registers::open(folder.path()).unwrap();
+        assert_eq!([old, new].map(|term| registers.admit(term).unwrap()), [Err(new), Ok(())]);
+        assert_eq!(Term::parse(&new.to_string()), Some(new));
     }
 
     #[test]

@@ -7,9 +7,18 @@
 //! So it reads every line that was ever answered, though its own disk, a minority of the replicas' and one witness's are all
 //! old or empty. If all the replicas had the line, the majority that it reads includes one with a good disk. Otherwise three
 //! witnesses had it, and the three that it reads include two of those, of which only one may have forgotten, or lie. A bad
-//! disk counts as good again once an issuer has refilled it, since that issuer had read every such line.
+//! disk counts as good again once the issuer with the highest term has refilled it, since that had read every such line.
 //!
 //! A majority of the replicas would not do for an answer, since two majorities may share only the one that has forgotten.
+//!
+//! **Fence.** Every request carries the issuer's [`Term`]. A keeper puts the highest that it has seen on its disk before it
+//! answers, and refuses all lower ones. So of two issuers, take the one with the lower term, and any line that it answers.
+//! As above, a keeper with a good disk both held that line for it and was read by the other. It did so in that order, or it
+//! would have refused. So the issuer with the higher term knows the line, whichever started first. Listings are refused
+//! too, or a replaced issuer could answer a line because a later one had spread it.
+//!
+//! That holds however terms are chosen. An issuer raises its term only while it starts, and then reads everything again.
+//! So the last to start takes over, and one that is shut out stays so until it is restarted.
 //!
 //! A witness keeps a [tag](crate::tags) after each line, so that it can make none up.
 //!
@@ -19,8 +28,17 @@
 //! | `GET /v1/registers/{name}/{at}` | A page of its lines, from byte `at` |
 //! | `PUT /v1/registers/{name}/{at}` | Answers once those lines are on that replica's disk |
 //! | `DELETE /v1/registers-before/{day}` | Removes the files of earlier runs |
+//!
+//! Each ends in `?term={term}`, and a lower term is answered with 409 and the higher one.
 
-use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    future::pending,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::{
@@ -28,7 +46,7 @@ use futures_util::{
     future::{join_all, select_all},
     stream::FuturesUnordered,
 };
-use host::{RegisterName, Registers};
+use host::{RegisterName, Registers, Term};
 use protocol::{Day, decode};
 use tokio::{
     sync::{Mutex, watch},
@@ -60,6 +78,9 @@ pub struct Copies {
     own: watch::Sender<(u64, Day)>,
     /// Held while lines from another are added to our files.
     taking: Arc<Mutex<()>>,
+    term: watch::Sender<Term>,
+    /// Set once `term` can rise no more.
+    caught_up: OnceLock<()>,
 }
 
 /// The ledger's replicas, or the witnesses.
@@ -77,16 +98,21 @@ struct Keeper {
     prefix: String,
     /// Only for a witness, which may be another party's.
     tags: Option<Tags>,
+    term: watch::Receiver<Term>,
+    /// The highest term for whose sake it has refused us.
+    rival: watch::Sender<Term>,
 }
 
 impl Copies {
     pub fn new(files: Registers, replicas: &Replicas, witnesses: Vec<&WitnessLink>, quorum: usize) -> Self {
-        let ledger = replicas.addresses().iter().map(|at| Keeper::new(replicas.client().clone(), at, None));
+        let term = watch::Sender::new(Term::default().next());
+        let replica = |at: &String| Keeper::new(replicas.client().clone(), at, None, term.subscribe());
+        let ledger = replicas.addresses().iter().map(replica);
         let tags = Tags::new(&witnesses);
         let witness = |link: &WitnessLink| {
             let client =
                 Client::plain().with_token(link.token.clone()).with_response_limit(Registers::PAGE_BYTES);
-            Keeper::new(client, &link.address, Some(tags.clone()))
+            Keeper::new(client, &link.address, Some(tags.clone()), term.subscribe())
         };
         Self {
             files: files.into(),
@@ -94,6 +120,8 @@ impl Copies {
             witnesses: Keepers::new(witnesses.into_iter().map(witness).collect(), quorum),
             own: watch::Sender::new((1, Day(0))),
             taking: Arc::default(),
+            term,
+            caught_up: OnceLock::new(),
         }
     }
 
@@ -119,8 +147,33 @@ impl Copies {
         self.ledger.take_lines() || self.witnesses.take_lines()
     }
 
-    /// Takes what we lack from the others. It fails only if our own disk does.
+    /// Whether another issuer has taken over, so that neither the replicas nor the witnesses will hold our lines again.
+    pub fn is_shut_out(&self) -> bool {
+        let term = *self.term.borrow();
+        self.caught_up.get().is_some() && self.ledger.rival().min(self.witnesses.rival()) > term
+    }
+
+    /// Shuts out every earlier issuer, and takes what we lack from the others. It fails only if our own disk does.
     pub async fn catch_up(&self) -> io::Result<()> {
+        let rival = || self.ledger.rival().max(self.witnesses.rival());
+        loop {
+            let term = *self.term.borrow();
+            let outranked = async {
+                while rival() <= term {
+                    sleep(RETRY_PAUSE).await;
+                }
+            };
+            tokio::select! { read = self.read_all() => read?, () = outranked => {} }
+            if rival() <= term {
+                _ = self.caught_up.set(());
+                return Ok(());
+            }
+            sleep(RETRY_PAUSE).await;
+            self.term.send_replace(rival().next());
+        }
+    }
+
+    async fn read_all(&self) -> io::Result<()> {
         self.read_ledger().await?;
         self.read_witnesses().await
     }
@@ -138,6 +191,9 @@ impl Copies {
                     tracing::warn!("{address} takes no copy of the register: {why:.MAX_QUOTED$}");
                 }
                 keepers.note(index, 0);
+                if self.is_shut_out() {
+                    return pending().await;
+                }
                 sleep(RETRY_PAUSE).await;
             }
         };
@@ -261,6 +317,13 @@ impl Keepers {
         self.is_quorum(&self.held.borrow(), 1)
     }
 
+    /// The highest term that so many of them have named that the rest are no quorum. One witness's word does not count.
+    fn rival(&self) -> Term {
+        let mut terms = Vec::from_iter(self.all.iter().map(|keeper| *keeper.rival.borrow()));
+        terms.sort_unstable();
+        self.quorum.checked_sub(1).and_then(|place| terms.get(place).copied()).unwrap_or_default()
+    }
+
     fn is_quorum(&self, held: &[u64], commit: u64) -> bool {
         held.iter().filter(|held| **held >= commit).count() >= self.quorum
     }
@@ -271,9 +334,10 @@ impl Keepers {
 }
 
 impl Keeper {
-    fn new(client: Client, address: &str, tags: Option<Tags>) -> Self {
+    fn new(client: Client, address: &str, tags: Option<Tags>, term: watch::Receiver<Term>) -> Self {
         let (address, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
-        Self { client, address: address.into(), prefix: prefix.trim_end_matches('/').into(), tags }
+        let (prefix, rival) = (prefix.trim_end_matches('/').into(), watch::Sender::default());
+        Self { client, address: address.into(), prefix, tags, term, rival }
     }
 
     /// How many bytes it keeps for each of ours.
@@ -310,7 +374,15 @@ impl Keeper {
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
-        let path = format!("{}{path}", self.prefix);
-        Ok(self.client.call(method, &self.address, &path, body, CALL_TIMEOUT).await?.ok()?.body)
+        let path = format!("{}{path}?term={}", self.prefix, *self.term.borrow());
+        let answer = self.client.call(method, &self.address, &path, body, CALL_TIMEOUT).await?.ok();
+        if let Err(refusal) = &answer
+            && refusal.code == Term::SUPERSEDED
+            && let Some(term) = Term::parse(&refusal.detail)
+        {
+            self.rival.send_modify(|rival| *rival = term.max(*rival));
+            anyhow::bail!("another issuer has called it, with the higher term {term}");
+        }
+        Ok(answer?.body)
     }
 }

@@ -12,12 +12,13 @@ use axum::{
     Router,
     body::Body,
     extract::{Path, State},
+    http::Uri,
     routing::{delete, get},
 };
-use host::{RegisterName, Registers};
+use host::{RegisterName, Registers, Term};
 use protocol::encode;
 use tokio::{sync::Mutex, task::spawn_blocking};
-use transport::{Problem, read_body};
+use transport::{Problem, StatusCode, read_body};
 
 /// Six times what 40 million accounts need. Whoever has the issuer's token must not be able to fill the disk.
 const MAX_BYTES: u64 = 8 << 30;
@@ -38,20 +39,22 @@ pub(crate) fn router(data_folder: &Folder) -> Router {
         .with_state(Shared { files: Mutex::new((data_folder.join("issuer"), None)).into() })
 }
 
-async fn lengths(State(shared): State<Shared>) -> Result<Vec<u8>, Problem> {
-    shared.on_disk(|registers| Ok(encode(&registers.lengths()))).await
+async fn lengths(State(shared): State<Shared>, uri: Uri) -> Result<Vec<u8>, Problem> {
+    shared.on_disk(&uri, |registers| Ok(encode(&registers.lengths()))).await
 }
 
 async fn read(
     State(shared): State<Shared>,
+    uri: Uri,
     Path((name, at)): Path<(String, u64)>,
 ) -> Result<Vec<u8>, Problem> {
     let name = parse(&name)?;
-    shared.on_disk(move |registers| registers.read(name, at)).await
+    shared.on_disk(&uri, move |registers| registers.read(name, at)).await
 }
 
 async fn append(
     State(shared): State<Shared>,
+    uri: Uri,
     Path((name, at)): Path<(String, u64)>,
     body: Body,
 ) -> Result<(), Problem> {
@@ -63,11 +66,11 @@ async fn append(
         }
         registers.append(name, at, &lines)
     };
-    shared.on_disk(append).await
+    shared.on_disk(&uri, append).await
 }
 
-async fn forget(State(shared): State<Shared>, Path(day): Path<u32>) -> Result<(), Problem> {
-    shared.on_disk(move |registers| registers.forget_before(day)).await
+async fn forget(State(shared): State<Shared>, uri: Uri, Path(day): Path<u32>) -> Result<(), Problem> {
+    shared.on_disk(&uri, move |registers| registers.forget_before(day)).await
 }
 
 fn parse(name: &str) -> Result<RegisterName, Problem> {
@@ -75,11 +78,20 @@ fn parse(name: &str) -> Result<RegisterName, Problem> {
 }
 
 impl Shared {
+    /// Does `work` unless a higher term than the request's has called. No other request comes between the two.
+    ///
     /// The lock goes with the work, so a disk that hangs takes only one thread.
     async fn on_disk<T: Send + 'static>(
         self,
+        uri: &Uri,
         work: impl FnOnce(&Registers) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Problem> {
+        let term = Term::from_query(uri.query());
+        let term = term.ok_or_else(|| Problem::bad_request("malformed", "this needs the issuer's term"))?;
+        let work = move |registers: &Registers| match registers.admit(term)? {
+            Ok(()) => work(registers).map(Ok),
+            Err(higher) => Ok(Err(Problem::new(StatusCode::CONFLICT, Term::SUPERSEDED, higher))),
+        };
         let mut held = self.files.lock_owned().await;
         let working = spawn_blocking(move || match &mut *held {
             (_, Some(registers)) => work(registers),
@@ -87,6 +99,6 @@ impl Shared {
         });
         let unusable =
             |why| Problem::unavailable("register_unusable", format!("the copy of the register: {why}"));
-        working.await.unwrap_or_else(|why| Err(why.into())).map_err(unusable)
+        working.await.unwrap_or_else(|why| Err(why.into())).map_err(unusable)?
     }
 }

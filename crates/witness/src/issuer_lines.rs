@@ -14,9 +14,10 @@ use axum::{
     Router,
     body::Body,
     extract::{Path, State},
+    http::Uri,
     routing::{delete, get},
 };
-use host::{RegisterName, Registers};
+use host::{RegisterName, Registers, Term};
 use tlog::VerifierKey;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{HeaderMap, Problem, StatusCode, read_body};
@@ -45,22 +46,24 @@ pub(crate) fn router(folder: &Folder, log: VerifierKey, own: VerifierKey) -> Rou
         .with_state(Shared { log, own, files: Mutex::new((folder.join("issuer"), None)).into() })
 }
 
-async fn lengths(State(shared): State<Shared>, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
+async fn lengths(State(shared): State<Shared>, uri: Uri, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
     let list = |files: &Registers| postcard::to_stdvec(&files.lengths()).map_err(io::Error::other);
-    shared.for_issuer(&headers)?.on_disk(list).await
+    shared.for_issuer(&headers)?.on_disk(&uri, list).await
 }
 
 async fn read(
     State(shared): State<Shared>,
+    uri: Uri,
     headers: HeaderMap,
     Path((name, at)): Path<(String, u64)>,
 ) -> Result<Vec<u8>, Problem> {
     let (shared, name) = (shared.for_issuer(&headers)?, parse(&name)?);
-    shared.on_disk(move |files| files.read(name, at)).await
+    shared.on_disk(&uri, move |files| files.read(name, at)).await
 }
 
 async fn append(
     State(shared): State<Shared>,
+    uri: Uri,
     headers: HeaderMap,
     Path((name, at)): Path<(String, u64)>,
     body: Body,
@@ -76,15 +79,16 @@ async fn append(
         }
         files.append(name, at, &lines)
     };
-    shared.on_disk(append).await
+    shared.on_disk(&uri, append).await
 }
 
 async fn forget(
     State(shared): State<Shared>,
+    uri: Uri,
     headers: HeaderMap,
     Path(day): Path<u32>,
 ) -> Result<(), Problem> {
-    shared.for_issuer(&headers)?.on_disk(move |files| files.forget_before(day)).await
+    shared.for_issuer(&headers)?.on_disk(&uri, move |files| files.forget_before(day)).await
 }
 
 fn parse(name: &str) -> Result<RegisterName, Problem> {
@@ -98,17 +102,26 @@ impl Shared {
         is_from_the_issuer(headers, &self.log, &self.own).then_some(self).ok_or_else(refusal)
     }
 
+    /// Does `work` unless a higher term than the request's has called. No other request comes between the two.
+    ///
     /// The lock goes with the work, so a disk that hangs takes only one thread.
     async fn on_disk<T: Send + 'static>(
         self,
+        uri: &Uri,
         work: impl FnOnce(&Registers) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Problem> {
+        let term = Term::from_query(uri.query());
+        let term = term.ok_or_else(|| Problem::bad_request("malformed", "this needs the issuer's term"))?;
+        let work = move |files: &Registers| match files.admit(term)? {
+            Ok(()) => work(files).map(Ok),
+            Err(higher) => Ok(Err(Problem::new(StatusCode::CONFLICT, Term::SUPERSEDED, higher))),
+        };
         let mut held = self.files.lock_owned().await;
         let working = spawn_blocking(move || match &mut *held {
             (_, Some(files)) => work(files),
             (folder, unopened) => work(unopened.insert(Registers::open(folder)?)),
         });
         let unusable = |why| Problem::unavailable("disk", format!("the issuer's lines: {why}"));
-        working.await.unwrap_or_else(|why| Err(why.into())).map_err(unusable)
+        working.await.unwrap_or_else(|why| Err(why.into())).map_err(unusable)?
     }
 }

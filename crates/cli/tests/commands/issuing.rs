@@ -17,7 +17,7 @@ use deployment::{
 };
 use fleet::VolatileDisks;
 use futures_util::future::join_all;
-use host::{ClockPlan, RegisterName, Registers, Seed};
+use host::{ClockPlan, RegisterName, Registers, Seed, Term};
 use power_cut::{Survivors, Syncs};
 use protocol::{Day, IssuerKey, LogPosition, RSA_BYTES, RunLength, TokenRequest};
 use tokio::{
@@ -661,36 +661,133 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     assert!(office.ask("ann", DAY, &first).await.is_ok());
 }
 
-/// The issuer freezes, another starts from its configuration, and the first thaws.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a second token")]
-async fn known_issue_k8h_an_issuer_that_was_replaced_while_it_was_frozen_gives_no_second_token() {
+/// A second issuer, with the first one's configuration and an empty disk.
+struct Spare {
+    process: Process,
+    listen: String,
+}
+
+impl Spare {
+    /// It is not started.
+    fn of(office: &Office) -> Self {
+        let (machine, copy) = (office.cluster.deployment().machine("issuer-1"), office.site.path("spare"));
+        assert!(Command::new("cp").arg("-a").args([machine.path(), &copy]).status().unwrap().success());
+        let spare = MachineFolder::at(copy).unwrap();
+        fs::remove_dir_all(spare.data(Role::Issuer)).unwrap();
+        let [listen, listen_status] =
+            [19_001, 19_002].map(|it| format!("{}:{it}", office.site.loopback.address()));
+        let config = read_toml(&spare.config(Role::Issuer)).unwrap();
+        let config = issuer::Config { listen: listen.clone(), listen_status, ..config };
+        fs::write(spare.config(Role::Issuer), toml::to_string(&config).unwrap()).unwrap();
+        Self { process: Process::new(office.issuer().node().clone(), spare, Binaries::beside(TALLY)), listen }
+    }
+
+    async fn signs(&self, office: &Office, account: &str, request: &[u8]) -> bool {
+        let credential = office.cluster.deployment().credential(account).unwrap();
+        let (client, path) = (office.https.clone().with_token(credential), format!("/v1/tokens/{}", DAY.0));
+        let answer = client.call(Method::POST, &self.listen, &path, request.to_vec().into(), PATIENCE).await;
+        answer.is_ok_and(|answer| answer.ok().is_ok())
+    }
+}
+
+/// The issuer freezes, another starts from its configuration, and the first thaws. With `bad_disks`, one replica and one
+/// witness never hear of the second issuer, and one more of each forgets it.
+async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     let office = Office::open().await;
     let (keys, old) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let [absent, forgetful] = [0, 1].map(|place| {
+        let nodes = [Role::Ledger, Role::Witness].map(|it| office.cluster.with_role(it).nth(place).unwrap());
+        if bad_disks { nodes.to_vec() } else { Vec::new() }
+    });
     office.ask("ann", DAY, &first).await.unwrap();
     old.pause();
 
-    let (machine, copy) = (office.cluster.deployment().machine("issuer-1"), office.site.path("spare"));
-    assert!(Command::new("cp").arg("-a").args([machine.path(), &copy]).status().unwrap().success());
-    let spare = MachineFolder::at(copy).unwrap();
-    fs::remove_dir_all(spare.data(Role::Issuer)).unwrap();
-    let [listen, listen_status] =
-        [19_001, 19_002].map(|it| format!("{}:{it}", office.site.loopback.address()));
-    let config = read_toml(&spare.config(Role::Issuer)).unwrap();
-    let config = issuer::Config { listen: listen.clone(), listen_status, ..config };
-    fs::write(spare.config(Role::Issuer), toml::to_string(&config).unwrap()).unwrap();
-    let new = Process::new(old.node().clone(), spare, Binaries::beside(TALLY));
-    new.start().unwrap();
-    let credential = office.cluster.deployment().credential("zoe").unwrap();
-    let (client, path) = (office.https.clone().with_token(credential), format!("/v1/tokens/{}", DAY.0));
-    until(async || {
-        client.call(Method::POST, &listen, &path, first.clone().into(), PATIENCE).await.ok()?.ok().ok()
-    })
-    .await;
+    absent.iter().for_each(|node| node.kill());
+    let new = Spare::of(&office);
+    new.process.start().unwrap();
+    until(async || new.signs(&office, "zoe", &first).await.then_some(())).await;
+    if bad_disks {
+        new.process.kill();
+    }
+    for node in &forgetful {
+        node.kill();
+        fs::remove_dir_all(node.data_folder().join("issuer")).unwrap();
+    }
+    absent.iter().chain(&forgetful).for_each(|node| node.start().unwrap());
 
     old.resume();
+    let credential = office.cluster.deployment().credential("zoe").unwrap();
+    until(async || {
+        let said =
+            office.site.run("status").err().filter(|said| said.contains("another issuer has taken over"));
+        let answer = office.post(credential.clone(), DAY, second.clone()).await;
+        assert!(matches!(answer, Err(0 | 503)), "a second token");
+        said
+    })
+    .await;
+    until_answers(old.node(), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
+    if !bad_disks {
+        until(async || new.signs(&office, "max", &first).await.then_some(())).await;
+    }
+
+    // A restart takes the register back.
+    old.restart().unwrap();
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert!(office.ask("eve", DAY, &first).await.is_ok());
+    assert!(!new.signs(&office, "eve", &second).await, "a second token");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_that_was_replaced_while_it_was_frozen_gives_no_second_token() {
+    an_issuer_is_replaced_while_it_is_frozen(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_issuer_stays_shut_out_though_a_minority_of_the_keepers_forget_its_successor() {
+    an_issuer_is_replaced_while_it_is_frozen(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_issuers_that_start_at_once_one_serves_and_no_account_gets_two_tokens() {
+    let office = Office::open().await;
+    let keys = office.keys().await;
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    office.issuer().kill();
+    let (spare, office) = (Spare::of(&office), &office);
+    [office.issuer(), &spare.process].iter().for_each(|issuer| issuer.start().unwrap());
+    let (accounts, served) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let ask_both = async |_| {
+        let account = accounts.fetch_add(1, Relaxed).to_string();
+        let credential = office.cluster.deployment().credential(&account).unwrap();
+        let (one, other) =
+            tokio::join!(office.post(credential, DAY, first.clone()), spare.signs(office, &account, &second));
+        assert!(!(one.is_ok() && other), "a second token");
+        served.fetch_add(usize::from(one.is_ok() || other), Relaxed);
+    };
+    until(async || {
+        join_all((0..8).map(ask_both)).await;
+        (served.load(Relaxed) >= 16).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_takes_over_from_one_whose_clock_was_far_ahead() {
+    let office = Office::open().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    // The ledger knows nothing of the first of these terms, and the witnesses nothing of the second.
+    for (role, digit) in [(Role::Witness, "1"), (Role::Ledger, "2")] {
+        office.issuer().kill();
+        for keeper in office.cluster.with_role(role) {
+            keeper.kill();
+            let files = Registers::open(&keeper.data_folder().join("issuer")).unwrap();
+            files.admit(Term::parse(&digit.repeat(28)).unwrap()).unwrap().unwrap();
+            keeper.start().unwrap();
+        }
+        office.issuer().start().unwrap();
+        assert!(office.ask(digit, DAY, &first).await.is_ok());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
