@@ -1,6 +1,12 @@
 //! A server on real sockets, against rustls's and hyper's own clients.
 
-use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    future::pending,
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -94,11 +100,15 @@ impl Server {
     }
 
     async fn connect(&self, groups: &[&'static dyn SupportedKxGroup]) -> TlsStream<TcpStream> {
+        self.try_connect(groups).await.unwrap()
+    }
+
+    async fn try_connect(
+        &self,
+        groups: &[&'static dyn SupportedKxGroup],
+    ) -> io::Result<TlsStream<TcpStream>> {
         let socket = TcpStream::connect(&self.address).await.unwrap();
-        TlsConnector::from(self.client(groups))
-            .connect("localhost".try_into().unwrap(), socket)
-            .await
-            .unwrap()
+        TlsConnector::from(self.client(groups)).connect("localhost".try_into().unwrap(), socket).await
     }
 
     /// A client that does only as it is told, and lets `window` bytes of each answer through.
@@ -183,15 +193,30 @@ async fn a_clients_first_choice_of_key_exchange_is_taken_without_another_round_t
     }
 }
 
+/// A thread with 192 tasks that falls behind closes new connections unanswered, and those callers dial again. Sixty are too few
+/// for that. A handshake that is given the wrong keys fails in another way, which is never excused.
 #[tokio::test]
 async fn handshakes_that_come_together_each_get_their_own_keys() {
-    let server = Server::start().await;
-    let echo = async |number: usize| {
-        let (sender, _) = multiplex(server.connect(&[[X25519, X25519MLKEM768][number % 2]]).await).await;
-        post(sender, "/", number.to_string()).await
-    };
-    for (number, answer) in join_all((0..200).map(echo)).await.into_iter().enumerate() {
-        assert_eq!(answer, number.to_string());
+    for (callers, may_be_shed) in [(60, false), (200, true)] {
+        let server = Server::start().await;
+        let echo = async |number: usize| {
+            let stream = loop {
+                match server.try_connect(&[[X25519, X25519MLKEM768][number % 2]]).await {
+                    Err(error)
+                        if may_be_shed
+                            && matches!(
+                                error.kind(),
+                                ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset
+                            ) => {}
+                    outcome => break outcome.unwrap(),
+                }
+            };
+            post(multiplex(stream).await.0, "/", number.to_string()).await
+        };
+        let answers = timeout(PATIENCE, join_all((0..callers).map(echo))).await.unwrap();
+        for (number, answer) in answers.into_iter().enumerate() {
+            assert_eq!(answer, number.to_string());
+        }
     }
 }
 

@@ -1,0 +1,12 @@
+# T7: a test of handshakes failed whenever the server shed load
+
+**How it showed.** On a busy machine, `handshakes_that_come_together_each_get_their_own_keys` in `serving` failed with "tls handshake eof". With three copies on two cores, it failed in 11 runs of 60.
+
+**Cause.** The test was wrong. It opens 200 connections at once, and a thread with 192 tasks that falls behind closes new ones unanswered, as it is meant to.
+
+**Fix.** The 200 callers now dial again if their connection is closed. Wrong keys still fail the test, because they show as a record that cannot be decrypted.
+So that redialling hides no dropped handshake, the test first opens 60 connections, which are too few to be shed, and allows no failure there.
+
+**Test.** The same test, run in the same way, passed 240 times in 240.
+
+**Cost.** None.
