@@ -156,11 +156,15 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G4: a job's validity depended on the machine's logarithm](bug-g4-validity-depended-on-the-logarithm.md)
 - [G4b: a job on the edge of its check could still be offered](bug-g4b-a-job-on-the-edge-was-offered.md)
 - [G5, K21: one endorser could fill the log, and past 1 GiB no front could start](bug-g5-one-endorser-could-fill-the-log.md)
+- [G5b: callers with a token could have any number of blobs in flight](bug-g5b-callers-with-a-token-held-any-number-of-blobs.md)
 - [G6, K19: a restored ledger signed a second checkpoint of the same size](bug-g6-a-restored-ledger-signed-twice.md)
 - [G6b: a refilled ledger could not go on with three witnesses](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md)
 - [G6c: two backups that were restored in turn split the witnesses](bug-g6c-two-backups-split-the-witnesses.md)
+- [G6d: two ledgers with one key could split the witnesses for good](bug-g6d-two-ledgers-split-the-witnesses.md)
 - [G6e: a backup's unsigned end stopped the ledger, once another entry had been signed in its place](bug-g6e-a-backups-end-against-a-signed-entry.md)
 - [G6f: one lying witness could keep a restarted ledger shut](bug-g6f-a-lying-witness-kept-the-ledger-shut.md)
+- [G6g: a lying witness could keep a new leader bidding](bug-g6g-a-liar-kept-the-ledger-bidding.md)
+- [G6h: two votes that outlive their entries stop the ledger](bug-g6h-votes-that-outlive-their-entries.md)
 - [G7: the audit passed a log with withheld entries if no witness answered](bug-g7-silent-witnesses-passed-an-audit.md)
 - [G8: replacing an endorser made an honest log fail every audit](bug-g8-a-replaced-endorser-failed-the-past.md)
 - [G9: a later job crowded out a renewal](bug-g9-a-later-job-crowded-out-a-renewal.md)
@@ -177,11 +181,15 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1d: a lying front could hide a release's marks](bug-h1d-a-front-hid-the-marks.md)
 - [H1e: a release that had only just come out was shown without its marks](bug-h1e-marks-from-an-earlier-list.md)
 - [H1f: a job with a new name took an outage for the whole fleet](bug-h1f-a-new-name-hid-an-outage.md)
+- [H1g: an outage of a young or growing fleet stopped being marked](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md)
+- [H1h: the console did not show that a job goes by a smaller fleet](bug-h1h-the-console-hid-a-smaller-fleet.md)
+- [H1i: phones that all came in one hour were not missed](bug-h1i-a-pile-was-no-evidence.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
 - [H6: a weekly rate's interval was too narrow](bug-h6-weekly-intervals-too-narrow.md)
 - [H8: a new model's warnings were counted under the old model's version](bug-h8-a-new-model-under-the-old-version.md)
+- [H8b: a phone that could not name its model passed for one that saw nothing](bug-h8b-a-phone-that-recorded-nothing.md)
 - [H9, K12: a stale view fitted two budgets into 26 days](bug-h9-a-stale-view-ages-charges-early.md)
 - [H10: a damaged file stopped the SDK, and a missing one reset its protection](bug-h10-a-damaged-or-missing-file.md)
 - [H11: a slow server held a check-in without end](bug-h11-a-slow-server-held-a-check-in.md)
@@ -191,8 +199,11 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H12d: a front could hide the caveat `outgrown` from a reader who knew the wider schema](bug-h12d-a-front-hid-outgrown.md)
 - [H12e: old apps were left out of a count, with no mark](bug-h12e-old-apps-left-out-unmarked.md)
 - [H12f: the share of phones with a new version read 100%](bug-h12f-every-phone-seemed-updated.md)
+- [H12g: a reader with an old schema took the front's word that a job cut nothing](bug-h12g-an-old-schema-on-both-sides.md)
+- [H12h: a cohort lacked the old apps, with no mark](bug-h12h-a-cohort-lacked-old-apps.md)
 - [H13: rows whose group was NULL vanished](bug-h13-null-groups-vanished.md)
 - [H13b: the console's totals left out new values](bug-h13b-a-sum-that-lacked-new-values.md)
+- [H13c: a sum over a `CASE` was never marked as outgrown](bug-h13c-a-case-was-never-outgrown.md)
 - [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
 - [H14b: a rate chose the cohorts for which a count was kept](bug-h14b-a-rate-chose-the-cohorts-of-a-count.md)
 - [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
@@ -211,6 +222,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K2b: a leader that was cut off from the witnesses stopped its group](bug-k2b-a-leader-cut-off-from-the-witnesses.md)
 - [K2c: two running copies of a group could release a short hour](bug-k2c-two-running-twins.md)
 - [K2d: a copy that was shut out could still close the other copy's keys](bug-k2d-a-shut-out-copy-closed-the-others-keys.md)
+- [K2e: a close that arrived late left acknowledged uploads out of a release](bug-k2e-a-late-close-left-uploads-out.md)
+- [K2f: batches that were never committed could hide a rollback](bug-k2f-uncommitted-batches-hid-a-rollback.md)
+- [K2g: a copy that was shut out still gave new keys](bug-k2g-a-shut-out-copy-gave-new-keys.md)
 - [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
 - [K3b: a host that swapped two states had today's counts given to a retired chip](bug-k3b-a-swapped-state-gave-a-partial.md)
 - [K3c: after 45 days, a restart needed the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md)
@@ -220,6 +234,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K4b: a folder that was restored from a backup gave a running job a second budget](bug-k4b-a-restored-folder-gave-a-second-budget.md)
 - [K4d: a folder that had been closed stayed locked while the app started a child process](bug-k4d-a-closed-folder-stayed-locked.md)
 - [K4e: without times of creation, as on Android, many restored folders were not noticed](bug-k4e-android-missed-most-restores.md)
+- [K4f: without times of creation, a change of owner, mode or label looked like a restore](bug-k4f-a-relabel-looked-like-a-restore.md)
+- [K4g: a backup that caught a stamp while it was full was believed](bug-k4g-a-backup-could-catch-a-full-stamp.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
@@ -229,7 +245,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8c: the issuer waited for a machine that had been declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md)
 - [K8d: the issuer gave no tokens while the ledger was down](bug-k8d-no-tokens-while-the-ledger-was-down.md)
 - [K8e: one lying witness could get an account a second token, or keep the issuer from starting](bug-k8e-a-lying-witness-misled-the-issuer.md)
-- [K8f: after a power cut, the issuer waits for a replica that the ledger has dropped](bug-k8f-the-issuer-waits-for-a-dropped-replica.md)
+- [K8f: after a power cut, the issuer waited for a replica that the ledger had dropped](bug-k8f-the-issuer-waits-for-a-dropped-replica.md)
+- [K8g: one witness could fill the issuer's log](bug-k8g-a-witness-filled-the-issuers-log.md)
+- [K8h: two issuers that ran at once gave an account two tokens](bug-k8h-two-issuers-give-two-tokens.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
@@ -237,24 +255,36 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K15: a sealing key that was proposed two days late held up a follower](bug-k15-a-late-sealing-key.md)
 - [K17: a job that was created in an hour's last minute was short in its first hour](bug-k17-a-short-first-hour.md)
 - [K17b: a job that came late in the hour after midnight was not marked](bug-k17b-late-in-the-hour-after-midnight.md)
+- [K17c: a job that came late after midnight was not marked until an hour had closed](bug-k17c-a-late-job-before-the-days-first-close.md)
 - [K18: a loss of the ledger's disks undid drains, retirements and revocations](bug-k18-withdrawals-were-not-logged.md)
 - [K20b: a stall in the middle of a step showed how long its work took](bug-k20b-a-stall-showed-the-work.md)
+- [K20c: a stall showed whether a check-in had warnings to write](bug-k20c-a-stall-showed-a-write.md)
+- [K20d: a stalled disk can show that a row was being written as a task began](bug-k20d-a-stalled-disk-shows-a-write.md)
+- [K20e: after a task on a full disk, no row was kept](bug-k20e-a-task-on-a-full-disk-stopped-recording.md)
+- [K20f: a flush from within a request hung for ever](bug-k20f-a-flush-could-hang.md)
 - [K22: one witness that lost its disk could hide a rollback](bug-k22-one-forgetful-witness-hid-a-rollback.md)
+- [K22b: two witnesses that lost their disks could hide a rollback](bug-k22b-two-empty-registers-hid-a-rollback.md)
+- [K22c: a short rollback goes unseen if no witness can show it](bug-k22c-no-witness-remembers.md)
 - [K23: a release was called lost, and then came](bug-k23-lost-and-then-served.md)
 - [K23b: the judges excused a release that was merely stuck](bug-k23b-the-judges-excused-a-stuck-release.md)
 - [K23c: a front that started did not always give the ledger its releases back](bug-k23c-a-front-kept-its-copies-to-itself.md)
+- [K23d: a front that was frozen while the ledger lost its disks gave nothing back](bug-k23d-a-frozen-front-gave-nothing-back.md)
 - [M2: a machine that was declared lost came back on its old disk, and counted](bug-m2-a-lost-machine-came-back.md)
 - [M4: five machines reported a loss with only two bad disks](bug-m4-a-replacement-still-counted-as-lost.md)
 - [N1: the measured share of answers held back was wrong in both directions](bug-n1-held-back-mismeasured.md)
 - [N1b: in a wave, phones held back a third of a job's answers, and nothing warned of it](bug-n1b-a-wave-was-held-back-unmarked.md)
 - [N1c: phones held back from a job with noise for the worst case, with no mark](bug-n1c-other-jobs-used-up-the-limit.md)
 - [N1d: phones held back after a long release, with no mark](bug-n1d-the-dear-end-of-a-long-release.md)
+- [N1e: a clock on the other side of midnight made phones hold back, with no mark](bug-n1e-a-clock-across-midnight.md)
+- [N1f: the margin of the measured share held back was not true](bug-n1f-the-margin-of-the-share-held-back.md)
 - [N2: the console showed equal models as different](bug-n2-equal-models-looked-different.md)
 - [N3: the plan said that bounds cut nothing when they cut a third](bug-n3-plan-missed-what-bounds-cut.md)
 - [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
 - [N5b: a stranger could make TallyUploadsLate page](bug-n5b-a-stranger-could-page-for-late-uploads.md)
 - [N5c: a stranger could silence TallyUploadsLate](bug-n5c-copies-could-hide-late-uploads.md)
+- [N5d: a replica that replayed its log silenced TallyUploadsLate](bug-n5d-a-replay-hid-late-uploads.md)
+- [N5e: a replay in a group that takes no uploads silenced TallyUploadsLate](bug-n5e-a-replay-in-an-idle-group-hid-late-uploads.md)
 - [N6: a company's certificate that named any IP address stopped uploads](bug-n6-a-certificate-that-names-an-address.md)
 - [N7: the console did not say which releases were partial](bug-n7-partial-releases-unmarked.md)
 - [N8: the console showed an old job's numbers under a new job's question](bug-n8-old-numbers-under-a-new-question.md)
@@ -273,14 +303,22 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md)
 - [O4b: two drains from two copies of `admin/` drained every group](bug-o4b-two-drains-from-two-folders.md)
 - [O4c: two copies of `admin/` could make two groups with one number](bug-o4c-two-groups-with-one-number.md)
+- [O4d: a group's number was given again after the directory was lost](bug-o4d-a-lost-directory-forgot-a-groups-number.md)
 - [O5: a running chip's endorsements lapsed unseen](bug-o5-a-chips-endorsements-lapsed-unseen.md)
 - [O6: installing a new aggregator stopped the deployment at its next start](bug-o6-installed-build-stops-the-start.md)
 - [O6b: a replica that had lost its disk ran the installed build](bug-o6b-an-empty-replica-ran-the-installed-build.md)
 - [O7: rotating the roles' tokens undid a machine's settings](bug-o7-rotation-undoes-settings.md)
 - [O7b: an old copy of the issuer's folder brought a leaked seed back](bug-o7b-a-leaked-seed-came-back.md)
 - [O7c: a replaced issuer honoured the trial credentials again](bug-o7c-old-credentials-came-back.md)
+- [O7d: a power that was taken out on a machine came back with an old file](bug-o7d-a-power-that-was-taken-out-came-back.md)
 - [O7e: trial accounts that had never run counted as the newest](bug-o7e-trial-accounts-that-never-ran-came-back.md)
 - [O7f: a stale read could make a replaced seed the newest](bug-o7f-a-stale-read-revived-a-seed.md)
+- [O7g: a lost directory forgot which of the issuer's settings were replaced](bug-o7g-a-lost-directory-forgot-what-was-replaced.md)
+- [O7h: a run that was on offer got a second key after the directory was lost](bug-o7h-a-lost-directory-gave-a-run-a-second-key.md)
+- [O7i: a broken front that hung up early could fill the log with revocations](bug-o7i-a-front-that-hung-up-could-fill-the-log.md)
+- [O7j: a file from before `revision` was raised lost every power](bug-o7j-an-old-revision-lost-every-power.md)
+- [O7k: an old file lowers the quorum of endorsers again (open)](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md)
+- [O7l: a power came back at the very revision that took it out](bug-o7l-a-power-came-back-at-the-revision-that-took-it-out.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -293,6 +331,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O17: `tally upgrade` ignored `TALLY_TOKEN`](bug-o17-upgrade-ignores-the-token.md)
 - [O18: `tally upgrade` logged any file, and waited without end](bug-o18-upgrade-to-any-file.md)
 - [O18b: `tally upgrade` logged a program that was no aggregator](bug-o18b-upgrade-to-any-program.md)
+- [O18c: `tally init` took any program for the aggregator](bug-o18c-init-with-any-program.md)
 - [O19: a front with an empty, full disk did not start](bug-o19-a-front-on-a-full-disk.md)
 - [O20: `tally status` passed while a witness or the only front could not write](bug-o20-a-disk-that-fails-unseen.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
@@ -308,9 +347,12 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R4b: a restart just as another machine's disk began to hang stopped the group](bug-r4b-a-restart-beside-a-hung-disk.md)
 - [R4c: one very slow disk made every cold start fail](bug-r4c-a-slow-disk-stopped-every-cold-start.md)
 - [R4d: a machine whose disk hangs could not be told that another was lost](bug-r4d-a-hung-disk-never-heard-of-a-loss.md)
+- [R4e: of two machines whose disks hang, one was never asked for its report](bug-r4e-a-hung-machine-was-never-asked.md)
+- [R4f: the issuer's hung disk went unnoticed, and `tally status` blamed the network for others](bug-r4f-the-issuers-hung-disk-went-unnoticed.md)
 - [R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
 - [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
+- [R8b: the test of two clones' disks failed one time in four](bug-r8b-the-test-of-two-clones-raced.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [T1: after a long stall the keyring was too large to pass on](bug-t1-keyring-grew-during-a-stall.md)
@@ -318,12 +360,14 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [T4: a group that waited for its chips' endorsers filled its leader's disk](bug-t4-a-waiting-group-filled-its-disk.md)
 - [T5, R9: the simulator did not always repeat](bug-t5-the-simulator-did-not-repeat.md)
 - [T6: a test's backup raced the replica that it copied](bug-t6-a-tests-backup-raced-the-replica.md)
+- [T7: a test of handshakes failed whenever the server shed load](bug-t7-a-test-took-shedding-for-a-fault.md)
 - [U1: an endorser built and signed another commit than the one that it reviewed](bug-u1-another-commit-endorsed.md)
 - [U3: the issuer's next key tied uploads to accounts](bug-u3-an-issuer-key-as-a-cookie.md)
 - [U4: a front could cut short the relay's hold on an offer](bug-u4-the-hold-on-an-offer.md)
 - [U4b: the operator could thin the crowd that reads an offer, by making the relay shed load](bug-u4b-shedding-thinned-an-offers-crowd.md)
 - [U5: another job's numbers passed for those of the job that was asked for](bug-u5-another-jobs-numbers.md)
 - [U5b: a lying front got a namesake's rows into an export](bug-u5b-a-namesakes-hours-called-missed.md)
+- [U5c: a front could log another job than an engineer wrote](bug-u5c-a-front-logged-another-job.md)
 - [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
 - [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
 - [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)
@@ -332,6 +376,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U9b: an endorser's build obeyed settings that appeared after the check](bug-u9b-settings-that-appeared-later.md)
 - [U9c: an endorser's build obeyed settings behind a link that a stranger could swap](bug-u9c-a-link-in-a-shared-folder.md)
 - [U10: a withdrawn build could forge past releases for ever](bug-u10-a-withdrawn-build-forged-past-releases.md)
+- [U10b: any build that was once endorsed could forge a release for the command line](bug-u10b-any-endorsed-build-forged-an-uncharged-release.md)
 - [U11: a stalling issuer chose the moment of an account's upload](bug-u11-a-stalling-issuer.md)
 - [V3: with two of five replicas gone, every restart stopped the group](bug-v3-two-of-five-gone.md)
 - [V4, K9: a leader that could not do its work kept leading](bug-v4-a-leader-that-could-not-work.md)
@@ -342,6 +387,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)
 - [X2: a stranger could use up a relay's or a front's memory](bug-x2-untaken-answers.md)
+- [X2b: strangers who asked for large blobs together grew a front by over a gigabyte](bug-x2b-strangers-loaded-many-large-blobs.md)
+- [X2c: strangers who asked for made-up blobs kept phones from a model](bug-x2c-strangers-kept-phones-from-a-model.md)
 - [X3, U2: a lying front showed invented numbers through `tally console`](bug-x3-invented-numbers-in-the-local-console.md)
 - [X3b: a lying front could invent the share that phones held back](bug-x3b-an-invented-share-held-back.md)
 - [X4: listing a job's releases froze the front for phones](bug-x4-a-slow-reader-of-the-mirror.md)
@@ -356,6 +403,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [X12: one job's notes stopped the engineers' API](bug-x12-notes-that-stopped-the-api.md)
 - [X15: eight requests from strangers blocked all sign-ins](bug-x15-strangers-block-sign-in.md)
 - [X15b: one stranger could fill the queue for signing in](bug-x15b-one-stranger-filled-the-queue-for-sign-in.md)
+- [X15c: strangers at many addresses could fill the queue for signing in](bug-x15c-many-strangers-filled-the-queue-for-sign-in.md)
+- [X15d: a provider that demands a client secret could no longer be used](bug-x15d-a-provider-that-demands-a-secret-was-shut-out.md)
 - [X16: `tally console` did not try the next front](bug-x16-console-stays-with-one-front.md)
 - [Y1: through `tally console`, a front got the user's tokens for another application](bug-y1-tokens-for-another-application.md)
 - [Y2: the console's link held a lasting token](bug-y2-lasting-token-in-the-link.md)
@@ -369,3 +418,4 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [Z2b: the judge faulted a true `closed` from a key that had come back](bug-z2b-the-judge-faulted-a-key-that-came-back.md)
 - [Z3: four sentences in the documents were false](bug-z3-four-false-sentences.md)
 - [Z4: words that were false](bug-z4-words-that-were-false.md)
+- [Z5: the judge believed a phone that said it had held back](bug-z5-the-judge-believed-what-phones-held-back.md)

@@ -10,3 +10,7 @@ So that redialling hides no dropped handshake, the test first opens 60 connectio
 **Test.** The same test, run in the same way, passed 240 times in 240.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second reading found the test as strict about keys. It is weaker in one way: a fault that drops handshakes only when more than 60 come together would now pass for shedding.

@@ -370,11 +370,13 @@ mod tests {
     #[test]
     fn a_fleet_may_shrink_slowly_and_piled_up_uploads_do_not_become_its_size() {
         assert_eq!(marked_days(&busier_by_day(|day| 0.997_f64.powi(day as i32))), [0; 0]);
-        // Witnessed time stands still for a day, twice.
-        let mut uploads = busier_by_day(|_| 1.0);
-        for day in [10, 12] {
-            stand_still(&mut uploads, 24 * day - 1, 24 * day + 24);
+        // Witnessed time stands still for a day, twice. Uploads pile up if it stops and resumes at midday.
+        for (from, until) in [(23, 48), (12, 36)] {
+            let mut uploads = busier_by_day(|_| 1.0);
+            for day in [9, 11] {
+                stand_still(&mut uploads, 24 * day + from, 24 * day + until);
+            }
+            assert!(marked_days(&uploads).last() < Some(&16));
         }
-        assert!(marked_days(&uploads).last() < Some(&16));
     }
 }
