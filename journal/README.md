@@ -353,6 +353,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
 - [R8b: the test of two clones' disks failed one time in four](bug-r8b-the-test-of-two-clones-raced.md)
+- [R8c: after a wipe and a slow clock, one old disk made the loss be reported again](bug-r8c-a-wipe-was-reported-twice.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [T1: after a long stall the keyring was too large to pass on](bug-t1-keyring-grew-during-a-stall.md)

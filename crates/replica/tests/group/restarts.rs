@@ -340,9 +340,16 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         let acknowledged = group.acknowledged.lock().unwrap().clone();
         for machine in 0..3 {
             assert!(group.read(machine, |it| it.lacks(&acknowledged)).await.is_empty());
-            // The state is told that only what came before its recovery is missing, which it has dealt with already.
             let loss = group.read(machine, |it| it.losses().pop().flatten()).await;
-            assert!(matches!(loss, Some(Loss::UpTo(newest)) if newest.number < recovery.number), "{loss:?}");
+            if is_wiped {
+                assert_eq!(loss, None, "the start on empty disks has reported it");
+            } else {
+                // The state is told that only what came before its recovery is missing, which it has dealt with already.
+                assert!(
+                    matches!(loss, Some(Loss::UpTo(newest)) if newest.number < recovery.number),
+                    "{loss:?}"
+                );
+            }
         }
     }
 }

@@ -199,6 +199,34 @@ fn f13_a_generation_that_a_wrong_clock_numbered_too_low_is_not_taken_for_an_old_
     }
 }
 
+/// A backup is restored on hosts whose clocks are behind, and the loss is reported. In the next hour, with the clocks right
+/// again, one disk of the abandoned history turns up at a cold start.
+#[test]
+#[should_panic(expected = "one old disk cost a second hour")]
+fn known_issue_r8d_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery() {
+    let (mut world, [mut abandoned], job) = World::collecting(job(DENSE));
+    let mut restored = [abandoned.copy()];
+    let too_low = abandoned.copy().cold_start_with(None);
+    let last = abandoned.cold_start_with(None);
+    abandoned.catch_up(&mut world);
+    abandoned.save(&world, 0, &[(0, 1)]);
+
+    restored[0].state.cold_started(too_low, None);
+    restored[0].hear(vec![abandoned.state.watermark()]);
+    restored[0].close(&mut world);
+    world.catalog.witness(slot(1).time());
+    restored[0].follow(&world);
+    restored[0].save(&world, 1, &[(0, 2)]);
+
+    restored[0].cold_start_with(Some(Loss::UpTo(last)));
+    restored[0].catch_up(&mut world);
+    world.pass(2);
+    world.settle(&mut restored);
+    assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
+    assert!(!matches!(world.standing(&job, hour(1)), Standing::Lost), "one old disk cost a second hour");
+    assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+}
+
 #[test]
 fn f13_a_second_rollback_is_not_taken_for_the_first() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));

@@ -1,0 +1,25 @@
+# R8c: after a wipe and a slow clock, one old disk made the loss be reported again
+
+**How it showed.** The simulator's seed 7918 failed at `99c4cee5` with "a loss was reported, although most disks were intact". Every disk was emptied at 21.65 s, and the group started afresh
+on a clock that was 30 seconds behind. That start reported `Loss::Anything`, as every first start does, though the log has no error for it. At 29.8 s a cold start with two good disks and one from before the wipe reported a loss again.
+The simulator's check is right, and is unchanged.
+
+**Cause.** The old disk held commits that the winner lacked, so the cold start reported `Loss::UpTo` their generation. A state machine dismisses that only if the generation is numbered below the one that reported the loss.
+The slow clock had numbered the new first start below the old history, so the old loss passed for a new one. The aggregator compares the same numbers, and would give up its open slots.
+[R8](bug-r8-an-abandoned-history-won.md) covered only an old disk that is the most advanced, as the one at 21.75 s was.
+
+**Fix.** If a majority of whole disks share the winner's first start, a disk with another first start is no evidence of a loss. No clock enters into that. Who wins, who is awaited and which disks are set aside have not changed.
+
+**Tests.** `a_disk_from_before_a_wipe_is_no_new_loss_however_the_clocks_numbered_its_generations` failed before the fix and passes with it. The planted bug is `wipe-reported-twice`. Two tests changed:
+
+- `p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_cold_start` now demands no report at all after a wipe. It used to demand one that named an old generation.
+- The disks in `a_commit_that_the_winner_lacks_is_a_loss_that_names_its_generation` had no first start in common. They now have, and its assertions are the same.
+
+**Cost.** The same disks can also mean that a group was wiped, ran, and was then restored to before the wipe, and that the odd disk is from in between. That disk no longer shows the loss. Under R8 it already did not while it was the most advanced.
+The watermarks still do, and a history that began empty has keys of its own, which the ledger names and which are reported lost.
+
+## Still open: R8d
+
+A group that is restored, and not wiped, shares its first start with the history that it abandons. If a slow clock numbers its recovery below that history, one old disk still costs the open slots a second time.
+`known_issue_r8d_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery` shows it. A cold start cannot dismiss that disk, since a clone's looks the same (A22).
+The aggregator could, by the order of the generations' first watermarks in the ledger, which so far only ever makes it dismiss less. No fix has been tried yet.
