@@ -71,10 +71,9 @@ impl Powers {
         let recorded = directory.powers.get(node).unwrap_or(&none);
         // What the file gives has not been taken out, at whatever revision it was given before.
         let is_gone = |id: &&Hash| !given.contains(&at_revision(**id, *revision));
-        let mut revoked: BTreeSet<_> = first.union(recorded).filter(is_gone).copied().collect();
-        // What has just gone stays out at this file's revision too, though it may never have been given at that.
-        let just_gone = &revoked - &directory.revoked;
-        revoked.extend(just_gone.into_iter().map(|id| id.max(at_revision(id, *revision))));
+        let gone = first.union(recorded).filter(is_gone);
+        // What is gone stays out at this file's revision too, though it may never have been given at that.
+        let revoked: BTreeSet<_> = gone.flat_map(|&id| [id, id.max(at_revision(id, *revision))]).collect();
         let all = &(&given - &first) | &revoked;
         let is_known = all.is_subset(recorded) && revoked.is_subset(&directory.revoked);
         (!is_known).then(|| Directory {
@@ -158,5 +157,10 @@ mod tests {
             assert_eq!(run(revision, &[&a, &b]), "a", "b was taken out as the revision was raised");
         }
         assert_eq!(run(7, &[&a, &b]), "ab");
+        assert_eq!(run(7, &[]), "");
+        assert_eq!(run(7, &[&a, &b]), "");
+        assert_eq!(run(8, &[&a]), "a");
+        assert_eq!(run(8, &[&a, &b]), "a", "b was taken out again as the revision was raised for a");
+        assert_eq!(run(9, &[&a, &b]), "ab");
     }
 }
