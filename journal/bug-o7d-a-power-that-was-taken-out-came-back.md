@@ -22,7 +22,7 @@ A front that has not reached the ledger since it started refuses people who sign
 Whoever breaks into a front can use up its 1,024 powers, after which that node's API stays closed whenever its powers change.
 
 **What it does not cover.** A removal counts from when the node reaches the ledger, and a front answers no token before that. A power that a node has never run with counts as new, since that is how one is given.
-Other settings still go back with an old file, such as a ledger replica's `quorum` of endorsers. Phones and readers hold builds to a quorum of their own.
+Other settings still go back with an old file. The `quorum` of endorsers did too, until [O7k](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md) was fixed.
 
 ## The attempt to break it
 
@@ -32,6 +32,6 @@ The rest was by reading. The log holds only hashes under the node's key, so it s
 A power that a file lacks by mistake stays revoked after the file is put right, until `revision` is raised. Two nodes that run from one folder with different files revoke whatever only one of them gives.
 Both fail closed, and `tally status` names the power and the cure. They can still stop the service until then, if the power is a relay's token at every front, or a needed endorser at the ledger's leader.
 
-The `quorum` was left as it is, and is now the open bug [O7k](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md). [Changing an endorser](../docs/endorsing.md) raises it and then lowers it again, so to remember it would make that procedure need a new `revision`, which gives back every power in the file.
+The `quorum` was left as it is, and became the bug [O7k](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md). [Changing an endorser](../docs/endorsing.md) raises it and then lowers it again, so to remember it would make that procedure need a new `revision`, which gives back every power in the file.
 
 The ledger's test rig now lists its first endorsers, as `tally init` does. That changes no expectation. The step that was added to the test in `company` only adds a check.

@@ -1,20 +1,24 @@
-# O7k: an old file lowers the quorum of endorsers again (open)
+# O7k: an old file lowered the quorum of endorsers again
 
-**How it shows.** While [an endorser is replaced](../docs/endorsing.md#replace-an-endorser), the ledger's quorum is three, so that each offer carries two endorsements for either version of the app.
-If that was set only on the machines, and an old `ledger.toml` comes back, that replica demands two again whenever it leads. Its offers then name two endorsements, which one version of the app, or both, may refuse.
-Those phones send nothing, though the document says that both versions are served. By reading, `tally status` does not notice, since the offer is whole by the ledger's own quorum.
+**How it showed.** While [an endorser is replaced](../docs/endorsing.md#replace-an-endorser), the ledger's quorum is three, so that each offer carries two endorsements for either version of the app.
+If that was set only on the machines, and an old `ledger.toml` came back, that replica demanded two again whenever it led. Its offers then named two endorsements, which one version of the app, or both, could refuse.
+Those phones sent nothing, and `tally status` did not notice. A front's quorum went back in the same way. By reading, so did that of the readers' rule at the aggregators, which take it from the ledger.
 
-No phone uploads to a build that it should refuse, and no reader who checks for himself believes one, since both hold their own quorum. Two more effects were found by reading, and were not run:
+No phone uploaded to a build that it should refuse, and no reader who checked for himself believed one, since both hold their own quorum.
 
-- An aggregator applies the readers' rule with the ledger's list and quorum. So it could have a release charged whose build or chip only the old endorser and one other have signed for, and a reader who lists only the new endorsers would refuse that release until one more of them signs.
-- A front's own quorum goes back in the same way, and its API then serves releases by the lower one. No documented procedure raises that quorum.
+**Cause.** [O7d's fix](bug-o7d-a-power-that-was-taken-out-came-back.md) remembered the endorsers' keys, and not their quorum.
 
-**Cause.** [O7d's fix](bug-o7d-a-power-that-was-taken-out-came-back.md) remembers the endorsers' keys, and not their quorum.
+**Fix.** A front or a ledger replica whose quorum is above two has the log revoke all lower quorums for it, at its file's `revision`. That is one revocation, whose id ends in the revision and the quorum.
+A node demands the highest quorum that the log holds for it at its file's revision or a later one. If that is more than the file says, `tally status` fails and names the cure. Only a higher `revision` lowers a quorum.
 
-**What was tried.** Three fixes were worked through on paper. None was built, for lack of time, and nothing shows that a fix is impossible.
+Two other rules were rejected on paper. To distrust only a file of a lower `revision` misses the case above, in which both files have revision 0.
+To make each quorum up to some bound a power of its own needs that bound, and lets an old file with a high quorum raise it for a newer file.
 
-- To make "a quorum of two" one power fails. Lowering the quorum at the procedure's end would revoke "a quorum of three", and a node could not tell a raised quorum from a lowered one.
-- To name more endorsements than the quorum in every offer would serve both apps, but it lengthens every phone's check-in, and leaves the aggregators' rule as it is.
-- A file could give one power for each quorum from its own up to some bound, and a node could demand the lowest that is not revoked. This looks sound. It changes every node's `[powers]`, and the procedure's fourth step would need a new `revision`.
+**Tests.** `both_apps_are_served_though_an_old_file_comes_back_while_an_endorser_is_replaced`, among the planner's tests in `ledger`, was the known issue's test. It now hands the file's quorum to `Powers`, as a replica does, and its assertions are the same.
+`mishaps::a_quorum_that_was_raised_only_on_the_machines_stays_until_the_revision_is_raised`, in `commands`, runs the ledger and a front as real processes. With the remembered quorum left unused, it failed: both demanded two.
+`a_quorum_is_lowered_only_by_a_file_of_a_higher_revision`, in `ledger-client`, tries other orders of files.
 
-**Test.** `known_issue_o7k_both_apps_are_served_though_an_old_file_comes_back_while_an_endorser_is_replaced`, among the planner's tests in `ledger`. Both apps accept the offer under the raised quorum, and one refuses it once the old file is back.
+**Cost.** What a front tells the ledger has a new field. A node whose quorum is above two adds one entry to the log for each quorum and revision that it runs with, even if `tally init` made it so. These count towards its 1,024 powers.
+The procedure's fourth step needs a new `revision`. A file from before the procedure that comes back after it demands three of the two endorsers whom it still heeds, so that replica makes no offer until the file is put right.
+
+**What it does not cover.** A quorum counts from when the node has reached the ledger with it, and for that node alone. A quorum of two is not recorded, so a file that was edited to say one, which `tally init` refuses, is heeded unless the node has demanded three or more.

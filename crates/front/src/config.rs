@@ -54,7 +54,7 @@ pub struct Config {
     pub grants: Vec<TokenGrant>,
     /// A provider whose people may use it too.
     pub oidc: Option<OidcConfig>,
-    /// By this the ledger remembers which grants, sign-in roles, endorsers and relay tokens were taken out here.
+    /// By this the ledger remembers which grants, sign-in roles, endorsers and relay tokens were taken out here, and the quorum.
     pub powers: PowersConfig,
 }
 

@@ -155,9 +155,11 @@ impl Groups {
         let refusal = self.refusal.lock().expect("no holder panics").clone();
         let refusal =
             refusal.map(|why| format!("its API is closed, since the ledger refuses its [powers]: {why}"));
+        let directory = self.directory();
         given
             .iter()
-            .filter_map(|power| self.powers.problem(power, &self.directory()))
+            .filter_map(|power| self.powers.problem(power, &directory))
+            .chain(self.powers.quorum_problem(&directory))
             .chain(refusal)
             .collect()
     }

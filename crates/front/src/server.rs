@@ -20,7 +20,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls = Tls::new(&certificates, Callers::Relays)?;
     config.schema.parse::<query::Schema>().context("the schema in the front's configuration is unusable")?;
     let given = config.given_powers();
-    let powers = Powers::new(config.powers, given.clone());
+    let powers = Powers::new(config.powers, given.clone()).demanding(config.endorsers.quorum);
     let gateway = Gateway::new(&config.gateway_seeds)?;
     let threads = Arc::new(Threads::start()?);
     let listener = threads.listen(&config.listen).await?;

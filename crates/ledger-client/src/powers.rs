@@ -2,7 +2,7 @@
 //!
 //! A machine's configuration can go back to an old copy, as when the machine is replaced. So each node tells the ledger
 //! which powers it gives, and the ledger revokes in the log those that the node used to give. A node heeds no power that is
-//! revoked, whatever its file says.
+//! revoked, whatever its file says. In the same way, a node that demands more than two endorsers has the lower quorums revoked.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
 use crate::Directory;
+
+/// The lowest quorum of endorsers that a deployment may have, so there is nothing below it to revoke.
+const LOWEST_QUORUM: u32 = 2;
 
 /// One power, in words. The ledger knows it by their hash, so they must not be reworded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +40,8 @@ pub struct Powers {
     pub config: PowersConfig,
     /// All that its configuration gives.
     given: BTreeSet<Hash>,
+    /// How many endorsers its configuration demands.
+    quorum: u32,
 }
 
 impl Power {
@@ -59,10 +64,15 @@ impl Power {
 impl Powers {
     /// Those of a node whose configuration has the `given` ones.
     pub fn new(config: PowersConfig, given: impl IntoIterator<Item = Power>) -> Self {
-        Self { config, given: given.into_iter().map(|power| power.hash()).collect() }
+        Self { config, given: given.into_iter().map(|power| power.hash()).collect(), quorum: 0 }
     }
 
-    /// What `directory` must be told of these, if anything. A node that is as it was made has nothing to tell.
+    /// The same, for a node whose configuration demands a `quorum` of endorsers.
+    pub fn demanding(self, quorum: usize) -> Self {
+        Self { quorum: quorum.try_into().unwrap_or(u32::MAX), ..self }
+    }
+
+    /// What `directory` must be told of these, if anything. A node that is as it was made, with a quorum of two, has nothing to tell.
     pub fn news_for(&self, directory: &Directory) -> Option<Directory> {
         let PowersConfig { revision, node, first, .. } = &self.config;
         let first: BTreeSet<_> = first.iter().map(|power| self.id(0, power)).collect();
@@ -71,9 +81,12 @@ impl Powers {
         let recorded = directory.powers.get(node).unwrap_or(&none);
         // What the file gives has not been taken out, at whatever revision it was given before.
         let is_gone = |id: &&Hash| !given.contains(&at_revision(**id, *revision));
-        let gone = first.union(recorded).filter(is_gone);
+        let quorums = self.quorum_id(0, 0)..=self.quorum_id(u32::MAX, u32::MAX);
+        let gone = first.union(recorded).filter(|id| !quorums.contains(id)).filter(is_gone);
         // What is gone stays out at this file's revision too, though it may never have been given at that.
-        let revoked: BTreeSet<_> = gone.flat_map(|&id| [id, id.max(at_revision(id, *revision))]).collect();
+        let mut revoked: BTreeSet<_> =
+            gone.flat_map(|&id| [id, id.max(at_revision(id, *revision))]).collect();
+        revoked.extend((self.quorum > LOWEST_QUORUM).then(|| self.quorum_id(*revision, self.quorum)));
         let all = &(&given - &first) | &revoked;
         let is_known = all.is_subset(recorded) && revoked.is_subset(&directory.revoked);
         (!is_known).then(|| Directory {
@@ -95,11 +108,32 @@ impl Powers {
         last.0.last_chunk().copied().map(u32::from_be_bytes)
     }
 
-    /// Those of the `configured` endorsers whom it [heeds](Self::heeds).
+    /// Each revision, from the configuration's up, at which this node demanded more than `quorum`, with what it demanded.
+    fn higher_quorums(&self, quorum: usize, directory: &Directory) -> impl Iterator<Item = (u32, usize)> {
+        let ids = self.quorum_id(self.config.revision, 0)..=self.quorum_id(u32::MAX, u32::MAX);
+        let tails = directory.revoked.range(ids).filter_map(|id| id.0.last_chunk().copied());
+        let demands = tails.map(u64::from_be_bytes).map(|tail| ((tail >> 32) as u32, tail as u32 as usize));
+        demands.filter(move |(_, demanded)| *demanded > quorum)
+    }
+
+    /// Those of the `configured` endorsers whom it [heeds](Self::heeds), and the highest quorum that it has demanded at its
+    /// revision or a later one.
     pub fn endorsers(&self, configured: &Endorsers, directory: &Directory) -> Endorsers {
         let mut endorsers = configured.clone();
         endorsers.keys.retain(|_, key| self.heeds(&Power::endorser(key), directory));
+        let higher = self.higher_quorums(configured.quorum, directory).map(|(_, quorum)| quorum);
+        endorsers.quorum = higher.max().unwrap_or(configured.quorum);
         endorsers
+    }
+
+    /// For the status, if the configuration's quorum is lower than the one that holds.
+    pub fn quorum_problem(&self, directory: &Directory) -> Option<String> {
+        let higher = self.higher_quorums(self.quorum as usize, directory);
+        let (revision, quorum) = higher.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
+        Some(format!(
+            "it demands {quorum} endorsers, as its configuration once did; set `quorum` to {quorum} again, or raise \
+             `revision` in its [powers] above {revision} to heed all that the file gives"
+        ))
     }
 
     /// For the status, if the configuration gives `power` in vain.
@@ -116,6 +150,14 @@ impl Powers {
     /// What the log and the directory call a power. The key keeps the public from guessing what it is.
     fn id(&self, revision: u32, power: &Hash) -> Hash {
         at_revision(Hash::of_parts(&[b"tally power v2\n", &self.config.key.0, &power.0]), revision)
+    }
+
+    /// What they call all quorums below `quorum`, at `revision`. It ends in the revision and then the quorum.
+    fn quorum_id(&self, revision: u32, quorum: u32) -> Hash {
+        let mut id = Hash::of_parts(&[b"tally quorum v1\n", &self.config.key.0]);
+        id.0[24..28].copy_from_slice(&revision.to_be_bytes());
+        id.0[28..].copy_from_slice(&quorum.to_be_bytes());
+        id
     }
 }
 
@@ -162,5 +204,24 @@ mod tests {
         assert_eq!(run(8, &[&a]), "a");
         assert_eq!(run(8, &[&a, &b]), "a", "b was taken out again as the revision was raised for a");
         assert_eq!(run(9, &[&a, &b]), "ab");
+    }
+
+    #[test]
+    fn a_quorum_is_lowered_only_by_a_file_of_a_higher_revision() {
+        let mut directory = Directory::default();
+        let mut run = |revision, quorum| {
+            let powers =
+                Powers::new(PowersConfig { revision, ..PowersConfig::default() }, []).demanding(quorum);
+            directory.merge(powers.news_for(&directory).unwrap_or_default());
+            assert_eq!(powers.news_for(&directory), None);
+            let demanded = powers.endorsers(&Endorsers { quorum, ..Endorsers::default() }, &directory).quorum;
+            assert_eq!(powers.quorum_problem(&directory).is_some(), demanded != quorum);
+            demanded
+        };
+        assert_eq!([run(0, 2), run(0, 4), run(0, 2), run(0, 3), run(0, 1)], [2, 4, 4, 4, 4]);
+        assert_eq!([run(1, 2), run(0, 2)], [2, 4]);
+        assert_eq!([run(0, 4), run(1, 2)], [4, 2], "an old file does not raise it for a newer one");
+        assert_eq!([run(1, 3), run(1, 2)], [3, 3], "it is remembered each time that it is raised");
+        assert_eq!([run(5, 3), run(4, 2), run(5, 2), run(6, 2)], [3, 3, 3, 2]);
     }
 }

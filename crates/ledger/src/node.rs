@@ -75,7 +75,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         changes: context.changes.clone(),
         replica: Replica::start(replica_config(&config), peers, context).await?,
         configured_endorsers: config.endorsers.clone(),
-        powers: Powers::new(config.powers.clone(), Power::of_endorsers(&config.endorsers)),
+        powers: Powers::new(config.powers.clone(), Power::of_endorsers(&config.endorsers))
+            .demanding(config.endorsers.quorum),
         recording: tokio::sync::Mutex::default(),
         peer_seed: config.peer_seed.clone(),
         first_groups: config.groups.clone(),

@@ -82,7 +82,8 @@ impl Status {
         let paused = node.replica.read(pause_warning).ok().flatten();
         let ignored = |state: &State| {
             let configured = Power::of_endorsers(&node.configured_endorsers);
-            Vec::from_iter(configured.filter_map(|power| node.powers.problem(&power, &state.directory)))
+            let ignored = configured.filter_map(|power| node.powers.problem(&power, &state.directory));
+            Vec::from_iter(ignored.chain(node.powers.quorum_problem(&state.directory)))
         };
         let ignored = node.replica.read(ignored).unwrap_or_default();
         let problems =

@@ -344,6 +344,44 @@ async fn an_endorser_that_was_taken_out_only_on_the_machines_stays_out_when_thei
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_quorum_that_was_raised_only_on_the_machines_stays_until_the_revision_is_raised() {
+    let stage = Stage::made(1, None);
+    let deployment = stage.site.deployment();
+    let nodes =
+        Vec::from_iter([Role::Ledger, Role::Front].into_iter().flat_map(|it| stage.cluster.with_role(it)));
+    let set = |revision: i64, quorum: i64| {
+        for node in nodes.iter().map(|process| process.node()) {
+            edit(&deployment.machine(&node.machine).config(node.role), |config| {
+                config["powers"]["revision"] = revision.into();
+                config["endorsers"]["quorum"] = quorum.into();
+            });
+        }
+    };
+    let ledger = deployment.ledger().unwrap();
+    let restart_with = async |revision, quorum| {
+        set(revision, quorum);
+        nodes.iter().for_each(|process| process.kill());
+        nodes.iter().for_each(|process| process.start().unwrap());
+        // The front has read the directory once it answers a token.
+        eventually(|| stage.site.run("job list"));
+        let record = persist(async || fetch(&stage.site, "/api/transparency").await).await;
+        let at_the_front =
+            serde_json::from_slice::<serde_json::Value>(&record).unwrap()["endorsers_needed"].as_u64();
+        (persist(async || ledger.endorsers().await).await.quorum, at_the_front.unwrap())
+    };
+    set(0, 3);
+    stage.cluster.start_all().unwrap();
+    eventually(|| {
+        let entries = stage.site.run("audit entries")?;
+        (entries.matches("is revoked").count() == nodes.len()).then_some(()).ok_or(entries)
+    });
+
+    assert_eq!(restart_with(0, 2).await, (3, 3), "an old file lowered it");
+    stage.wait_for("status", "it demands 3 endorsers");
+    assert_eq!(restart_with(1, 2).await, (2, 2), "the operator cannot lower it on purpose");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_own() {
     let stage = Stage::serving(1);
     let config: front::Config =

@@ -278,15 +278,14 @@ fn known_issue_o2d_an_offer_that_no_phone_accepted_holds_up_no_later_one_though_
 
 /// Endorser 0 is being replaced by endorser 2. Both apps also heed endorser 1, and another who has not signed.
 #[test]
-#[should_panic(expected = "an app refuses the offer")]
-fn known_issue_o7k_both_apps_are_served_though_an_old_file_comes_back_while_an_endorser_is_replaced() {
+fn both_apps_are_served_though_an_old_file_comes_back_while_an_endorser_is_replaced() {
     use ledger_client::{Power, Powers, PowersConfig};
 
     let mut world = World::new(&[OLD]);
     world.endorse(2, &[OLD]);
     for (day, quorum) in [(0, 2), (3, 3), (6, 2)] {
         let file = Endorsers { quorum, ..endorsing::policy_of(&world.endorsers) };
-        let powers = Powers::new(PowersConfig::default(), Power::of_endorsers(&file));
+        let powers = Powers::new(PowersConfig::default(), Power::of_endorsers(&file)).demanding(quorum);
         world.directory.merge(powers.news_for(&world.directory).unwrap_or_default());
         world.quorum = powers.endorsers(&file, &world.directory).quorum;
         world.go_to_day(day);
