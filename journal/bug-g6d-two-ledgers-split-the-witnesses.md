@@ -26,7 +26,7 @@ was emptied or put back at random, and appends of up to two pages. Every checkpo
 **Cost.** A round that adds entries takes one more request to each witness, and two more syncs there. That was not measured. A new leader needs three witnesses that can write to their disks, even if the log has not grown.
 `GET /proposal` has become `POST /promise`, and proposals and the file `entries` have new formats. Two ledgers that run at once take turns, and slow each other down.
 
-**A limit.** A vote can outlive its entries, and two such votes stop the ledger. That is the known issue [G6h](bug-g6h-votes-that-outlive-their-entries.md).
+**A limit.** A vote could outlive its entries, and two such votes stopped the ledger. That was [G6h](bug-g6h-votes-that-outlive-their-entries.md), which has since been fixed.
 
 ## The attempt to break it
 
@@ -38,7 +38,7 @@ The model leaves out the network code and Raft, and takes the replacement of the
 
 It found two stalls:
 - [G6g](bug-g6g-a-liar-kept-the-ledger-bidding.md), which is fixed: a lying witness could keep a new leader bidding, and the status hid why a restored ledger was stalled.
-- [G6h](bug-g6h-votes-that-outlive-their-entries.md), which is open. It takes more faults than G6d did and has as simple a remedy, so the fix stays.
+- [G6h](bug-g6h-votes-that-outlive-their-entries.md), which was fixed later.
 
 **Only read.** A witness cannot name a huge ballot, since the log's key signs each. Of two ledgers that race, the one whose entries are refused waits five seconds, which lets the other finish.
 One witness with a slow disk delays no ballot. While appends come faster than it syncs, it may refuse each page for a newer promise, and it catches up at the next pause.

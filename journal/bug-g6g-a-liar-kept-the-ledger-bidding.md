@@ -13,3 +13,9 @@ A second fault showed on the way. After a cold start, a ledger's status said onl
 The tests of [G6h](bug-g6h-votes-that-outlive-their-entries.md) wait for the words of the status, and timed out without them.
 
 **Cost.** A leader that is outbid waits for the third answer and not the first.
+
+## The attempt to break it
+
+Nothing was found. Its test was run again, and the rest was only read.
+Three answers include an honest witness of the last ballot that was won. Above that one, a liar has only the few ballots that were asked for and never won, and each costs one more bid.
+The new wait cannot make a ballot win, since an answer that comes after a higher ballot was shown is not counted as a promise. With fewer than three answers, the wait ends when the other calls fail or time out, and the leader is still outbid.

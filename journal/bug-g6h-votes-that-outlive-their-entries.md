@@ -1,15 +1,24 @@
 # G6h: two votes that outlive their entries stop the ledger
 
-This bug is open. It came with the fix of [G6d](bug-g6d-two-ledgers-split-the-witnesses.md).
+It came with the fix of [G6d](bug-g6d-two-ledgers-split-the-witnesses.md).
 
-**How it shows.** One witness has voted for an unsigned end. A restored ledger replaces that end, and dies before its last page. The same happens at a second witness, and then a backup with neither end is restored.
-The ledger signs nothing, and says that two witnesses "voted for entries that the log lacks". One such witness is enough while another is down. The log does not fork, and nothing acknowledged is lost.
+**How it showed.** One witness has voted for an unsigned end. A restored ledger replaces that end, and dies before its last page. The same happens at a second witness, and then a backup with neither end is restored.
+The ledger signed nothing, and said that two witnesses "voted for entries that the log lacks". One such witness was enough while another was down. The log did not fork, and nothing acknowledged was lost.
 
-**Cause.** A witness cuts off its old entries at the first page that differs, but must keep its old vote until the last. The ledger cannot tell that such a vote was never chosen, and nobody has its entries.
-An end of two entries is enough, if a page ends between them. A power cut at the witness, between the cut and the write, has the same effect.
+**Cause.** A witness cut off its old entries at the first page that differed, but had to keep its old vote until the last. The ledger cannot tell that such a vote was never chosen, and nobody had its entries.
+A power cut at the witness, between the cut and the write, had the same effect.
 
-**What a fix would take.** The witness would have to keep and serve the entries of its vote until it has a higher one, beside those that are to replace them. That is a new file format, and was not tried for lack of time.
-Dropping the vote with its entries would be wrong, because it may be the only honest witness's record that a prefix of them was signed.
+**Fix.** The file `entries` is now only appended to, or replaced whole. Pages that differ from it go to a second copy, `entries.draft`. When the draft has a whole proposal, it is synced and renamed.
+Its last seal is the new vote, so the entries and the vote change in one step. A restart forgets the draft, and the ledger sends its pages again.
 
-**Tests.** In `ledger`'s `cluster`, `known_issue_g6h_the_ledger_goes_on_by_itself_when_two_votes_have_outlived_their_entries` sends real witnesses what the three ledgers would have sent, and is expected to fail.
-`f10_when_two_votes_have_outlived_their_entries_the_ledger_goes_on_once_one_is_removed` checks the operator's remedy.
+The rules for promises and votes, the ledger and the formats are unchanged, so the argument for P4 is too. Cosigned entries still never give way, even to a draft that was begun before they were cosigned.
+
+**Tests.**
+- In `ledger`'s `cluster`, `f10_the_ledger_goes_on_by_itself_after_two_replacements_of_entries_were_cut_short` was the known issue's test. It failed without the fix and passes with it.
+- `ballots/model.rs` plays 300 more histories, in which a rename is atomic, and demands after every step that the witness gives the entries of its vote. The old histories still tear even a renamed file, and still show no fork.
+- In `witness`, `the_entries_of_a_vote_stay_until_all_those_of_the_next_have_come` and `a_draft_does_not_replace_entries_that_were_cosigned_after_it_was_begun`.
+
+Three tests changed. The witness's test of votes restarts it between two pages of a replacement, so it now demands the old vote until both are sent again.
+The fuzz target `entries` lets a page that is no vote be in the draft. The test of the operator's remedy now empties two witnesses' `entries` to reach the stall, which only such damage can still cause.
+
+**Cost.** To replace an unsigned end, a witness copies all the entries before it, and needs the disk and the memory for a second copy. That was not measured. It happens only after a ledger is restored, or when two run at once.

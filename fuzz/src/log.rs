@@ -128,23 +128,33 @@ pub fn witness_seeds() -> Vec<Vec<u8>> {
 }
 
 /// Requests to keep entries, each with the number of one to read back, to a witness that has cosigned six of the first
-/// history and holds them. It keeps those six whatever the log signs, and what it says that it holds is in its file.
+/// history and holds them. It keeps those six whatever the log signs, and what it says that it holds is in its file,
+/// or else in its draft if the proposal is not whole.
 pub fn entries(input: &[u8]) -> bool {
     let cosigned: Vec<_> = (0..6).map(|n| entry(0, n)).collect();
-    ["entries", "ballot"].iter().for_each(|file| fs::write(file, []).unwrap());
+    ["entries", "entries.draft", "ballot"].iter().for_each(|file| fs::write(file, []).unwrap());
     let open = || LogCopy::open(Path::new("."), &LOG.vkey()).unwrap();
     let (mut copy, mut taken) = (open(), false);
     copy.add(add_entries((0, 0, 6)).prove().unwrap(), &head(&TREES[0], 0)).unwrap();
     for (mut request, from) in script::<(AddEntries, usize)>(input) {
         let Proposal { size, root, ballot, .. } = request.proposal;
         request.proposal = log_key().propose(size, root, ballot);
+        let is_whole = request.proposal.is_whole();
         let Ok(proven) = request.prove() else { break };
         taken = true;
         let (held, kept) = (copy.add(proven, &head(&TREES[0], 6)).unwrap(), open());
         assert!(kept.page(0).unwrap().starts_with(&cosigned));
         assert_eq!(kept.page(from).unwrap(), copy.page(from).unwrap());
-        let all = (0..).map_while(|n| kept.page(n).unwrap().first().map(|entry| Hash::leaf(entry)));
-        assert!(held.is_none_or(|held| all.collect::<Tree>().root(held.size) == Some(held.root)));
+        let is_in = |kept: LogCopy| {
+            let all = (0..).map_while(|n| kept.page(n).unwrap().first().map(|entry| Hash::leaf(entry)));
+            held.is_none_or(|held| all.collect::<Tree>().root(held.size) == Some(held.root))
+        };
+        let draft = || {
+            fs::create_dir_all("draft").unwrap();
+            fs::copy("entries.draft", "draft/entries").unwrap();
+            LogCopy::open(Path::new("draft"), &LOG.vkey()).unwrap()
+        };
+        assert!(is_in(kept) || !is_whole && is_in(draft()));
     }
     taken
 }

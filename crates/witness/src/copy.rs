@@ -6,6 +6,10 @@
 //! The witness is an acceptor, as in Paxos (`ledger/src/ballots.rs`). It *promises* to heed no lower [`Ballot`] than the highest
 //! that it has seen, and *votes* for a ballot by keeping all its entries. Both are on its disk before it answers. Other entries
 //! give way to those of a higher ballot, but never if they are known to be cosigned, since the log's key may be in a cheat's hands.
+//!
+//! **Invariant.** The witness has the entries of its vote, since a ledger may be unable to go on without them. So their file is
+//! only appended to, or replaced whole. Entries that differ from it go to a *draft*, which is a second copy. Once that has a
+//! whole proposal it is renamed, which changes the entries and the vote in one step.
 
 use std::{
     fs::{self, File},
@@ -25,13 +29,15 @@ use crate::{Ballot, Proposal};
 /// Each entry in turn, after its length in four bytes. The last of each request has [`SEALED`] set in its length, and is
 /// followed by its proposal's ballot and signature.
 const FILE: &str = "entries";
+/// The same for the draft. Nothing rests on it, so a restart forgets it, and the next vote removes it.
+const DRAFT_FILE: &str = "entries.draft";
 /// A [`Standing`]. A later vote may be in the last seal of the entries, which saves a second sync.
 const STANDING_FILE: &str = "ballot";
 const LENGTH_BYTES: usize = 4;
 const SEAL_BYTES: usize = 8 + 8 + 32 + 64;
 const SEALED: u32 = 1 << 31;
 
-/// The most disk that a log can take from a witness. It is far more than the log's other roles can hold in memory.
+/// The most disk that a log can take from a witness, and as much again for a draft. It is far more than the log's other roles can hold in memory.
 const MAX_COPY_BYTES: u64 = 64 << 30;
 /// The same for memory, of which each entry takes 72 bytes however short it is.
 const MAX_COPY_ENTRIES: u64 = 1 << 26;
@@ -51,7 +57,7 @@ pub struct AddEntries {
     pub entries: Vec<(Bytes, Vec<Hash>)>,
 }
 
-/// What is on the witness's disk, up to the end of the request.
+/// What is on the witness's disk, up to the end of the request. It may be only in a draft, unless the proposal was whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     /// How many entries.
@@ -76,16 +82,22 @@ pub struct Proven {
     entries: Vec<Bytes>,
 }
 
-/// The entries, in a file.
+/// The entries, with the promise and the vote.
 pub struct LogCopy {
+    folder: PathBuf,
+    kept: Entries,
+    draft: Option<Entries>,
+    standing: Standing,
+    /// How many entries have been seen to hash to a root that this witness cosigned.
+    firm: u64,
+}
+
+/// Entries in a file.
+struct Entries {
     file: File,
     tree: Tree,
     /// Where in the file each entry's record ends.
     ends: Vec<u64>,
-    standing: Standing,
-    standing_file: PathBuf,
-    /// How many entries have been seen to hash to a root that this witness cosigned.
-    firm: u64,
 }
 
 /// A proposal's ballot and signature. Its other fields follow from the entries.
@@ -139,21 +151,18 @@ impl AddEntries {
 impl LogCopy {
     /// Whatever `log` has not signed a proposal for is left out: a torn end, or all that follows any other damage.
     pub fn open(folder: &Path, log: &VerifierKey) -> io::Result<Self> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(folder.join(FILE))?;
+        let file = open_file(&folder.join(FILE))?;
         // A process that was killed may have written entries, and not synced them.
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
         let (mut reader, mut seals) = (BufReader::new(file.try_clone()?), Vec::new());
-        let standing_file = folder.join(STANDING_FILE);
-        let stored = match fs::read(&standing_file) {
+        let stored = match fs::read(folder.join(STANDING_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             read => read?,
         };
         let standing =
             postcard::from_bytes(&stored).ok().filter(|it: &Standing| it.is_by(log)).unwrap_or_default();
-        let mut copy =
-            Self { file, tree: Tree::default(), ends: Vec::new(), standing, standing_file, firm: 0 };
+        let mut copy = Entries { file, tree: Tree::default(), ends: Vec::new() };
         while let Some((entry, seal)) = next_record(&mut reader) {
             copy.note(&entry, seal);
             seals.extend(seal.map(|seal| (copy.tree.size(), seal)));
@@ -162,8 +171,8 @@ impl LogCopy {
             Some(Proposal { size, root: copy.tree.root(size)?, ballot, signature }).filter(|it| it.is_by(log))
         });
         copy.truncate(last.map_or(0, |proposal| proposal.size));
-        copy.standing = last.map_or(standing, |last| standing.after_keeping(last));
-        Ok(copy)
+        let standing = last.map_or(standing, |last| standing.after_keeping(last));
+        Ok(Self { folder: folder.into(), kept: copy, draft: None, standing, firm: 0 })
     }
 
     /// Heeds no lower ballot than that of `request` from now on. Blocks on the disk, unless it has promised as much.
@@ -175,49 +184,137 @@ impl LogCopy {
     /// Blocks on the disk, unless nothing is new. `None` if it has promised a higher ballot, is full, or has cosigned other
     /// entries.
     pub fn add(&mut self, request: Proven, cosigned: &Checkpoint) -> io::Result<Option<Held>> {
-        let Proven { proposal, consistency, entries } = request;
-        // This also stores the last vote, so that it outlives the seal that may be cut off below.
+        let proposal = request.proposal;
+        // This also stores the last vote, whose seal may be the last no longer.
         if self.promise(proposal)?.promise.is_some_and(|it| it.ballot > proposal.ballot) {
             return Ok(None);
         }
-        if self.tree.root(cosigned.size) == Some(cosigned.root) {
+        if self.kept.tree.root(cosigned.size) == Some(cosigned.root) {
             self.firm = self.firm.max(cosigned.size);
         }
-        let from = proposal.size - entries.len() as u64;
-        let follows = self.tree.root(from).is_some_and(|root| {
-            let before = Checkpoint { size: from, root, ..proposal.head() };
-            verify_consistency(&before, &proposal.head(), &consistency).is_ok()
-        });
-        let is_held = |(index, entry): &(u64, &Bytes)| self.tree.leaf(*index) == Some(Hash::leaf(entry));
-        let held = (from..proposal.size).zip(&entries).take_while(is_held).count();
-        let (first, new) = (from + held as u64, &entries[held..]);
-        if follows && !new.is_empty() {
-            let start = self.start_of(first as usize);
-            if first < self.firm || start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
+        if !self.kept.holds(&proposal) {
+            let first = self.kept.first_lacking(&request);
+            if first != Some(self.kept.tree.size()) {
+                return self.add_to_draft(&request, first);
+            }
+            if !self.kept.write(self.kept.tree.size(), &request)? {
                 return Ok(None);
             }
-            self.truncate(first);
-            let seal = Some((proposal.ballot, proposal.signature));
-            let records =
-                || new.iter().zip(first + 1..).map(|(it, end)| (it, seal.filter(|_| end == proposal.size)));
-            self.file.set_len(start)?;
-            self.file.write_all_at(
-                &records().flat_map(|(it, seal)| record(it, seal)).collect::<Vec<_>>(),
-                start,
-            )?;
-            self.file.sync_data()?;
-            records().for_each(|(entry, seal)| self.note(entry, seal));
             self.standing = self.standing.after_keeping(proposal);
         }
-        if self.tree.root(proposal.size) == Some(proposal.root) {
-            self.store(self.standing.after_keeping(proposal))?;
+        self.store(self.standing.after_keeping(proposal))?;
+        if proposal.is_whole() {
+            self.draft = None;
+            _ = fs::remove_file(self.folder.join(DRAFT_FILE));
         }
-        let size = self.tree.size().min(proposal.size);
-        Ok(self.tree.root(size).map(|root| Held { size, root }))
+        Ok(self.kept.held(&proposal))
     }
 
     /// The first entries from number `from` on.
     pub fn page(&self, from: usize) -> io::Result<Vec<Bytes>> {
+        self.kept.page(from)
+    }
+
+    /// For a request that the kept entries neither hold nor can append. If it follows them, they differ at `differs_at`.
+    fn add_to_draft(&mut self, request: &Proven, differs_at: Option<u64>) -> io::Result<Option<Held>> {
+        let (proposal, path) = (request.proposal, self.folder.join(DRAFT_FILE));
+        let is_firm = |draft: &&Entries| draft.tree.root(self.firm) == self.kept.tree.root(self.firm);
+        let in_draft = self.draft.as_ref().filter(is_firm).and_then(|draft| draft.first_lacking(request));
+        let Some(first) = in_draft.or(differs_at) else { return Ok(self.kept.held(&proposal)) };
+        if first < self.firm {
+            return Ok(None);
+        }
+        // It is taken out, so that a failure drops it.
+        let mut draft = match self.draft.take().filter(|_| in_draft.is_some()) {
+            Some(draft) => draft,
+            None => self.kept.copy_to(&path, first)?,
+        };
+        let is_written = if first < proposal.size {
+            draft.write(first, request)?
+        } else if proposal.is_whole() {
+            // The entries came under another ballot, and the last seal must be this vote.
+            let entries = draft.page(first as usize - 1)?[..1].to_vec();
+            draft.write(first - 1, &Proven { proposal, consistency: Vec::new(), entries })?
+        } else {
+            true
+        };
+        let held = draft.held(&proposal).filter(|_| is_written);
+        if is_written && proposal.is_whole() {
+            // Commit point. Crash earlier: the old vote and its entries. Crash later: the new vote and its entries.
+            fs::rename(path, self.folder.join(FILE))?;
+            self.kept = draft;
+            File::open(&self.folder)?.sync_all()?;
+            self.standing = self.standing.after_keeping(proposal);
+        } else {
+            self.draft = Some(draft);
+        }
+        Ok(held)
+    }
+
+    fn store(&mut self, standing: Standing) -> io::Result<()> {
+        if standing != self.standing {
+            let bytes = postcard::to_stdvec(&standing).expect("bytes and numbers always encode");
+            host::replace_file(self.folder.join(STANDING_FILE), &bytes)
+                .map_err(|why| io::Error::other(format!("{why:#}")))?;
+            self.standing = standing;
+        }
+        Ok(())
+    }
+}
+
+impl Entries {
+    fn holds(&self, proposal: &Proposal) -> bool {
+        self.tree.root(proposal.size) == Some(proposal.root)
+    }
+
+    fn held(&self, proposal: &Proposal) -> Option<Held> {
+        let size = self.tree.size().min(proposal.size);
+        self.tree.root(size).map(|root| Held { size, root })
+    }
+
+    /// The number of the request's first entry that is not here, or its end. `None` if those before the request are not here.
+    fn first_lacking(&self, Proven { proposal, consistency, entries }: &Proven) -> Option<u64> {
+        let from = proposal.size - entries.len() as u64;
+        let before = Checkpoint { size: from, root: self.tree.root(from)?, ..proposal.head() };
+        verify_consistency(&before, &proposal.head(), consistency).ok()?;
+        let is_held = |(index, entry): &(u64, &Bytes)| self.tree.leaf(*index) == Some(Hash::leaf(entry));
+        let first = from + (from..proposal.size).zip(entries).take_while(is_held).count() as u64;
+        (first < proposal.size || self.holds(proposal)).then_some(first)
+    }
+
+    /// Ends the file with the request's entries from number `first` on, and syncs it. False if it is full.
+    fn write(&mut self, first: u64, Proven { proposal, entries, .. }: &Proven) -> io::Result<bool> {
+        let start = self.start_of(first as usize);
+        if start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
+            return Ok(false);
+        }
+        self.truncate(first);
+        let new = &entries[entries.len() - (proposal.size - first) as usize..];
+        let seal = Some((proposal.ballot, proposal.signature));
+        let records =
+            || new.iter().zip(first + 1..).map(|(it, end)| (it, seal.filter(|_| end == proposal.size)));
+        self.file.set_len(start)?;
+        self.file
+            .write_all_at(&records().flat_map(|(it, seal)| record(it, seal)).collect::<Vec<_>>(), start)?;
+        self.file.sync_data()?;
+        records().for_each(|(entry, seal)| self.note(entry, seal));
+        Ok(true)
+    }
+
+    /// The first `size` of them, in a file that is not yet synced.
+    fn copy_to(&self, path: &Path, size: u64) -> io::Result<Self> {
+        let (file, length) = (open_file(path)?, self.start_of(size as usize));
+        for at in (0..length).step_by(MAX_PAGE_BYTES) {
+            let mut bytes = vec![0; MAX_PAGE_BYTES.min((length - at) as usize)];
+            let copied = self.file.read_exact_at(&mut bytes, at).and_then(|()| file.write_all_at(&bytes, at));
+            // It must not keep the disk full.
+            copied.inspect_err(|_| _ = fs::remove_file(path))?;
+        }
+        let tree = (0..size).filter_map(|index| self.tree.leaf(index)).collect();
+        Ok(Self { file, tree, ends: self.ends[..size as usize].to_vec() })
+    }
+
+    fn page(&self, from: usize) -> io::Result<Vec<Bytes>> {
         let read = |index| {
             let start = self.start_of(index);
             let mut record = vec![0; (self.ends[index] - start) as usize];
@@ -225,16 +322,6 @@ impl LogCopy {
             Ok(next_record(&mut &record[..]).ok_or(io::ErrorKind::InvalidData)?.0.into())
         };
         (from..self.ends.len()).take(PAGE_ENTRIES).map(read).collect()
-    }
-
-    fn store(&mut self, standing: Standing) -> io::Result<()> {
-        if standing != self.standing {
-            let bytes = postcard::to_stdvec(&standing).expect("bytes and numbers always encode");
-            host::replace_file(&self.standing_file, &bytes)
-                .map_err(|why| io::Error::other(format!("{why:#}")))?;
-            self.standing = standing;
-        }
-        Ok(())
     }
 
     fn note(&mut self, entry: &[u8], seal: Option<Seal>) {
@@ -254,6 +341,10 @@ impl LogCopy {
     fn start_of(&self, index: usize) -> u64 {
         self.ends[..index].last().copied().unwrap_or(0)
     }
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
 }
 
 fn record(entry: &[u8], seal: Option<Seal>) -> Vec<u8> {
@@ -345,7 +436,7 @@ mod tests {
     }
 
     #[test]
-    fn a_vote_is_only_for_a_whole_proposal_that_is_kept_and_outlives_its_entries() {
+    fn a_vote_is_only_for_a_whole_proposal_that_is_kept() {
         let folder = tempfile::tempdir().unwrap();
         let vote_after = |log, from| {
             add(&mut open(&folder), log, from);
@@ -357,7 +448,37 @@ mod tests {
         assert_eq!(vote_after("3ab", 2), Some(3));
         assert_eq!(vote_after("4abcd", 3), Some(4));
         assert_eq!(vote_after("5abxY", 2), Some(4));
-        assert_eq!(vote_after("5abxy", 3), Some(5));
+        assert_eq!(vote_after("5abxy", 3), Some(4));
+        assert_eq!(vote_after("5abxy", 2), Some(5));
+    }
+
+    #[test]
+    fn the_entries_of_a_vote_stay_until_all_those_of_the_next_have_come() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut copy = open(&folder);
+        add(&mut copy, "1abcd", 0);
+        assert_eq!(add(&mut copy, "2abxYZ", 0), (true, "abcd".into()));
+        assert_eq!(add(&mut copy, "3abxyzW", 3), (true, "abcd".into()));
+        assert_eq!(add(&mut copy, "4abxy", 4), (true, "abxy".into()));
+        let mut copy = open(&folder);
+        assert_eq!(copy.standing.vote.map(|vote| vote.ballot.number), Some(4));
+        assert_eq!(add(&mut copy, "5apQ", 0), (true, "abxy".into()));
+        assert_eq!(add(&mut open(&folder), "5apq", 2), (false, "abxy".into()));
+        assert!(add(&mut open(&folder), "6abxy", 4).0);
+        assert!(!folder.path().join(DRAFT_FILE).exists());
+    }
+
+    #[test]
+    fn a_draft_does_not_replace_entries_that_were_cosigned_after_it_was_begun() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut copy = open(&folder);
+        add(&mut copy, "1abc", 0);
+        add(&mut copy, "2axYZ", 0);
+        let cosigned = request("1abc", 0).proposal.head();
+        for from in [2, 0] {
+            copy.add(request("2axyz", from).prove().unwrap(), &cosigned).unwrap();
+            assert_eq!(copy.page(0).unwrap().concat(), b"abc");
+        }
     }
 
     #[test]

@@ -3,11 +3,11 @@
 //! Any number of ledgers bid at once, each from any earlier log. Every request may be lost, late or repeated, and the power may
 //! fail in any write. The fourth witness always says whatever helps a ledger most, which covers one that forgets.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use bytes::Bytes;
 use tlog::{Checkpoint, Hash, Signer, Tree};
-use witness::{AddEntries, Ballot, Held, LogCopy, LogKey};
+use witness::{AddEntries, Ballot, Held, LogCopy, LogKey, Proposal};
 
 use super::is_safe;
 
@@ -67,8 +67,9 @@ impl Attempt {
     }
 }
 
-/// The logs that were signed in one history, if a ballot takes `quorum` promises.
-fn signed_logs(seed: u32, quorum: usize) -> Vec<Vec<Bytes>> {
+/// The logs that were signed in one history, if a ballot takes `quorum` promises. With `damage`, a power cut can tear even a
+/// file that was synced and renamed. Without it, each witness must always have the entries of its vote.
+fn signed_logs(seed: u32, quorum: usize, damage: bool) -> Vec<Vec<Bytes>> {
     let (key, log_key) = (LogKey::new(&SEED.into()), Signer::log("log", &SEED).vkey());
     // In memory if possible, since there are thousands of syncs.
     let folder = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
@@ -98,13 +99,15 @@ fn signed_logs(seed: u32, quorum: usize) -> Vec<Vec<Bytes>> {
             let proposal = key.propose(end as u64, attempt.tree.root(end as u64).unwrap(), ballot);
             let request = AddEntries::new(proposal, &attempt.tree, &attempt.log[from..end]).unwrap();
             let file = folder.join("entries");
-            let before = fs::read(&file).unwrap();
+            let inode = || fs::metadata(&file).unwrap().ino();
+            let (before, old_inode) = (fs::read(&file).unwrap(), inode());
             let held = copies[n].add(request.prove().unwrap(), &Checkpoint::empty("log")).unwrap();
             if dice.below(6) == 0 {
                 // The power fails before the answer, and the write of the entries has got to any point.
                 let after = fs::read(&file).unwrap();
                 let same = before.iter().zip(&after).take_while(|(old, new)| old == new).count();
                 let torn = &after[..same + dice.below(after.len() - same + 1)];
+                let torn = if damage || inode() == old_inode { torn } else { &after };
                 fs::write(&file, [&before, torn][dice.below(2)]).unwrap();
                 copies[n] = open(folder);
             } else if end == size && held == Some(Held { size: ballot.size, root: ballot.root }) {
@@ -114,8 +117,21 @@ fn signed_logs(seed: u32, quorum: usize) -> Vec<Vec<Bytes>> {
         if dice.below(10) == 0 {
             copies[n] = open(folder);
         }
+        assert!(
+            damage || gives_its_vote(&mut copies[n], key.prepare(ballot)),
+            "history {seed} lost a vote's entries"
+        );
     }
     attempts.into_iter().filter(Attempt::is_signed).map(|attempt| attempt.log).collect()
+}
+
+/// `seen` is a request that it has had already, and so changes nothing.
+fn gives_its_vote(copy: &mut LogCopy, seen: Proposal) -> bool {
+    let mut tree = Tree::default();
+    while let page @ [_, ..] = &copy.page(tree.size() as usize).unwrap()[..] {
+        page.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
+    }
+    copy.promise(seen).unwrap().vote.is_none_or(|vote| tree.root(vote.size) == Some(vote.root))
 }
 
 fn is_forked(logs: &[Vec<Bytes>]) -> bool {
@@ -127,7 +143,7 @@ fn is_forked(logs: &[Vec<Bytes>]) -> bool {
 fn p4_all_that_is_signed_is_one_history_whatever_ledgers_race_and_whatever_one_witness_says() {
     let mut signed = 0;
     for seed in 0..300 {
-        let logs = signed_logs(seed, QUORUM);
+        let logs = signed_logs(seed, QUORUM, true);
         assert!(!is_forked(&logs), "history {seed} signed {logs:?}");
         signed += logs.len();
     }
@@ -135,6 +151,11 @@ fn p4_all_that_is_signed_is_one_history_whatever_ledgers_race_and_whatever_one_w
 }
 
 #[test]
+fn f10_a_witness_has_the_entries_of_its_vote_wherever_a_replacement_is_cut_short() {
+    assert!((0..300).all(|seed| !is_forked(&signed_logs(seed, QUORUM, false))));
+}
+
+#[test]
 fn the_histories_show_a_fork_if_a_ballot_takes_one_promise_fewer() {
-    assert!((0..300).any(|seed| is_forked(&signed_logs(seed, QUORUM - 1))));
+    assert!((0..300).any(|seed| is_forked(&signed_logs(seed, QUORUM - 1, true))));
 }

@@ -519,7 +519,9 @@ async fn f10_a_witness_that_shows_old_ballots_one_by_one_cannot_keep_a_new_leade
 /// Sends the witnesses what three ledgers would have, each restored after the last. The first left two entries with one witness.
 /// The second left two others with another, and died after a page that replaced the first's. The third had the first's entries,
 /// and died after a page that replaced the second's. Then a backup with none of them starts. Says whether it goes on.
-async fn cut_two_replacements_short() -> (Cluster, bool) {
+///
+/// With `damage`, both witnesses have lost their entries by then, and kept their votes.
+async fn cut_two_replacements_short(damage: bool) -> (Cluster, bool) {
     let (mut cluster, page) = (Cluster::new().started(), PAGE_ENTRIES as u32);
     cluster.append(&entries(0..page - 1)).await;
     let (key, shared) = (LogKey::new(&[9; 32].into()), || 0..page - 1);
@@ -540,6 +542,11 @@ async fn cut_two_replacements_short() -> (Cluster, bool) {
     send(1, 1_002, [200, 201], 2).await;
     send(0, 1_002, [200, 201], 1).await;
     send(1, 1_003, [100, 101], 1).await;
+    for n in (0..2).filter(|_| damage) {
+        cluster.witnesses[n] = None;
+        fs::write(cluster.path(&format!("witness-{n}/entries")), []).unwrap();
+        cluster.start_witness(n);
+    }
     cluster.power_cut(|_| {});
     let went_on = eventually("an outcome", async || {
         for n in 0..3 {
@@ -555,14 +562,13 @@ async fn cut_two_replacements_short() -> (Cluster, bool) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the ledger is stuck")]
-async fn known_issue_g6h_the_ledger_goes_on_by_itself_when_two_votes_have_outlived_their_entries() {
-    assert!(cut_two_replacements_short().await.1, "the ledger is stuck");
+async fn f10_the_ledger_goes_on_by_itself_after_two_replacements_of_entries_were_cut_short() {
+    assert!(cut_two_replacements_short(false).await.1, "the ledger is stuck");
 }
 
 #[tokio::test]
 async fn f10_when_two_votes_have_outlived_their_entries_the_ledger_goes_on_once_one_is_removed() {
-    let (mut cluster, _) = cut_two_replacements_short().await;
+    let (mut cluster, _) = cut_two_replacements_short(true).await;
     cluster.witnesses[0] = None;
     fs::remove_file(cluster.path("witness-0/ballot")).unwrap();
     cluster.start_witness(0);
