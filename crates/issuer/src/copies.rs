@@ -157,7 +157,12 @@ impl Copies {
     pub async fn catch_up(&self) -> io::Result<()> {
         let rival = || self.ledger.rival().max(self.witnesses.rival());
         loop {
-            let term = *self.term.borrow();
+            // On our own disk first, so that the next start outranks this one whatever the clock says, and whoever is down.
+            let (files, term) = (self.files.clone(), *self.term.borrow());
+            if let Err(earlier) = spawn_blocking(move || files.admit(term)).await?? {
+                self.term.send_replace(earlier.next());
+                continue;
+            }
             let outranked = async {
                 while rival() <= term {
                     sleep(RETRY_PAUSE).await;

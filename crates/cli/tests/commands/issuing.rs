@@ -682,11 +682,15 @@ impl Spare {
         Self { process: Process::new(office.issuer().node().clone(), spare, Binaries::beside(TALLY)), listen }
     }
 
-    async fn signs(&self, office: &Office, account: &str, request: &[u8]) -> bool {
+    async fn answer(&self, office: &Office, account: &str, request: &[u8]) -> Option<StatusCode> {
         let credential = office.cluster.deployment().credential(account).unwrap();
         let (client, path) = (office.https.clone().with_token(credential), format!("/v1/tokens/{}", DAY.0));
         let answer = client.call(Method::POST, &self.listen, &path, request.to_vec().into(), PATIENCE).await;
-        answer.is_ok_and(|answer| answer.ok().is_ok())
+        Some(answer.ok()?.status)
+    }
+
+    async fn signs(&self, office: &Office, account: &str, request: &[u8]) -> bool {
+        self.answer(office, account, request).await.is_some_and(|status| status.is_success())
     }
 }
 
@@ -708,7 +712,8 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     new.process.start().unwrap();
     until(async || new.signs(&office, "zoe", &first).await.then_some(())).await;
     if bad_disks {
-        new.process.kill();
+        // So that it refills nobody.
+        new.process.pause();
     }
     for node in &forgetful {
         node.kill();
@@ -735,7 +740,9 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     old.restart().unwrap();
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert!(office.ask("eve", DAY, &first).await.is_ok());
-    assert!(!new.signs(&office, "eve", &second).await, "a second token");
+    new.process.resume();
+    let answer = until(async || new.answer(&office, "eve", &second).await).await;
+    assert_eq!(answer, StatusCode::SERVICE_UNAVAILABLE, "a second token");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -770,6 +777,36 @@ async fn of_two_issuers_that_start_at_once_one_serves_and_no_account_gets_two_to
         (served.load(Relaxed) >= 16).then_some(())
     })
     .await;
+}
+
+/// Its term is far ahead of the clock, as when that has since been set back. Only one replica hears it, and does not answer the next start.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next_whatever_the_clock_says() {
+    let office = Office::open().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    let replicas = Vec::from_iter(office.cluster.with_role(Role::Ledger));
+    office.issuer().kill();
+    replicas.iter().for_each(|replica| replica.kill());
+    let folder = replicas[0].data_folder().join("issuer");
+    Registers::open(&folder).unwrap().admit(Term::parse(&"1".repeat(28)).unwrap()).unwrap().unwrap();
+    let term = || fs::read(folder.join("term")).unwrap();
+    let before = term();
+    [replicas[0], office.issuer()].iter().for_each(|node| node.start().unwrap());
+    until(async || (term() != before).then_some(())).await;
+    [office.issuer(), replicas[0]].iter().for_each(|node| node.kill());
+
+    // The ledger needs that replica to start, so only its copy of the register is out of reach.
+    let aside = office.site.path("aside");
+    fs::rename(&folder, &aside).unwrap();
+    fs::write(&folder, []).unwrap();
+    replicas.iter().chain([&office.issuer()]).for_each(|node| node.start().unwrap());
+    assert!(office.ask("ann", DAY, &first).await.is_ok());
+    replicas[0].pause();
+    fs::remove_file(&folder).unwrap();
+    fs::rename(&aside, &folder).unwrap();
+    replicas[0].resume();
+    office.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.kill());
+    assert!(office.ask("zoe", DAY, &first).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]
