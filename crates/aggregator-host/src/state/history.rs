@@ -75,6 +75,8 @@ struct Start {
     time: u64,
     /// Whether the slots that had begun by then have been given up already.
     is_reported: bool,
+    /// The generation that started, unless it began empty. Such a start counts as reported before it has shut anyone out.
+    generation: Generation,
 }
 
 impl State {
@@ -156,7 +158,18 @@ impl State {
                 self.history.overlap = Overlap::Possible;
             }
         }
-        self.doubt_generations_up_to(shown.generation.number);
+        self.doubt_generation(shown.generation);
+    }
+
+    /// Takes in evidence against this one generation. Whatever the clocks numbered it, a generation that the ledger puts before a
+    /// start was shut out by that start, and so its loss is among the slots that were given up for it.
+    fn doubt_generation(&mut self, generation: Generation) {
+        let place = |generation| self.index_of_watermark(Watermark { generation, batches: 0 });
+        let reported = self.history.starts.iter().filter(|start| start.is_reported);
+        let last_reported = reported.filter_map(|start| place(start.generation)).max();
+        if place(generation).zip(last_reported).is_none_or(|(theirs, ours)| theirs >= ours) {
+            self.doubt_generations_up_to(generation.number);
+        }
     }
 
     /// Takes in one of this group's watermarks from the ledger.
@@ -291,7 +304,9 @@ impl History {
     fn note_start(&mut self, time: u64) {
         self.started_at = Some(time);
         let is_reported = std::mem::take(&mut self.began_empty);
-        append(&mut self.starts, Start { after_all_below: self.now.generation.number, time, is_reported });
+        let generation = if is_reported { Generation::default() } else { self.now.generation };
+        let after_all_below = self.now.generation.number;
+        append(&mut self.starts, Start { after_all_below, time, is_reported, generation });
     }
 
     fn note_later_start(&mut self, generation: Generation) {

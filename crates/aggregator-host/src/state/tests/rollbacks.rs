@@ -199,32 +199,130 @@ fn f13_a_generation_that_a_wrong_clock_numbered_too_low_is_not_taken_for_an_old_
     }
 }
 
-/// A backup is restored on hosts whose clocks are behind, and the loss is reported. In the next hour, with the clocks right
-/// again, one disk of the abandoned history turns up at a cold start.
+/// A backup is restored in hour 0 on hosts whose clocks are behind, and the loss is reported. The group saves an upload in hour 1.
+struct SlowRestore {
+    world: World,
+    group: Group,
+    job: std::sync::Arc<protocol::CheckedJob>,
+    /// The last watermarks of the two generations that were abandoned. The group has heard of the second.
+    abandoned: [Watermark; 2],
+}
+
+impl SlowRestore {
+    fn new() -> Self {
+        let (mut world, [mut old], job) = World::collecting(job(DENSE));
+        let mut group = old.copy();
+        let too_low = old.copy().cold_start_with(None);
+        let abandoned = [(); 2].map(|()| {
+            old.cold_start_with(None);
+            old.catch_up(&mut world);
+            old.save(&world, 0, &[(0, 1)]);
+            old.state.watermark()
+        });
+        group.state.cold_started(too_low, None);
+        group.read_ledger(&mut world);
+        group.hear(vec![abandoned[1]]);
+        group.close(&mut world);
+        world.catalog.witness(slot(1).time());
+        group.follow(&world);
+        group.save(&world, 1, &[(0, 2)]);
+        Self { world, group, job, abandoned }
+    }
+
+    /// A cold start with the clocks right. The one that meets an abandoned disk must follow one, or that disk would be the most advanced.
+    fn restart(&mut self, loss: Option<Loss>) {
+        self.group.cold_start_with(loss);
+        self.group.catch_up(&mut self.world);
+    }
+
+    /// What a cold start reports of a disk that ends in the last abandoned generation.
+    fn old_disk(&self) -> Option<Loss> {
+        let protocol::Generation { number, nonce } = self.abandoned[1].generation;
+        Some(Loss::UpTo(replica::Generation { number, tag: nonce }))
+    }
+
+    fn loses_the_second_hour(mut self) -> bool {
+        self.world.pass(2);
+        self.world.settle(&mut [self.group]);
+        assert!(matches!(self.world.standing(&self.job, hour(0)), Standing::Lost));
+        let is_lost = matches!(self.world.standing(&self.job, hour(1)), Standing::Lost);
+        if !is_lost {
+            assert_eq!(self.world.released(&self.job, hour(1)).unwrap(), [(0, [1, 2])].into());
+        }
+        is_lost
+    }
+}
+
 #[test]
 #[should_panic(expected = "one old disk cost a second hour")]
 fn known_issue_r8d_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery() {
-    let (mut world, [mut abandoned], job) = World::collecting(job(DENSE));
-    let mut restored = [abandoned.copy()];
-    let too_low = abandoned.copy().cold_start_with(None);
-    let last = abandoned.cold_start_with(None);
-    abandoned.catch_up(&mut world);
-    abandoned.save(&world, 0, &[(0, 1)]);
+    let mut story = SlowRestore::new();
+    story.restart(None);
+    story.restart(story.old_disk());
+    assert!(!story.loses_the_second_hour(), "one old disk cost a second hour");
+}
 
-    restored[0].state.cold_started(too_low, None);
-    restored[0].hear(vec![abandoned.state.watermark()]);
-    restored[0].close(&mut world);
-    world.catalog.witness(slot(1).time());
-    restored[0].follow(&world);
-    restored[0].save(&world, 1, &[(0, 2)]);
+#[test]
+fn p6_a_late_watermark_costs_nothing_more_although_a_slow_clock_numbered_the_recovery() {
+    let mut story = SlowRestore::new();
+    story.restart(None);
+    story.group.hear(vec![story.abandoned[0]]);
+    assert!(!story.loses_the_second_hour(), "one old watermark cost a second hour");
+}
 
-    restored[0].cold_start_with(Some(Loss::UpTo(last)));
-    restored[0].catch_up(&mut world);
-    world.pass(2);
-    world.settle(&mut restored);
-    assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
-    assert!(!matches!(world.standing(&job, hour(1)), Standing::Lost), "one old disk cost a second hour");
-    assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+/// The recovery itself is rolled back, or a copy starts after it. Either has a lower number than the history that was abandoned.
+#[test]
+fn f13_a_loss_since_a_recovery_that_a_slow_clock_numbered_is_not_taken_for_the_old_one() {
+    for is_a_later_copy in [false, true] {
+        let mut story = SlowRestore::new();
+        let mut other = story.group.copy();
+        if is_a_later_copy {
+            let number = other.state.watermark().generation.number + 1;
+            other.state.cold_started(replica::Generation { number, tag: 1 }, None);
+            other.catch_up(&mut story.world);
+        }
+        other.save(&story.world, 1, &[(0, 1)]);
+        story.restart(None);
+        story.group.hear(vec![story.abandoned[0], other.state.watermark()]);
+        assert!(story.loses_the_second_hour());
+    }
+}
+
+/// The recovery is rolled back too, and no witness remembers. One disk shows that, and another is from the abandoned history.
+/// The cold start names only the higher number, which is the abandoned one.
+#[test]
+fn f13_an_abandoned_disk_does_not_hide_another_that_shows_a_new_loss() {
+    let mut story = SlowRestore::new();
+    story.group.copy().save(&story.world, 1, &[(0, 1)]);
+    story.restart(None);
+    story.restart(story.old_disk());
+    assert!(story.loses_the_second_hour(), "the release is short");
+}
+
+/// No witness remembers the history that began empty, the ledger has only its first watermark, and no disk of it counts as evidence.
+#[test]
+fn f13_a_restore_to_before_a_wipe_loses_the_slots_that_were_counted_in_between() {
+    for (has_logged_closes, hours_later) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let (mut world, [mut before], job) = World::collecting(job(DENSE));
+        before.save(&world, 0, &[(0, 1)]);
+        let mut wiped = Group::start(before.id, &world);
+        wiped.cold_start(true);
+        wiped.catch_up(&mut world);
+        if has_logged_closes {
+            wiped.close(&mut world);
+        }
+        let key = world.log_key_of(&mut wiped, &[]);
+        world.log_offer(&[key], &[&job]);
+        world.catalog.witness(slot(hours_later).time());
+        wiped.follow(&world);
+        wiped.save(&world, hours_later, &[(0, 1)]);
+
+        before.cold_start(false);
+        before.close(&mut world);
+        world.pass(hours_later);
+        world.settle(&mut [before]);
+        assert!(matches!(world.standing(&job, hour(hours_later)), Standing::Lost));
+    }
 }
 
 #[test]
