@@ -12,3 +12,8 @@ The system is right, and R8 records this cost. To report a loss there would let 
 the disk is set aside, and the release holds each upload that the group was given exactly once. The threat model's row for A22 named only the first outcome, and now names both.
 
 **Runs.** Both tests passed 12 times of 12 on the same loaded machine, in a build that also had the fix of K22b.
+
+## The attempt to break it
+
+The tests of A12 and A13 use the same `split`, twice each, and so had stopped meeting a clone that starts later. Each was run once in all four combinations of the two orders, with its assertions unchanged, and passed.
+`split` now takes the order, and each has a second test in which both clones start later.

@@ -18,8 +18,19 @@ The slow clock had numbered the new first start below the old history, so the ol
 **Cost.** The same disks can also mean that a group was wiped, ran, and was then restored to before the wipe, and that the odd disk is from in between. That disk no longer shows the loss. Under R8 it already did not while it was the most advanced.
 The watermarks still do, and a history that began empty has keys of its own, which the ledger names and which are reported lost.
 
-## Still open: R8d
+A group that is restored, and not wiped, has the same trouble. That is [R8d](bug-r8d-one-old-disk-after-a-slow-restore.md).
 
-A group that is restored, and not wiped, shares its first start with the history that it abandons. If a slow clock numbers its recovery below that history, one old disk still costs the open slots a second time.
-`known_issue_r8d_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery` shows it. A cold start cannot dismiss that disk, since a clone's looks the same (A22).
-The aggregator could, by the order of the generations' first watermarks in the ledger, which so far only ever makes it dismiss less. No fix has been tried yet.
+## The attempt to break it
+
+**Run.** A group is wiped, saves an upload, and is restored to before the wipe, with no witness that remembers. The hour was reported lost each time, through the key that the restored group lacks.
+
+- `f13_a_restore_to_before_a_wipe_loses_the_slots_that_were_counted_in_between` gives the state no evidence from any disk. The wiped group has logged its closes or not, and saves in the same hour or the next.
+- `f13_a_restore_to_before_a_wipe_is_reported_although_no_witness_remembers` uses real processes, with one disk from in between. The clocks are right there, so it is R8's rule that passes over that disk.
+
+**Read only.** The lineage is never shortened, so a history's first start cannot change. A key is made in one log, so histories with different first starts share none.
+
+The cost is a little wider than stated above. Suppose that the first history saved uploads after the backup, the wiped group stopped before it logged any close, and the witnesses forgot both.
+A disk from in between that a slow clock had numbered low used to cause a report, which covered those uploads by luck. Now nothing does. That is K22c, as it already was with right clocks or without that disk.
+
+**The two tests that changed** are as strict, by reading. After a wipe, the first demands exactly `None`, and still demands every acknowledged write. It cannot pass for want of a cold start, since the one before reported `Loss::Anything`.
+The second has the same assertions. Its old disks, which had no first start in common, are now the subject of the new test, which also demands a report where no majority of whole disks vouches for the winner.

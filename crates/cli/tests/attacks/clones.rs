@@ -55,14 +55,23 @@ fn a11_a_group_rolled_back_to_before_a_release_gives_no_second_set_of_numbers() 
 
 #[test]
 fn a12_of_clones_that_race_a_release_only_one_lets_numbers_out() {
+    race_a_release(Later::Group);
+}
+
+#[test]
+fn a12_a_clone_that_started_later_lets_no_second_set_of_numbers_out() {
+    race_a_release(Later::Clone);
+}
+
+fn race_a_release(later: Later) {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
-    let other_uploads = split(group);
+    let other_uploads = split(group, later);
     group.save(&sealed[..1]);
     other_uploads.save(&sealed[1..]);
     stop_before_the_draft(&operator, group);
     other_uploads.gateway.lost_close();
-    let twin = split(group);
+    let twin = split(group, later);
 
     let drafts = [group, &twin].map(|clone| clone.gateway.draft());
     assert_ne!(drafts[0], drafts[1]);
@@ -85,10 +94,19 @@ fn a12_of_clones_that_race_a_release_only_one_lets_numbers_out() {
 
 #[test]
 fn a13_release_entries_that_are_never_logged_say_nothing_of_the_numbers() {
+    compare_entries(Later::Group);
+}
+
+#[test]
+fn a13_a_clone_that_started_later_learns_nothing_from_release_entries() {
+    compare_entries(Later::Clone);
+}
+
+fn compare_entries(later: Later) {
     let operator = Operator::start();
     // The guess is right, and the job has no noise.
     let (target, sealed) = (operator.group(), operator.uploads([1, 1]));
-    let guess = split(target);
+    let guess = split(target, later);
     target.save(&sealed[..1]);
     guess.save(&sealed[1..]);
     stop_before_the_draft(&operator, target);
@@ -97,7 +115,7 @@ fn a13_release_entries_that_are_never_logged_say_nothing_of_the_numbers() {
     assert!(guess.gateway.drafts().is_empty());
 
     // The best that he can do is two clones with the very same upload, and not even their entries match.
-    let twin = split(target);
+    let twin = split(target, later);
     let entries = [target, &twin].map(|clone| clone.gateway.draft());
     assert_ne!(entries[0].numbers, entries[1].numbers);
     assert_eq!(entries[0], protocol::ReleaseEntry { numbers: entries[0].numbers, ..entries[1] });
@@ -113,7 +131,7 @@ fn a13_release_entries_that_are_never_logged_say_nothing_of_the_numbers() {
 fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
-    let clone = split(group);
+    let clone = split(group, Later::Group);
     group.save(&sealed[..2]);
     clone.save(&[sealed[0].clone(), sealed[2].clone()]);
     [group, &clone].iter().for_each(|clone| clone.holds(2));
@@ -138,7 +156,7 @@ fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
 fn a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3, 4]));
-    let clone = split(group);
+    let clone = split(group, Later::Group);
     clone.kill();
     clone.start();
     group.save(&sealed[..2]);
@@ -282,6 +300,30 @@ fn f13_a_late_close_from_an_earlier_start_leaves_no_upload_out_of_a_release() {
     assert_eq!(operator.release(&job, job.slots).map(|release| uploads(&release)), Ok(once_each([1, 2])));
 }
 
+/// An accident too. A group starts on empty disks and saves an upload. Then it is restored to before that, with one disk from in
+/// between. The copy has a register of its own, so it is as if every witness had forgotten.
+#[test]
+fn f13_a_restore_to_before_a_wipe_is_reported_although_no_witness_remembers() {
+    let job = edited(|job| job.slots = hours(2, 3));
+    let operator = Setup { jobs: vec![job.clone()], ..Setup::default() }.start();
+    let group = operator.group();
+    let offered = || Some(operator.catalog().current_offer(job.slots.start)?.keys().first()?.public);
+    let (old_key, before) = (offered(), group.back_up());
+    group.replicas.iter().for_each(|replica| replica.set_disk(&files::Files::new()));
+    group.start();
+    until("a new key to be on offer", || offered().is_some() && offered() != old_key);
+    group.follow(&operator.advance_to(2));
+    group.save(&operator.uploads_to(0, [vec![1]]));
+
+    group.kill();
+    let restored = group.duplicate();
+    restored.replicas.iter().zip(&before).skip(1).for_each(|(replica, disk)| replica.set_disk(disk));
+    restored.start();
+    // No grace lasts as long as this.
+    operator.advance_to(28);
+    assert_eq!(operator.release(&job, job.slots).err(), Some(ReleaseStanding::Lost));
+}
+
 /// An accident too. A leader that is cut off writes batches that are never committed, while the others go on and save fewer.
 /// Then their disks go back, and its log is the best.
 #[test]
@@ -355,13 +397,24 @@ fn f13_a_group_that_a_running_copy_has_shut_out_gives_the_ledger_no_new_key() {
     copy.replicas[0].key(&request);
 }
 
-/// Clones `group`, and starts both, so that `group` has the later generation. Nothing that the clone logs gets through.
-fn split(group: &Group) -> Group {
+/// Which of two copies starts second, and so has the later generation.
+#[derive(Clone, Copy)]
+enum Later {
+    Group,
+    Clone,
+}
+
+/// Clones `group`, and starts both. Nothing that the clone logs gets through.
+fn split(group: &Group, later: Later) -> Group {
     group.kill();
     let clone = group.duplicate();
     clone.gateway.hold(Held::Everything);
-    clone.start();
-    group.start();
+    let (first, second) = match later {
+        Later::Group => (&clone, group),
+        Later::Clone => (group, &clone),
+    };
+    first.start();
+    second.start();
     clone
 }
 
