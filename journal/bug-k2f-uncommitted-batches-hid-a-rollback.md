@@ -24,3 +24,13 @@ A watermark in the ledger now also shows how often its group has changed leader.
 
 **Other runs.** With this fix and K2g's, `replica`'s `group` passed, as did the tests of rollbacks, slots and keys in `accidents`, and of clones, builds and watermarks in `attacks`.
 So did 12 new seeds of the simulator's deployment with `lost-majority`, and 41 of its replicas.
+
+## The attempt to break it
+
+The leap held. [A model](what-a-watermark-promises.md) of rival histories passed 15,000 seeds, and fails at its first without the leap. That page also has the argument. No existing test's expectation was changed by the fix.
+
+Harm was looked for only by reading, and none was found. A checkpoint keeps both the leaps that are due and the last leader, so a replica that restores one counts as its peers do. The count overflows only after 2^32 elections in one generation.
+openraft checks the expected leader as it appends, so a leader that is elected again cannot use its earlier term's commit. A leader that cannot commit its first entry is still found stuck, and could have answered no command before.
+Nothing in the rule depends on the size of the group. The time of a failover was not measured.
+
+The sentence about inherited keys was not enough: see [K2j](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md). Entries that were never committed also led to [K2h](bug-k2h-one-mark-for-two-histories.md) and [K2i](bug-k2i-a-key-came-back-without-its-counts.md).

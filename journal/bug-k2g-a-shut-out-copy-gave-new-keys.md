@@ -13,3 +13,8 @@ And a key that was given just before the other copy took over can still be logge
 **Test.** `f13_a_group_that_a_running_copy_has_shut_out_gives_the_ledger_no_new_key` in `attacks` failed without the fix, and passes with it.
 
 **Cost.** Until a key is logged, each request for it waits for one round of calls to the witnesses. A group that reaches fewer than three gives no new key. It could give no receipt under it either.
+
+## The attempt to break it
+
+It was only read, and nothing was found. Taking over the register needs no key, so a request that waits for that cannot hold it up. The ledger gives each replica two seconds, and asks again, so one that cannot reach the witnesses only delays a key.
+No release is short without this fix: [the model](what-a-watermark-promises.md) gives keys without asking the witnesses. No existing test was changed by the fix.

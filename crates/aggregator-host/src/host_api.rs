@@ -31,7 +31,7 @@ use crate::{
     keyring_upkeep::add_key,
     ledger_copy,
     node::Node,
-    state::{MAX_MINTS_PER_DAY, NewKey, Service},
+    state::{MAX_MINTS_PER_DAY, Service},
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -134,8 +134,8 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
         if !has_begun || !node.replica.has_quorum() {
             return Err(unavailable(Unavailable::NoQuorum));
         }
-        let terms = node.drawn.key_for(&node, slots, &readers).await;
-        let key = NewKey::Upload(terms.map_err(|why| Problem::unavailable("no_key", why))?.into());
+        let key = node.drawn.key_for(&node, slots, &readers).await;
+        let key = key.map_err(|why| Problem::unavailable("no_key", why))?;
         // Commit point. A key is shown to nobody until a majority has synced its secret.
         add_key(&node, key).await.map_err(|why| Problem::unavailable("no_key", why))?;
         node.replica.barrier().await.map_err(unavailable)?;

@@ -38,21 +38,17 @@ impl DrawnKeys {
         node: &Node,
         slots: Slots,
         readers: &BTreeSet<Hash>,
-    ) -> Result<KeyTerms, Setback> {
+    ) -> Result<NewKey, Setback> {
         let mut waiting = self.0.lock().await;
         let generation = node.replica.read(|state| {
-            let generation = state.watermark().generation;
-            // An earlier generation may have taken a key, and lost it with its counts. That one must not come back as new.
             waiting.retain(|(drawn_for, key)| {
-                *drawn_for == generation
-                    && !state.has_key(&key.public)
-                    && key.slots.start.day() >= state.today()
+                state.may_add_key(&key.public, *drawn_for) && key.slots.start.day() >= state.today()
             });
-            generation
+            state.watermark().generation
         })?;
         if let Some((_, key)) = waiting.iter().find(|(_, key)| key.slots == slots && key.readers == *readers)
         {
-            return Ok(key.clone());
+            return Ok(NewKey::Upload(key.clone().into(), generation));
         }
         if waiting.len() >= MAX_MINTS_PER_DAY as usize {
             return Err("too many keys are waiting to be committed".into());
@@ -60,7 +56,7 @@ impl DrawnKeys {
         let key: KeyTerms =
             node.enclave.call(Request::GenerateUploadKey { slots, readers: readers.clone() }).await?;
         waiting.push((generation, key.clone()));
-        Ok(key)
+        Ok(NewKey::Upload(key.into(), generation))
     }
 }
 

@@ -95,8 +95,8 @@ pub struct Close {
 pub enum Closing {
     /// They will never change.
     Frozen {
-        /// Drawn at random by the command that froze them. A group that finds a mark in the ledger which it
-        /// does not remember has been rolled back.
+        /// A hash of the watermark at which they were frozen, with a random salt. A group that finds a mark in the ledger
+        /// which it does not remember has been rolled back.
         mark: Hash,
         /// How many were counted in each of the slots. Every phone uploads whatever it saw, so this says nothing of
         /// anyone's counts. It shows readers the hours in which an outage kept phones away, or piled them up.

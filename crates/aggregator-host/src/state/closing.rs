@@ -1,6 +1,6 @@
 //! Closing slots, and finding out from the ledger that some were lost.
 
-use protocol::{Close, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots};
+use protocol::{Close, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{State, keys::HeldKey};
@@ -75,6 +75,8 @@ impl State {
             // out by then, or will see that it lacks something, and take no more uploads for these slots.
             self.history.step();
         }
+        // The same command may also be in another log, where it was never committed and followed other uploads.
+        let mark = Hash::of(&encode(&(mark, self.watermark())));
         for key in self.keys.values_mut() {
             for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
                 let uploads = key.uploads.get(&slot).map_or(0, |count| *count as u64);

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use protocol::{Entry, Generation, Watermark, WatermarkEntry, decode};
 use serde::{Deserialize, Serialize};
 
-use super::{Service, State};
+use super::{Doubt, Service, State};
 
 /// No generation is ever forgotten, since its watermark may turn up at any time. The lists begin with this many blanks.
 const BLANKS: usize = 256;
@@ -184,6 +184,15 @@ impl State {
             // A first watermark is only a nonce, and acknowledges nothing. But it shows that its generation started after all
             // those that we have noted, whatever its number says. Numbers come from hosts' clocks, which can be wrong.
             self.history.note_later_start(logged.generation);
+            // A start with no keys doubts no earlier one, since none can hold the keys that it makes. But a copy of its own disks
+            // can, and may have reached the ledger first. Such a copy has a higher number.
+            let is_empty = self.history.began_empty || self.keys.is_empty();
+            if is_empty
+                && self.awaits_ledger()
+                && logged.generation.number > self.history.now.generation.number
+            {
+                self.doubt = self.doubt.max(Doubt::GenerationsUpTo(logged.generation.number));
+            }
         }
     }
 

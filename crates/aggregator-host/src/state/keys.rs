@@ -10,7 +10,7 @@ use std::{
 };
 
 use aggregator::api::SealingKeyId;
-use protocol::{Closing, Day, GroupId, Hash, KeyTerms, PublicKey, Slot, Slots};
+use protocol::{Closing, Day, Generation, GroupId, Hash, KeyTerms, PublicKey, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use super::{EnclaveState, State};
@@ -23,7 +23,8 @@ pub(crate) const MAX_MINTS_PER_DAY: u32 = 64;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum NewKey {
     Sealing(SealingKeyId),
-    Upload(Box<KeyTerms>),
+    /// With the generation that it was drawn for.
+    Upload(Box<KeyTerms>, Generation),
 }
 
 /// An upload key.
@@ -71,7 +72,7 @@ impl NewKey {
     pub fn name(&self) -> KeyName {
         match self {
             Self::Sealing(id) => KeyName::Sealing(*id),
-            Self::Upload(terms) => KeyName::Upload(terms.public, terms.slots.end),
+            Self::Upload(terms, _) => KeyName::Upload(terms.public, terms.slots.end),
         }
     }
 }
@@ -130,10 +131,18 @@ impl State {
         Ok(())
     }
 
-    /// Holds the key, unless one with the same terms is held or today's are all made.
-    pub(super) fn add_upload_key(&mut self, terms: KeyTerms) {
+    /// Whether a key that was `drawn_for` that generation may still be added. Another history may have taken the same key, and
+    /// counted uploads that this one lacks. That one must not come back as new.
+    pub fn may_add_key(&self, public: &PublicKey, drawn_for: Generation) -> bool {
+        drawn_for == self.watermark().generation
+            && !self.has_key(public)
+            && self.catalog.key(public).is_none()
+    }
+
+    /// Holds the key, unless it comes too late, one with the same terms is held, or today's are all made.
+    pub(super) fn add_upload_key(&mut self, terms: KeyTerms, drawn_for: Generation) {
         let is_new = self.key_for(terms.group, terms.slots, &terms.readers).is_none();
-        if is_new && !self.keys.contains_key(&terms.public) && self.minted_today < MAX_MINTS_PER_DAY {
+        if is_new && self.may_add_key(&terms.public, drawn_for) && self.minted_today < MAX_MINTS_PER_DAY {
             self.minted_today += 1;
             self.history.note_new_key();
             let (closings, uploads, done_jobs, just_closed) = Default::default();

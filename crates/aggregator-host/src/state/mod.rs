@@ -147,15 +147,7 @@ impl State {
         }
         if !entries.is_empty() {
             self.compare_closes_with_ledger();
-            for entry in entries {
-                match decode(&entry) {
-                    Ok(Entry::Release(entry)) => self.compare_charge_with_drafts(&entry),
-                    Ok(Entry::Watermark(entry)) if entry.group == self.group => {
-                        self.read_watermark(entry.watermark)
-                    }
-                    _ => {}
-                }
-            }
+            entries.iter().for_each(|entry| self.read_entry(entry));
             self.forget_what_no_release_needs();
         }
         let (Some(checkpoint), Some(inside)) = (checkpoint, &self.inside) else { return Ok(()) };
@@ -167,6 +159,14 @@ impl State {
         self.grace.pass(if self.history.has_ended_earlier_generations() { time_before } else { time }, time);
         self.note_fresh_checkpoint();
         Ok(())
+    }
+
+    fn read_entry(&mut self, entry: &[u8]) {
+        match decode(entry) {
+            Ok(Entry::Release(entry)) => self.compare_charge_with_drafts(&entry),
+            Ok(Entry::Watermark(entry)) if entry.group == self.group => self.read_watermark(entry.watermark),
+            _ => {}
+        }
     }
 
     /// Tells the enclave which slots the command in hand has closed, if there are any or `anyway`.
@@ -222,7 +222,7 @@ impl StateMachine for State {
             Command::AddKey(NewKey::Sealing(key)) => self.add_sealing_key(key)?,
             // The enclave's state must miss nothing, and there is none yet. Whoever proposed these will do so again.
             Command::AddKey(_) | Command::Follow(..) if self.inside.is_none() => {}
-            Command::AddKey(NewKey::Upload(terms)) => self.add_upload_key(*terms),
+            Command::AddKey(NewKey::Upload(terms, drawn_for)) => self.add_upload_key(*terms, drawn_for),
             Command::Count { keys, records } => verdicts = self.count(&keys, records)?,
             Command::Follow(advance, checkpoint) => {
                 self.follow(advance, checkpoint)?;

@@ -100,10 +100,16 @@ impl Group {
 
     /// Has the enclave draw an upload key. Returns the key that the group then holds for those terms, if any.
     pub fn mint(&mut self, slots: Slots, readers: &[Hash]) -> Option<KeyTerms> {
-        let drawn: KeyTerms =
-            self.ask(Request::GenerateUploadKey { slots, readers: readers.iter().copied().collect() });
-        self.apply(Command::AddKey(NewKey::Upload(drawn.clone().into())));
+        let command = self.drawing(slots, readers);
+        let Command::AddKey(NewKey::Upload(drawn, _)) = command.clone() else { unreachable!() };
+        self.apply(command);
         self.state.key_for(self.id, slots, &drawn.readers).cloned()
+    }
+
+    /// Has the enclave draw an upload key, and returns the command that adds it.
+    pub fn drawing(&self, slots: Slots, readers: &[Hash]) -> Command {
+        let request = Request::GenerateUploadKey { slots, readers: readers.iter().copied().collect() };
+        Command::AddKey(NewKey::Upload(self.ask(request), self.state.watermark().generation))
     }
 
     pub fn cold_start(&mut self, may_have_lost: bool) {

@@ -95,11 +95,11 @@ async fn measure(mut world: World, group: &Group, example: Command) {
     let start = |me| start(root.path(), &machines, me, &group.context);
     let (first, _second, victim) = tokio::join!(start(0), start(1), start(2));
     commit(&first, Command::AddKey(NewKey::Sealing(group.state.sealing_key().unwrap()))).await;
-    commit(&first, Command::AddKey(NewKey::Upload(world.terms(group).into()))).await;
+    let generation = first.read(|state| state.watermark().generation).unwrap();
+    commit(&first, Command::AddKey(NewKey::Upload(world.terms(group).into(), generation))).await;
     first.read(State::watermark_to_log).unwrap().map(|entry| world.log(Entry::Watermark(entry)));
     let position = first.read(|state| state.catalog().position().clone()).unwrap();
     commit(&first, world.news(&position, 3).unwrap()).await;
-    let generation = first.read(|state| state.watermark().generation).unwrap();
     commit(&first, Command::TookOverRegister(generation)).await;
     commit(&first, Command::GiveUpDoubtfulSlots).await;
     let first = Sender { replica: first, chip: group.chip.clone(), example };

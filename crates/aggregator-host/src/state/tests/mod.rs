@@ -10,6 +10,7 @@ mod broken_chip;
 mod counting;
 mod grace;
 mod group;
+mod histories;
 mod large_group;
 mod leaks;
 mod partials;

@@ -1,6 +1,8 @@
 //! Every disk goes back, and the ledger or a witness shows it.
 
-use protocol::{Entry, Standing, Watermark};
+use std::sync::Arc;
+
+use protocol::{CheckedJob, Closing, Entry, Standing, Watermark};
 use replica::{Loss, StateMachine};
 
 use super::{
@@ -511,6 +513,146 @@ fn f13_batches_and_elections_that_were_never_committed_cover_nothing_of_the_next
     cut_off.read_ledger(&mut world);
     cut_off.hear(vec![group.state.watermark()]);
     assert!(cut_off.state.is_in_doubt());
+}
+
+/// A leader that is cut off writes an upload and a close. The next saves another upload, and is then sent that same close.
+#[test]
+fn f13_a_close_that_was_proposed_again_vouches_only_for_the_log_in_which_it_was_committed() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    world.pass(0);
+    group.follow(&world);
+    let (mut cut_off, close) = (group.copy(), group.closing());
+    cut_off.save(&world, 0, &[(0, 1)]);
+    cut_off.apply(close.clone());
+    group.state.leader_changed();
+    group.save(&world, 0, &[(1, 1)]);
+    group.apply(close);
+    group.log_closes(&mut world);
+
+    cut_off.cold_start(false);
+    cut_off.read_ledger(&mut world);
+    assert!(store(&mut group.state.watermark(), &mut cut_off));
+    assert_hour_0_is_lost(world, cut_off, &job);
+}
+
+/// A group with no upload key, the command that would give it one, and a world in which that key can be offered.
+fn about_to_add_a_key() -> (World, Group, Command) {
+    let mut world = World::new();
+    let mut group = world.group(0);
+    world.log_nonce_of(&group);
+    group.cold_start(true);
+    let add_key = group.drawing(TODAY.slots(), &[]);
+    (world, group, add_key)
+}
+
+fn offer_the_key_of(group: &Group, world: &mut World) -> Arc<CheckedJob> {
+    let key = group.state.keys.values().next().unwrap().terms.clone();
+    let (key, job) = (world.log_key(GENUINE, key), world.log_job(job(DENSE)));
+    world.log_offer(&[key], &[&job]);
+    job
+}
+
+/// Returns what the register then holds.
+fn take_over_and_save(group: &mut Group, world: &mut World) -> Watermark {
+    group.catch_up(world);
+    group.save(world, 0, &[(0, 1)]);
+    group.state.watermark()
+}
+
+fn assert_hour_0_is_lost(mut world: World, group: Group, job: &CheckedJob) {
+    let mut groups = [group];
+    world.settle(&mut groups);
+    world.pass(0);
+    world.settle(&mut groups);
+    assert_eq!(world.released(job, hour(0)), None);
+    assert!(matches!(world.standing(job, hour(0)), Standing::Lost));
+}
+
+/// The replica that proposed the key was frozen before it heard the answer, and wakes when the others have been rolled back.
+#[test]
+fn f13_a_key_that_was_lost_with_its_counts_does_not_come_back_by_a_late_command() {
+    for has_taken_over in [false, true] {
+        let (mut world, mut group, add_key) = about_to_add_a_key();
+        let mut restored = group.copy();
+        group.apply(add_key.clone());
+        let job = offer_the_key_of(&group, &mut world);
+        let mut register = take_over_and_save(&mut group, &mut world);
+
+        restored.cold_start(true);
+        if has_taken_over {
+            restored.read_ledger(&mut world);
+            assert!(store(&mut register, &mut restored));
+            restored.catch_up(&mut world);
+        }
+        restored.apply(add_key);
+        restored.read_ledger(&mut world);
+        assert!(store(&mut register, &mut restored));
+        assert_hour_0_is_lost(world, restored, &job);
+    }
+}
+
+/// A copy inherits a key that was never committed, and reaches the ledger first. The group itself commits that key much later.
+#[test]
+fn f13_a_key_that_a_copy_has_used_is_not_taken_as_new() {
+    let (mut world, mut group, add_key) = about_to_add_a_key();
+    let mut twin = group.copy();
+    twin.apply(add_key.clone());
+    twin.cold_start(false);
+    let job = offer_the_key_of(&twin, &mut world);
+    let mut register = take_over_and_save(&mut twin, &mut world);
+
+    group.read_ledger(&mut world);
+    assert!(store(&mut register, &mut group));
+    group.catch_up(&mut world);
+    group.apply(Command::GiveUpDoubtfulSlots);
+    group.apply(add_key);
+    assert_hour_0_is_lost(world, group, &job);
+}
+
+/// A group starts empty, and makes a key. A copy of it reaches the ledger first, and then a start with a lower number does.
+#[test]
+fn f13_a_start_from_empty_disks_doubts_a_copy_of_itself_that_overtook_it() {
+    let mut world = World::new();
+    let mut slow = world.group(0);
+    world.log_nonce_of(&slow);
+    let mut group = slow.copy();
+    slow.cold_start(true);
+    group.cold_start(true);
+    group.mint(TODAY.slots(), &[]).unwrap();
+    let job = offer_the_key_of(&group, &mut world);
+    group.follow(&world);
+    let mut twin = group.copy();
+    twin.cold_start(false);
+    let mut register = take_over_and_save(&mut twin, &mut world);
+
+    for later in [&mut slow, &mut group] {
+        later.read_ledger(&mut world);
+        assert!(store(&mut register, later));
+    }
+    assert_hour_0_is_lost(world, group, &job);
+}
+
+/// A leader that cannot commit writes a key. One copy of its disk has that key logged, which the leader then reads. Another copy
+/// inherits both entries, while the group itself goes on without the key, and calls its slots unused.
+#[test]
+#[should_panic(expected = "no watermark of its own fences out that close")]
+fn known_issue_k2j_a_copy_that_holds_a_key_which_the_group_calls_unused_reads_the_ledger_again() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
+    let mut twin = group.copy();
+    let key = twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
+    world.log_key(GENUINE, key);
+    twin.follow(&world);
+    twin.cold_start(false);
+    twin.read_ledger(&mut world);
+    group.state.leader_changed();
+    group.follow(&world);
+    assert!(group.state.unlogged_closes(group.id).iter().any(|close| close.closing == Closing::Unused));
+
+    assert!(store(&mut group.state.watermark(), &mut twin));
+    twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
+    assert!(!twin.state.is_current(), "no watermark of its own fences out that close");
 }
 
 /// Two copies start together. The one with the lower number reaches the ledger second, so it is the later.
