@@ -225,6 +225,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K2e: a close that arrived late left acknowledged uploads out of a release](bug-k2e-a-late-close-left-uploads-out.md)
 - [K2f: batches that were never committed could hide a rollback](bug-k2f-uncommitted-batches-hid-a-rollback.md)
 - [K2g: a copy that was shut out still gave new keys](bug-k2g-a-shut-out-copy-gave-new-keys.md)
+- [K2h: a close had the same mark in two histories](bug-k2h-one-mark-for-two-histories.md)
+- [K2i: a group could hold a key without the uploads that another history had saved under it](bug-k2i-a-key-came-back-without-its-counts.md)
+- [K2j: a key can be called unused without the watermark moving](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md)
 - [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
 - [K3b: a host that swapped two states had today's counts given to a retired chip](bug-k3b-a-swapped-state-gave-a-partial.md)
 - [K3c: after 45 days, a restart needed the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md)
@@ -248,6 +251,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8f: after a power cut, the issuer waited for a replica that the ledger had dropped](bug-k8f-the-issuer-waits-for-a-dropped-replica.md)
 - [K8g: one witness could fill the issuer's log](bug-k8g-a-witness-filled-the-issuers-log.md)
 - [K8h: two issuers that ran at once gave an account two tokens](bug-k8h-two-issuers-give-two-tokens.md)
+- [K8i: a start that was cut short could outrank the next, and stop tokens](bug-k8i-a-start-that-was-cut-short-outranks-the-next.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
@@ -317,8 +321,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O7h: a run that was on offer got a second key after the directory was lost](bug-o7h-a-lost-directory-gave-a-run-a-second-key.md)
 - [O7i: a broken front that hung up early could fill the log with revocations](bug-o7i-a-front-that-hung-up-could-fill-the-log.md)
 - [O7j: a file from before `revision` was raised lost every power](bug-o7j-an-old-revision-lost-every-power.md)
-- [O7k: an old file lowers the quorum of endorsers again (open)](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md)
+- [O7k: an old file lowered the quorum of endorsers again](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md)
 - [O7l: a power came back at the very revision that took it out](bug-o7l-a-power-came-back-at-the-revision-that-took-it-out.md)
+- [O7m: an ignored power came back when `revision` was raised for another](bug-o7m-an-ignored-power-came-back-when-the-revision-was-raised-for-another.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -354,6 +359,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
 - [R8b: the test of two clones' disks failed one time in four](bug-r8b-the-test-of-two-clones-raced.md)
 - [R8c: after a wipe and a slow clock, one old disk made the loss be reported again](bug-r8c-a-wipe-was-reported-twice.md)
+- [R8d: after a restore on a slow clock, one abandoned disk costs the open slots a second time](bug-r8d-one-old-disk-after-a-slow-restore.md)
+- [R8e: after a restore on a slow clock, one late watermark cost the open slots a second time](bug-r8e-one-old-watermark-after-a-slow-restore.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [T1: after a long stall the keyring was too large to pass on](bug-t1-keyring-grew-during-a-stall.md)
