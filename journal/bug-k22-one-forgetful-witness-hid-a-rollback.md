@@ -19,7 +19,7 @@ These checks expected receipts from two witnesses, and were replaced:
 
 | Check | Now |
 |---|---|
-| `f9_without_the_ledger_or_two_witnesses_…` | Two tests. The ledger's half is unchanged. In the other, uploads are refused, their retries are saved, and the release is whole |
+| `f9_without_the_ledger_or_two_witnesses_…` | Three tests. The ledger's half is unchanged, and still goes on to new uploads and an outage of two witnesses. In the others, uploads are refused, their retries are saved, and the release is whole |
 | `f13_no_receipt_is_given_while_three_witnesses_…` | The same with two |
 | `f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_of_it` | One witness is down, not two, and another loses its disk |
 | `an_outage_of_two_witnesses_is_not_released_as_a_wave` | The ledger is frozen, which also stops time while uploads are saved. It demands the same marks |
@@ -42,3 +42,10 @@ if a receipt was given, which is right, since none now is.
 
 Two of those replacements had stopped demanding that a release comes promptly, and now do so again: `f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_return` and `f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them`.
 Someone who did not write that change read it, and found that it only adds demands. Both passed on a busy machine.
+
+## Two repairs to those tests
+The ledger's half had lost its end. The old test went on to save uploads after the ledger's recovery, and demanded their release across an outage of two witnesses. It does so again, and passes.
+
+`f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them` could fail on a machine that stalled. It told the group that three seconds of silence are an outage, and later moved the clock by an hour in one jump.
+If the machine stalled at that jump, the group rightly did not count the hour as time in service, and the release never came. With every process frozen for four seconds at the jump, the test failed in just that way.
+An outage now begins after 20 seconds in this test. The witnesses stay away for five seconds more than that, as before, and every demand is the same. It passes with the same freeze, and takes 17 seconds longer.

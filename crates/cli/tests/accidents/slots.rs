@@ -131,36 +131,46 @@ async fn f9_without_the_ledger_slots_stay_open_and_releases_wait() {
 
     stage.recover().await;
     stage.assert_whole(1).await;
+
+    // Uploads are saved again, and their release outlasts a second outage.
+    stage.go_to(4).await;
+    release_across_an_outage_of_two_witnesses(&stage, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_return() {
+    release_across_an_outage_of_two_witnesses(&Stage::start().await, 1).await;
 }
 
 /// The outage is too short to lengthen any grace, so the clock need not move again.
-#[tokio::test(flavor = "multi_thread")]
-async fn f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_return() {
-    let stage = Stage::start().await;
+async fn release_across_an_outage_of_two_witnesses(stage: &Stage, hour: u32) {
     let saved = stage.save_some().await;
     cut_power(stage.all(Role::Witness)[..2].to_vec());
-    stage.set_clock(4);
+    stage.set_clock(hour + 3);
     let began = Instant::now();
     while began.elapsed() < OUTAGE {
         assert_eq!(stage.send(&saved[0]).await, None);
-        assert_not_out(&stage, 1).await;
+        assert_not_out(stage, hour).await;
     }
 
     stage.recover().await;
-    stage.assert_whole(1).await;
-    stage.go_to(4).await;
+    stage.assert_whole(hour).await;
+    stage.go_to(hour + 3).await;
     stage.save_some().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them() {
-    let stage = Stage::with_short_outages().await;
+    // The last two hours pass in an instant each, and count only if the group is in service then. So a mere stall of this
+    // machine must not be an outage.
+    let is_an_outage = Duration::from_secs(20);
+    let stage = Stage::with_outages_after(is_an_outage).await;
     stage.save_some().await;
     let uploads = join_all((0..10).map(|_| stage.seal())).await;
     cut_power(stage.all(Role::Witness)[..2].to_vec());
     stage.set_clock(4);
     let began = Instant::now();
-    while began.elapsed() < 2 * OUTAGE {
+    while began.elapsed() < is_an_outage + Duration::from_secs(5) {
         assert_eq!(join_all(uploads[..5].iter().map(|upload| stage.send(upload))).await, [None; 5]);
         assert_not_out(&stage, 1).await;
     }

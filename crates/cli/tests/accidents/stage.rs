@@ -74,7 +74,11 @@ impl Stage {
 
     /// The same, with groups to which a few seconds out of service are an outage.
     pub async fn with_short_outages() -> Self {
-        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, Options::SHORT_OUTAGE_MS);
+        Self::with_outages_after(Duration::from_millis(Options::SHORT_OUTAGE_MS)).await
+    }
+
+    pub async fn with_outages_after(silence: Duration) -> Self {
+        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, silence.as_millis() as u64);
         Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, false).await
     }
 
