@@ -43,3 +43,11 @@ a witness with an old or empty disk; and groups that are added. None gave a fals
 
 K22 has a narrower remedy than waiting for three witnesses at every receipt. A witness that has lost its disk can know that, because its register is empty although the group has written there. Such a witness would then not count towards a takeover, so the
 group would wait for the fourth. That needs a way to tell a new group's empty register from a lost one, does nothing for a disk that is merely old, and was not tried.
+
+## The test that waited for a front
+`f13_a_restored_group_closes_nothing_before_a_front_that_was_cut_off_has_spoken` demanded that a restored group log no close at hour 3 while its only front was frozen. That front held the only evidence of the rollback, so any close would have been a guess.
+Fronts now hold no evidence, because it is [unsafe to believe them](bug-k1-any-watermark-was-believed.md). Run unchanged, that test fails only because the group has already heard the witnesses and logged the slot as `lost`, which is the answer that the test went on to demand.
+
+Its first replacement tried only hour 27, and did not check that a group waits for its evidence. Two tests now stand beside that one.
+- `f13_a_restored_group_closes_its_slot_only_as_lost_while_the_front_is_cut_off` has the old faults and times. It allows no close but `lost`, and demands that answer with no further move of the clock.
+- `f13_a_restored_group_closes_nothing_before_witnesses_that_were_cut_off_have_spoken` makes the old demand, of no close at all, while the group cannot hear those who now hold the evidence.

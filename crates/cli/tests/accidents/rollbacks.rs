@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use deployment::{Process, Role, Service, Survey};
 use futures_util::future::join_all;
 use phone::Verdict;
-use protocol::{Entry, GroupId, Weight, decode};
+use protocol::{Closing, Entry, GroupId, Weight, decode};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -69,6 +69,49 @@ async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_wit
     stage.assert_whole(2).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_restored_group_closes_its_slot_only_as_lost_while_the_front_is_cut_off() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Aggregator, "empty").await;
+    stage.save_some().await;
+
+    let front = stage.all(Role::Front)[0];
+    front.pause();
+    cut_power(stage.all(Role::Aggregator));
+    stage.set_clock(3);
+    restore(&stage, Role::Aggregator, "empty");
+    stage.aggregators().await;
+    sleep(2 * WATCH_FOR).await;
+    let log = eventually("the log", async || stage.log().await).await;
+    // The witnesses tell it of the rollback, so it need not wait for the front to say that.
+    let mut closings = log.keys().filter_map(|key| log.closing(&key.public, slot(1)));
+    assert!(closings.all(|closing| matches!(closing, Closing::Lost)));
+
+    front.resume();
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+}
+
+/// The ledger reaches every witness, so time passes. The group reaches only two.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_restored_group_closes_nothing_before_witnesses_that_were_cut_off_have_spoken() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Aggregator, "empty").await;
+    save_some_unseen_by_the_ledger(&stage).await;
+
+    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
+    stage.block(&aggregators, witnesses[..2].iter().map(|it| it.node().address(Service::Main)));
+    stage.set_clock(3);
+    restore(&stage, Role::Aggregator, "empty");
+    stage.until_waiting_for(aggregators.clone(), "the witnesses").await;
+    sleep(2 * WATCH_FOR).await;
+    let log = eventually("the log", async || stage.log().await).await;
+    assert!(log.keys().all(|key| log.closing(&key.public, slot(1)).is_none()));
+
+    stage.block(&aggregators, []);
+    assert_lost(&stage, 1).await;
+}
+
+/// By hour 27 no grace is left, so a group that had missed the rollback would freeze the slot, although no front has reached it.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_rollback_is_reported_while_the_front_is_out_of_touch() {
     let stage = Stage::start().await;
