@@ -31,3 +31,9 @@ The planted bug `moving-cut-stops-the-group` fails 12 of its 20 seeds, all of wh
 A later review read the whole crate for an order of faults that loses a commit while most disks survive, and found none. It followed a crash at each point of installing a checkpoint over a log that conflicts,
 the order in which `whole` and `invited` reach the disk beside the entries that justify them, and a change of membership by a leader that has not yet committed in its term, which openraft refuses.
 It walked groups of four and of seven, 8,000 walks of each with hung disks, and played 60 new seeds each of `long-chain`, `last-good-copy` and `unsynced-writes`. None failed.
+
+## The long test abandoned an upload
+`one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_vote`, which only `make long-accidents` runs, later failed twice in two runs. Its release held all ten acknowledged uploads, and one more.
+The test sends that one while the group waits for a dead machine, and gave up on it after ten seconds. It had reached a log, and was committed after the cold start. An upload without a receipt may count, so the test was wrong.
+
+That upload's phone now retries after the recovery, and must be told `saved`. No acknowledged upload is sent again, so the retry can hide no loss. The release must still hold exactly the acknowledged uploads, each once.

@@ -150,7 +150,14 @@ async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_
     // B dies just as C wakes. A and C are right to wait for it.
     b.kill();
     c.resume();
-    _ = timeout(Duration::from_secs(10), stage.save_some()).await;
+    let mut unanswered = None;
+    let save_some = async {
+        for _ in 0..10 {
+            assert_eq!(stage.deliver(unanswered.insert(stage.seal().await)).await, Verdict::Saved);
+            unanswered = None;
+        }
+    };
+    _ = timeout(Duration::from_secs(10), save_some).await;
 
     cut_power([a, c]);
     cut_power(stage.all(Role::Front));
@@ -158,6 +165,10 @@ async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_
     [a, b].iter().for_each(|process| process.start().unwrap());
     sleep(Duration::from_secs(3)).await;
     stage.recover().await;
+    // An upload without a receipt may or may not have counted. Its phone retries, and then it must count once.
+    if let Some(upload) = unanswered {
+        assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    }
     stage.go_to(4).await;
     stage.assert_whole(1).await;
 }
