@@ -14,3 +14,7 @@ So that redialling hides no dropped handshake, the test first opens 60 connectio
 ## The attempt to break it
 
 A second reading found the test as strict about keys. It is weaker in one way: a fault that drops handshakes only when more than 60 come together would now pass for shedding.
+
+## The gap that was closed
+Among the 200 callers, a handshake that was dropped by mistake still looked like one that was shed. The server's threads now count the connections that they shed, and the test demands that exactly so many were closed.
+With a server that was made to drop one handshake of the 200 uncounted, the test fails. Without that, it passed 30 times in 30 on one core of a busy machine. The count costs one atomic addition for each connection that is shed.

@@ -16,7 +16,6 @@ use crate::{
     multiplexed,
     permits::Permits,
     socket::{Ending, Socket},
-    threads::is_swamped,
 };
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
@@ -41,7 +40,7 @@ pub async fn serve(
             let site = site.clone();
             let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
             // Each stage is boxed, so that a connection is as small as the one that it is in.
-            let Ok(stream) = Box::pin(tls.accept(socket, is_swamped)).await else { return };
+            let Ok(stream) = Box::pin(tls.accept(socket, || threads.sheds_one())).await else { return };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
                 let conversation =
                     multiplexed::converse(stream, activity, site, permits, limits.idle_timeout);

@@ -1,6 +1,7 @@
 //! A server on real sockets, against rustls's and hyper's own clients.
 
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     future::pending,
     io::{self, ErrorKind},
@@ -66,6 +67,7 @@ struct Echo;
 struct Server {
     address: String,
     roots: RootCertStore,
+    threads: Arc<Threads>,
 }
 
 impl Server {
@@ -87,7 +89,7 @@ impl Server {
         let (address, mut roots) = (listener.local_addr().unwrap().to_string(), RootCertStore::empty());
         roots.add(made.cert.der().clone()).unwrap();
         threads.first().spawn(serving::serve(listener, tls, Arc::new(Echo), limits, threads.clone()));
-        Self { address, roots }
+        Self { address, roots, threads }
     }
 
     fn client(&self, groups: &[&'static dyn SupportedKxGroup]) -> Arc<ClientConfig> {
@@ -194,11 +196,11 @@ async fn a_clients_first_choice_of_key_exchange_is_taken_without_another_round_t
 }
 
 /// A thread with 192 tasks that falls behind closes new connections unanswered, and those callers dial again. Sixty are too few
-/// for that. A handshake that is given the wrong keys fails in another way, which is never excused.
+/// for that. The server counts those, and no other handshake may fail.
 #[tokio::test]
 async fn handshakes_that_come_together_each_get_their_own_keys() {
     for (callers, may_be_shed) in [(60, false), (200, true)] {
-        let server = Server::start().await;
+        let (server, closed) = (Server::start().await, Cell::new(0));
         let echo = async |number: usize| {
             let stream = loop {
                 match server.try_connect(&[[X25519, X25519MLKEM768][number % 2]]).await {
@@ -207,13 +209,17 @@ async fn handshakes_that_come_together_each_get_their_own_keys() {
                             && matches!(
                                 error.kind(),
                                 ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset
-                            ) => {}
+                            ) =>
+                    {
+                        closed.set(closed.get() + 1)
+                    }
                     outcome => break outcome.unwrap(),
                 }
             };
             post(multiplex(stream).await.0, "/", number.to_string()).await
         };
         let answers = timeout(PATIENCE, join_all((0..callers).map(echo))).await.unwrap();
+        assert_eq!(closed.get(), server.threads.connections_shed(), "handshakes were dropped, and not shed");
         for (number, answer) in answers.into_iter().enumerate() {
             assert_eq!(answer, number.to_string());
         }
@@ -475,7 +481,11 @@ async fn a_client_that_dials_an_address_gets_the_deployments_certificate_whateve
     let tls = serving::server_config(Certificates::watch(&files).unwrap(), default_provider()).unwrap();
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(tls));
     for (dialled, root) in ["tally.example.com", "127.0.0.1"].into_iter().zip(roots) {
-        let mut trusting = Server { address: String::new(), roots: RootCertStore::empty() };
+        let mut trusting = Server {
+            address: String::new(),
+            roots: RootCertStore::empty(),
+            threads: Threads::start().unwrap().into(),
+        };
         trusting.roots.add(root).unwrap();
         let (near, far) = tokio::io::duplex(1 << 16);
         let connecting =
