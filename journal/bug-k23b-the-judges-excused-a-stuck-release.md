@@ -33,3 +33,14 @@ The judge of `outside/` now goes by the first report too. A doctored tour, whose
 
 The tightened checks were read by someone who did not write them. Both only add demands. To fail an honest run, a group would have to report a slot lost under a key that the release does not sum,
 and then lose its disks a second time between that release's charge and the storing of its numbers.
+
+## The edges of the excuse
+Each condition was then tried with a record that lies just outside it. Three such records passed.
+- The checker and `outside/` looked only at the reports of the loss that gave the excuse. An earlier loss, or another group's, may have been reported before the release's entry, which is then no charge. Such a report now ends the excuse, as it did in `promises/`.
+- `promises/check.py` took any `pending` for the front's answer, even one from before the loss.
+- It also did not ask whether the release was due when the disks were lost.
+
+The first has a case in `a_release_that_is_merely_stuck_is_not_excused_by_a_loss` and a doctored record in `outside/`, and both failed before the change. Both judges also have a loss in the last moment before the release is due.
+For the other two, a new record of `numbers-lost-for-good` was spoiled by hand in each way. `check.py` used to excuse its 43 pending releases either way. It now excuses them only in the true record.
+
+The limit above remains: no judge asks which group drew the numbers.

@@ -24,3 +24,8 @@ If the key that came back holds uploads of such a slot, the slot becomes `lost`.
 Each now has a case, and the test fails with each of the three taken out in turn. Seed 39's first run was not repeated.
 
 **What it still allows.** The judge knows only when a client first saw a close, so it cannot demand that the close was logged before the answer. It does not demand that an old disk came back either, but only a holder of the key can write the receipt.
+
+## The excuse needs a second loss
+That last allowance was too wide. A group that lost most of its disks but kept its key could log the key's later slots as `unused`, turn their phones away, and be excused.
+A key that is gone comes back only if old disks win a cold start, and a minority of old disks must never win. So the excuse now needs a second loss of most of that group's disks, after the first and no later than the answer, as in seed 39.
+The test has three more cases: no second loss, another group's, and one a millisecond after the answer. It failed before the change. The judge of `outside/` never had this excuse.

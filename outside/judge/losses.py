@@ -31,10 +31,9 @@ def took_release(record, window, by):
 
 
 def took_numbers(record, window, by):
-    """Whether a group first said after the charge that a disaster had taken its slots. It may then stay pending."""
+    """Whether a disaster took its slots, and was first reported after the charge. It may then stay pending."""
     struck = (d for d in record.disasters if d.group is not None and due(window.slots.stop) <= d.clock and d.began < by)
-    entry = first_entry(record, window)
-    return any(min(reports(record, d.group, window.slots, by), default=-1) > entry for d in struck)
+    return any(reports(record, d.group, window.slots, by) for d in struck) and not took_release(record, window, by)
 
 
 def took_noise(record, window):

@@ -146,9 +146,9 @@ def is_to(f, upload, group):
     return upload.kind == "honest" and f.good.group(upload) == group
 
 
-def log_as_lost(f, window):
-    """In the name of the group whose disk was old."""
-    group = f.one("fault", action="old", role="aggregator").group
+def log_as_lost(f, window, group=None):
+    """In the name of the group whose disk was old, unless another is named."""
+    group = f.one("fault", action="old", role="aggregator").group if group is None else group
     key = next(key.value.terms for key in f.good.entries("key") if key.value.terms.group == group)
     close = copy.copy(f.good.entries("close")[0].value)
     close.key, close.slots, close.closing = key.public, window.slots, LOST
@@ -220,6 +220,36 @@ def a_release_stays_pending_though_its_hour_was_reported_lost_before_its_entry_a
     entry = next(it.value for it in f.good.entries("release") if (it.value.job.hex(), it.value.slots) == window)
     uncharge(f, window)
     log_as_lost(f, window)
+    f.append_entry(Chosen("release", entry))
+    log_as_lost(f, window)
+
+
+def other_group(f, struck):
+    return next(key.value.terms.group for key in f.good.entries("key") if key.value.terms.group != struck.group)
+
+
+@breaks("releases-arrive")
+def a_stuck_release_is_blamed_on_a_disaster_of_one_group_and_a_report_of_another(f):
+    struck = disaster(f, "aggregator", "group")
+    log_as_lost(f, strand(f, struck), other_group(f, struck))
+
+
+@breaks("releases-arrive")
+def a_stuck_release_is_blamed_on_a_disaster_one_second_before_it_was_due(f):
+    window = strand(f, disaster(f, "aggregator", "group"))
+    log_as_lost(f, window)
+    f.one("fault", action="old", role="aggregator").clock = (window.slots.stop + 1) * 3600 - 1
+
+
+@breaks("releases-arrive")
+def a_release_stays_pending_though_another_group_reported_its_hour_lost_before_its_entry(f):
+    struck = disaster(f, "aggregator", "group")
+    window, other = strand(f, struck), other_group(f, struck)
+    fault = f.one("fault", action="old", role="aggregator")
+    f.add(fault, group=other, began=fault.began - 0.001)
+    entry = next(it.value for it in f.good.entries("release") if (it.value.job.hex(), it.value.slots) == window)
+    uncharge(f, window)
+    log_as_lost(f, window, other)
     f.append_entry(Chosen("release", entry))
     log_as_lost(f, window)
 

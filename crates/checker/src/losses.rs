@@ -68,13 +68,16 @@ impl<'a> Losses<'a> {
     }
 
     /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one. Its group must
-    /// have said, and only after the charge, that it lost those slots, or the release may be merely stuck.
+    /// have said that it lost those slots, or the release may be merely stuck. No group may have said so before the release's
+    /// entry, which would then be no charge.
     pub fn of_numbers(&self, job: &Job, slots: Slots, asked_ms: u64) -> Option<&Loss> {
         let entry = self.first_entry(job, slots);
-        let took_it = |loss: &Loss| self.reports(loss, slots).next().is_some_and(|first| first.index > entry);
-        self.all
-            .iter()
-            .find(|loss| loss.at_ms <= asked_ms && loss.came_after_the_end_of(slots) && took_it(loss))
+        let took_it = |loss: &Loss| self.reports(loss, slots).next().is_some();
+        let mut reports = self.all.iter().flat_map(|loss| self.reports(loss, slots));
+        let is_charged = reports.all(|report| report.index > entry);
+        self.all.iter().find(|loss| {
+            is_charged && loss.at_ms <= asked_ms && loss.came_after_the_end_of(slots) && took_it(loss)
+        })
     }
 
     /// The loss that allows `group` to stop taking uploads for `slot` by `at_ms`, before the slot is due.
@@ -85,7 +88,8 @@ impl<'a> Losses<'a> {
     }
 
     /// The loss by `at_ms` that took the key `public` before `slot` began, after which its group logged that slot as unused.
-    /// Old disks may bring the key back, but nothing that is sealed for that slot can count any more.
+    /// Old disks may bring the key back, but nothing that is sealed for that slot can count any more. They win only if most
+    /// disks are lost again, so without a second loss the group gave up a key that it still held.
     pub fn of_key(&self, public: &str, slot: u32, at_ms: u64) -> Option<&Loss> {
         let gives_it_up = |close: &&Close| {
             close.public == public && close.closing == "unused" && close.slots.contains(slot)
@@ -95,6 +99,7 @@ impl<'a> Losses<'a> {
             Some(loss.group) == close.group
                 && (close.key_seen_ms..=close.seen_ms.min(at_ms)).contains(&loss.at_ms)
                 && loss.time < u64::from(slot) * SLOT_SECONDS
+                && self.between(close.group, loss.at_ms + 1, at_ms).is_some()
         })
     }
 

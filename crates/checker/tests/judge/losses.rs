@@ -112,6 +112,9 @@ fn only_a_group_may_lose_numbers_and_only_those_that_were_already_made() {
     };
     excused("since group 0 lost most of its disks at 990 ms", lose(&[0], 990, 0, Reply::Pending));
     caught(&["releases-arrive"], lose(&[0], 990, 0, Reply::Lost));
+    // The release is due at 975 ms.
+    excused("was charged and never came", lose(&[0], 975, 0, Reply::Pending));
+    caught(&["releases-arrive"], lose(&[0], 974, 0, Reply::Pending));
     for reply in [Reply::Pending, Reply::Lost] {
         caught(&["releases-arrive"], lose(&[], 990, 0, reply.clone()));
         for groups_lost in [&[][..], &[0]] {
@@ -146,6 +149,12 @@ fn a_release_that_is_merely_stuck_is_not_excused_by_a_loss() {
         report_lost_after_the_charges(run, 0);
     };
     caught(&["releases-arrive"], stuck(0, reported_twice, Reply::Pending));
+    // Nor does the report of a second loss.
+    caught(&["releases-arrive"], |run| {
+        lose_group(run, 0);
+        stuck(0, |run| report_lost(run, 0, 9, 8 * HOUR_MS), Reply::Pending)(run);
+        reported(run);
+    });
     // No front ever answered.
     caught(&["releases-arrive"], |run| {
         stuck(0, reported, Reply::Failed("unavailable".into()))(run);
@@ -232,7 +241,11 @@ fn closed_is_said_only_once_the_grace_is_over_or_the_slot_is_lost() {
 
 #[test]
 fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_as_unused() {
-    let close = |closing: &'static str, logged_ms, groups_lost: Vec<u32>, lost_ms, slot: u32| {
+    let lose_again = |run: &mut Run, group, at_ms| {
+        run.fault(at_ms, "restore-old-disk", true);
+        find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = vec![group];
+    };
+    let close_only = |closing: &'static str, logged_ms, groups_lost: Vec<u32>, lost_ms, slot: u32| {
         move |run: &mut Run| {
             run.fault(lost_ms, "wipe-disk", true);
             find!(run, Fault, |it| it.at_ms == lost_ms).groups_lost = groups_lost.clone();
@@ -241,6 +254,14 @@ fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_
             let serial = find!(run, Attempt, |it| it.answer == Answer::Closed).serial;
             find!(run, Sealed, |it| it.serial == serial).slot = 1;
             told_closed_at(run, 100);
+        }
+    };
+    // Old disks bring the key back after slot 1 has begun, and just before the answer.
+    let close = |closing, logged_ms, groups_lost, lost_ms, slot| {
+        let close = close_only(closing, logged_ms, groups_lost, lost_ms, slot);
+        move |run: &mut Run| {
+            close(run);
+            lose_again(run, 0, 100);
         }
     };
     let give_up = |groups_lost, lost_ms, slot| close("unused", 110, groups_lost, lost_ms, slot);
@@ -257,6 +278,13 @@ fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_
         give_up(vec![0], 50, 1)(run);
         told_closed_at(run, 40);
     });
+    // No old disks came back, or another group's did, or they came after the answer.
+    for again in [None, Some((1, 100)), Some((0, 101))] {
+        caught(&["closed-was-true"], |run| {
+            close_only("unused", 110, vec![0], 20, 1)(run);
+            again.into_iter().for_each(|(group, at_ms)| lose_again(run, group, at_ms));
+        });
+    }
     caught(&["closed-was-true"], close("unused", 40, vec![0], 50, 1));
     // The group kept the key, and froze the slot early.
     caught(&["closed-was-true"], close("frozen", 110, vec![0], 20, 1));
