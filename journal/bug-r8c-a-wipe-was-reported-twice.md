@@ -18,7 +18,7 @@ The slow clock had numbered the new first start below the old history, so the ol
 **Cost.** The same disks can also mean that a group was wiped, ran, and was then restored to before the wipe, and that the odd disk is from in between. That disk no longer shows the loss. Under R8 it already did not while it was the most advanced.
 The watermarks still do, and a history that began empty has keys of its own, which the ledger names and which are reported lost.
 
-A group that is restored, and not wiped, has the same trouble. That is [R8d](bug-r8d-one-old-disk-after-a-slow-restore.md).
+A group that is restored, and not wiped, had the same trouble. That was [R8d](bug-r8d-one-old-disk-after-a-slow-restore.md).
 
 ## The attempt to break it
 

@@ -1,19 +1,29 @@
-# R8d: after a restore on a slow clock, one abandoned disk costs the open slots a second time
+# R8d: after a restore on a slow clock, one abandoned disk cost the open slots a second time
 
-This bug is open.
+**How it showed.** A group is restored on hosts whose clocks are behind, and reports the loss. It restarts with the clocks right. At a later cold start one disk of the abandoned history turns up, and the group gave up its open slots again.
+Without the restart in between, the old disk would be the most advanced, and [R8](bug-r8-an-abandoned-history-won.md)'s rule would pass it over.
 
-**How it shows.** A group is restored on hosts whose clocks are behind, and reports the loss. At a later cold start one disk of the abandoned history turns up, and the group gives up its open slots again.
-`known_issue_r8d_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery` shows it. The test now has a cold start with right clocks in between.
-Without one the old disk would be the most advanced, and no cold start would report it as `Loss::UpTo`.
+**Cause.** A cold start named only the highest generation whose commits the winner lacked. The aggregator dismissed that only if its number was below that of a start that had reported a loss, and the slow clock had numbered the recovery below the abandoned history.
 
-**Cause.** The aggregator dismisses `Loss::UpTo` only if its number is below that of a start that has reported a loss. The slow clock numbered the recovery below the abandoned history.
+**A first attempt** changed the aggregator alone, so that it judged that one generation by the ledger's order. A release could then be short, because an abandoned disk hid another which showed that the recovery was itself rolled back. It was undone.
 
-**The attempt.** The aggregator dismissed `Loss::UpTo(generation)` if the ledger has that generation's first watermark before that of a reported start, as [R8e](bug-r8e-one-old-watermark-after-a-slow-restore.md) does for a watermark.
-The test of R8d then passed, but **a release could be short**, so the change was undone.
+**Fix.** `Loss::Of` names every generation, on any of those disks, that wrote commits which the winner lacks. The aggregator keeps them until it has read the ledger up to its own first watermark, and then judges each.
 
-A cold start names only the highest generation among all the disks whose commits the winner lacks. If one disk is from the abandoned history, and another shows that the recovery was itself rolled back, it names the abandoned one.
-`f13_an_abandoned_disk_does_not_hide_another_that_shows_a_new_loss` tells that story, with witnesses that have forgotten. It passes as the code stands, and failed with the attempt.
-The aggregator has the same state and is told the same in both tests, which demand opposite results. So no change to the aggregator alone can pass both.
+- One that the ledger has is judged like a watermark, by [R8e](bug-r8e-one-old-watermark-after-a-slow-restore.md)'s rule. It is dismissed if it comes before a start whose slots were given up.
+- One that the ledger lacks is dismissed. A generation counts nothing until it has read its first watermark back, and the disk is older than our cold start. Whatever it inherited is named under the generation that wrote it.
 
-**What is left to try.** The cold start must say more: `Loss` should name the last committed generation of each such disk. The aggregator can then call `doubt_generation` for each.
-A disk's earlier generations need no mention, since whatever it holds of them came before the start of its last. The second test would then report both disks.
+The second case is why a disk's earlier generations are named too. With only its last, one that never reached the ledger could have been judged only by its number.
+Who wins, who is awaited and which disks are set aside have not changed. The ledger ignores `Loss`, since it asks its witnesses after every cold start.
+
+**Tests.** With the aggregator judging by the highest number, as it did, these two fail. They pass with the fix.
+
+- `p6_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery`, which was the known issue's test.
+- `p6_an_old_disk_costs_nothing_more_although_its_last_generation_never_reached_the_ledger`.
+
+`f13_an_abandoned_disk_does_not_hide_another_that_shows_a_new_loss` has the same story and the same demand, and its cold start now names both disks. It fails with the planted bug `old-disk-hides-a-new-loss`.
+`a_loss_names_every_generation_whose_commits_the_winner_lacks_on_any_disk` shows that `decide` does name both. `f13_a_loss_that_only_a_disk_shows_outlasts_a_checkpoint_and_another_cold_start` covers the wait for the ledger.
+
+Three other tests changed. `p6_late_evidence_of_a_rollback_costs_only_…` now demands that an old disk cause no doubt at all once the loss has been reported, and its demands on the releases are the same.
+`a_disk_from_before_a_wipe_is_no_new_loss_…` demands both of the odd disk's generations where it demanded the last. The model in `histories.rs` names the generation of a real disk, since an invented one would now always be dismissed.
+
+**Cost.** The formats of a generation's first entry, of a cold start's plan and of the aggregator's checkpoint change.

@@ -890,7 +890,7 @@ impl<'a> World<'a> {
                     self.count("cold starts");
                     tell!(self, "{at} founds generation {}", target.generation.number);
                     // A disk from before does prove that something was lost once.
-                    let is_old_news = self.abandoned > 0 && matches!(loss, Some(Loss::UpTo(_)));
+                    let is_old_news = self.abandoned > 0 && matches!(loss, Some(Loss::Of(_)));
                     if loss.is_some() && self.has_settled && !is_old_news {
                         self.fault = Some("a loss was reported needlessly");
                     }

@@ -93,7 +93,9 @@ impl StateMachine for Notebook {
 
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>) {
         // A disk from before the last loss may turn up at any time, and that is no news.
-        if loss.is_some_and(|loss| !matches!(loss, Loss::UpTo(newest) if Some(newest) < self.reported_loss)) {
+        if loss
+            .is_some_and(|loss| !matches!(loss, Loss::Of(lost) if lost.last().copied() < self.reported_loss))
+        {
             self.reported_loss = Some(generation);
         }
     }

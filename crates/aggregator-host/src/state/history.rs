@@ -48,6 +48,8 @@ pub(super) struct History {
     overlap: Overlap,
     /// When each generation that got as far as `started_at` started, oldest first.
     starts: VecDeque<Start>,
+    /// Generations of which a disk held commits that we lack. They are judged once the ledger has been read.
+    suspects: Vec<Generation>,
     /// This generation began with no keys, so whatever came before it is reported lost through the ledger.
     began_empty: bool,
     /// The last of this generation's watermarks that the ledger holds, and the witnessed time when it was read.
@@ -172,6 +174,16 @@ impl State {
         }
     }
 
+    /// To be called once the catalog holds our first watermark. A generation counts nothing until the ledger has its own, so one
+    /// that is not there by now had counted nothing on a disk that our cold start saw.
+    fn judge_suspects(&mut self) {
+        for generation in std::mem::take(&mut self.history.suspects) {
+            if self.index_of_watermark(Watermark { generation, batches: 0 }).is_some() {
+                self.doubt_generation(generation);
+            }
+        }
+    }
+
     /// Takes in one of this group's watermarks from the ledger.
     pub(super) fn read_watermark(&mut self, logged: Watermark) {
         if logged.generation == self.history.now.generation {
@@ -200,6 +212,7 @@ impl State {
     pub(super) fn note_fresh_checkpoint(&mut self) {
         let time = self.catalog.position().time();
         if let Some(index) = self.index_of_watermark(self.history.first()).filter(|_| self.awaits_ledger()) {
+            self.judge_suspects();
             self.history.note_start(time);
             // Another copy may have started since, before this start was noted.
             for entry in self.catalog.entries().iter().skip(index as usize + 1) {
@@ -239,6 +252,7 @@ impl Default for History {
             ever_had_register: false,
             overlap: Overlap::None,
             starts: [Start::default(); BLANKS].into(),
+            suspects: Vec::new(),
             began_empty: false,
             logged: (none, 0),
         }
@@ -266,6 +280,10 @@ impl History {
         self.remember(ended);
         self.leaps_due = 0;
         (self.started_at, self.has_register, self.began_empty) = (None, false, false);
+    }
+
+    pub fn suspect(&mut self, generations: impl Iterator<Item = Generation>) {
+        self.suspects.extend(generations);
     }
 
     pub fn note_take_over(&mut self, generation: Generation) {

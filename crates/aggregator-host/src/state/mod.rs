@@ -270,14 +270,15 @@ impl StateMachine for State {
     }
 
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
-        self.history.begin(Generation { number: generation.number, nonce: generation.tag });
+        let name = |replica::Generation { number, tag }| Generation { number, nonce: tag };
+        self.history.begin(name(generation));
         // Such a key may come from an entry that was never committed.
         if self.live_keys().any(|key| self.catalog.key(&key.terms.public).is_none()) {
             self.history.note_new_key();
         }
         self.grace.service = Service::Resuming(self.watermark());
         match loss {
-            Some(Loss::UpTo(newest)) => self.doubt_generations_up_to(newest.number),
+            Some(Loss::Of(lost)) => self.history.suspect(lost.into_iter().map(name)),
             Some(Loss::Anything) => self.doubt_generations_up_to(u64::MAX),
             None => {}
         }

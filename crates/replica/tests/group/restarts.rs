@@ -332,7 +332,7 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         group.start_all().await;
         group.write(0, 5).await;
         group.until_voters(&[0, 1, 2]).await;
-        let (recovery, _) = group.read(0, |it| *it.cold_starts.last().unwrap()).await;
+        let (recovery, _) = group.read(0, |it| it.cold_starts.last().unwrap().clone()).await;
 
         group.kill_all().await;
         group.restore(0, &abandoned);
@@ -346,7 +346,7 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
             } else {
                 // The state is told that only what came before its recovery is missing, which it has dealt with already.
                 assert!(
-                    matches!(loss, Some(Loss::UpTo(newest)) if newest.number < recovery.number),
+                    matches!(&loss, Some(Loss::Of(lost)) if lost.last().is_some_and(|it| it.number < recovery.number)),
                     "{loss:?}"
                 );
             }

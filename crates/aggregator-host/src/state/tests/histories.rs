@@ -235,7 +235,10 @@ impl Run {
         self.clock += 10;
         let is_wrong = self.rng.random_bool(self.wrong_clocks);
         let clock = if is_wrong { self.rng.random_range(0..2 * self.clock) } else { self.clock };
-        let old_disk = Loss::UpTo(Generation { number: self.rng.random_range(0..self.clock), tag: 0 });
+        let old_disk = self.rng.random_range(0..self.clock) as usize % self.disks.len().max(1);
+        let named = self.disks.get(old_disk).map(|disk| disk.state.watermark().generation);
+        let old_disk =
+            Loss::Of(named.map(|it| Generation { number: it.number, tag: it.nonce }).into_iter().collect());
         let loss = loss.or(self.rng.random_bool(0.1).then_some(old_disk));
         self.copies[at].cut_off = None;
         let state = &mut self.copies[at].committed.state;
@@ -243,7 +246,7 @@ impl Run {
         let generation = Generation { number: clock.max(before.generation.number + 1), tag: self.clock };
         // The log may end with elections that were never committed.
         (0..self.rng.random_range(1..4)).for_each(|_| state.leader_changed());
-        state.cold_started(generation, loss);
+        state.cold_started(generation, loss.clone());
         state.leader_changed();
         self.story.push(format!("{} starts from {} with {loss:?}", name(state.watermark()), name(before)));
     }

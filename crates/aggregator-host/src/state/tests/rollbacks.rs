@@ -164,10 +164,10 @@ fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_histor
         restored[0].follow(&world);
         restored[0].save(&world, 1, &[(0, 2)]);
 
-        restored[0].cold_start_with(is_on_a_disk.then_some(Loss::UpTo(later.0)));
+        restored[0].cold_start_with(is_on_a_disk.then_some(Loss::Of([later.0].into())));
         restored[0].catch_up(&mut world);
         restored[0].hear(if is_on_a_disk { vec![] } else { vec![later.1] });
-        assert_eq!(restored[0].state.is_in_doubt(), !was_reported || is_on_a_disk);
+        assert_eq!(restored[0].state.is_in_doubt(), !was_reported);
         world.pass(2);
         world.settle(&mut restored);
         assert!(!restored[0].state.is_in_doubt());
@@ -192,7 +192,7 @@ fn f13_a_generation_that_a_wrong_clock_numbered_too_low_is_not_taken_for_an_old_
         restored.catch_up(&mut world);
         restored.save(&world, 1, &[(0, 1)]);
 
-        group.cold_start_with(is_on_a_disk.then_some(Loss::UpTo(too_low)));
+        group.cold_start_with(is_on_a_disk.then_some(Loss::Of([too_low].into())));
         group.hear(if is_on_a_disk { vec![] } else { vec![restored.state.watermark()] });
         group.catch_up(&mut world);
         world.pass(2);
@@ -237,10 +237,12 @@ impl SlowRestore {
         self.group.catch_up(&mut self.world);
     }
 
-    /// What a cold start reports of a disk that ends in the last abandoned generation.
-    fn old_disk(&self) -> Option<Loss> {
-        let protocol::Generation { number, nonce } = self.abandoned[1].generation;
-        Some(Loss::UpTo(replica::Generation { number, tag: nonce }))
+    /// What a cold start reports of a disk of the abandoned history, and of others that end at `others`.
+    fn old_disk_and(&self, others: &[Watermark]) -> Option<Loss> {
+        let generations = self.abandoned.iter().chain(others).map(|end| end.generation);
+        Some(Loss::Of(
+            generations.map(|it| replica::Generation { number: it.number, tag: it.nonce }).collect(),
+        ))
     }
 
     fn loses_the_second_hour(mut self) -> bool {
@@ -256,12 +258,35 @@ impl SlowRestore {
 }
 
 #[test]
-#[should_panic(expected = "one old disk cost a second hour")]
-fn known_issue_r8d_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery() {
+fn p6_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery() {
     let mut story = SlowRestore::new();
     story.restart(None);
-    story.restart(story.old_disk());
+    story.restart(story.old_disk_and(&[]));
     assert!(!story.loses_the_second_hour(), "one old disk cost a second hour");
+}
+
+#[test]
+fn p6_an_old_disk_costs_nothing_more_although_its_last_generation_never_reached_the_ledger() {
+    let mut story = SlowRestore::new();
+    let mut unlogged = story.group.copy();
+    unlogged.cold_start(false);
+    story.restart(None);
+    story.restart(story.old_disk_and(&[unlogged.state.watermark()]));
+    assert!(!story.loses_the_second_hour(), "one old disk cost a second hour");
+}
+
+/// The ledger's entry for the lost generation is newer than the restored state, which restarts again before it has read that.
+#[test]
+fn f13_a_loss_that_only_a_disk_shows_outlasts_a_checkpoint_and_another_cold_start() {
+    let mut story = SlowRestore::new();
+    let mut lost = story.group.copy();
+    lost.cold_start(false);
+    lost.catch_up(&mut story.world);
+    lost.save(&story.world, 1, &[(0, 1)]);
+    story.group.cold_start_with(story.old_disk_and(&[lost.state.watermark()]));
+    story.group = story.group.copy();
+    story.restart(None);
+    assert!(story.loses_the_second_hour(), "the release is short");
 }
 
 #[test]
@@ -291,13 +316,14 @@ fn f13_a_loss_since_a_recovery_that_a_slow_clock_numbered_is_not_taken_for_the_o
 }
 
 /// The recovery is rolled back too, and no witness remembers. One disk shows that, and another is from the abandoned history.
-/// The cold start names only the higher number, which is the abandoned one.
+/// The abandoned one has the higher number.
 #[test]
 fn f13_an_abandoned_disk_does_not_hide_another_that_shows_a_new_loss() {
     let mut story = SlowRestore::new();
-    story.group.copy().save(&story.world, 1, &[(0, 1)]);
+    let mut recovery = story.group.copy();
+    recovery.save(&story.world, 1, &[(0, 1)]);
     story.restart(None);
-    story.restart(story.old_disk());
+    story.restart(story.old_disk_and(&[recovery.state.watermark()]));
     assert!(story.loses_the_second_hour(), "the release is short");
 }
 
