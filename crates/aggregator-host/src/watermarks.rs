@@ -44,8 +44,14 @@ pub(crate) async fn log(node: &Node) {
 }
 
 async fn log_if_due(node: &Node) -> Result<(), Setback> {
-    let mut entries =
-        Vec::from_iter(node.replica.read(|state| state.watermark_to_log())?.map(Entry::Watermark));
+    let mut entries = Vec::new();
+    // A copy that is shut out goes on moving its watermark, but acknowledges nothing, and the later copy must not take that for a
+    // rollback. A first watermark is no evidence, and is logged before the witnesses may hold any.
+    if let Some(due) = node.replica.read(State::watermark_to_log)?
+        && (due.watermark.batches == 0 || node.register.store(due.watermark).await)
+    {
+        entries.push(Entry::Watermark(due));
+    }
     let is_logged =
         |entry: &Entry| node.replica.read(|state| state.catalog().index_of(&entry.id()).is_some());
     // The enclave opens nothing until it has read its own nonce back, or has had the time from a peer that did.

@@ -103,8 +103,8 @@ impl State {
         let (logged, logged_at) = self.history.logged;
         let is_time = self.catalog.position().time() >= logged_at.saturating_add(LOG_EVERY_SECONDS);
         let watermark = match (self.service(), self.history.overlap) {
-            (Service::Resuming(awaited), _) | (_, Overlap::EndedBefore(awaited)) => awaited,
             _ if self.awaits_ledger() => self.history.first(),
+            (Service::Resuming(awaited), _) | (_, Overlap::EndedBefore(awaited)) => awaited,
             _ if is_time && logged != self.history.now => self.history.now,
             _ => return None,
         };

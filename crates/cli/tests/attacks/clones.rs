@@ -208,10 +208,53 @@ fn f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_noth
     assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
 }
 
-/// An accident too. The witnesses last told the group that they held its watermark, and it never hears from them again.
+/// An accident too. The later copy makes a key, which the earlier lacks.
 #[test]
 fn f13_a_group_that_cannot_hear_that_it_is_shut_out_gives_up_nothing_of_the_later_copy() {
     let operator = Operator::start();
+    let (group, copy) = (operator.group(), shut_out_unawares(&operator));
+    let key = copy.replicas[0].key(&KeyRequest { slots: hours(0, 12), readers: [].into() });
+    let public = key.terms.public;
+    operator.append(&[Entry::Key(key)]);
+
+    group.replicas.iter().for_each(|replica| replica.process.resume());
+    until("the earlier copy to be stopped", || {
+        let closing = operator.catalog().closing(&public, hours(0, 12).start.plus(11));
+        assert_eq!(closing, None, "a copy that is shut out has closed the other's key");
+        let said =
+            |replica: &Replica| replica.output().contains("too few witnesses have stored its watermark");
+        group.replicas.iter().any(said)
+    });
+    // No grace lasts as long as this.
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2])));
+}
+
+/// The earlier copy reads the later one's watermark, and gives up the open hour. Its own is still the one that the witnesses last held.
+#[test]
+fn f13_a_group_that_cannot_hear_that_it_is_shut_out_reports_no_loss_on_the_witnesses_old_word() {
+    let operator = Operator::start();
+    let _copy = shut_out_unawares(&operator);
+    operator.group().replicas.iter().for_each(|replica| replica.process.resume());
+    assert_the_earlier_copy_costs_nothing(&operator);
+}
+
+/// The earlier copy commits an upload, for which it can give no receipt. Then its next watermark is due in the ledger.
+#[test]
+fn f13_a_group_that_is_shut_out_logs_no_watermark_that_the_later_copy_would_take_for_a_rollback() {
+    let operator = Operator::start();
+    let (group, _copy, sealed) = (operator.group(), shut_out_unawares(&operator), operator.uploads([3]));
+    group.replicas.iter().for_each(|replica| replica.process.resume());
+    until("the earlier copy to commit an upload", || {
+        assert!(group.replicas[0].try_deliver(&sealed).is_err());
+        group.replicas[0].wait_for("its status", |_| true)["open_ids"] == 2
+    });
+    assert_the_earlier_copy_costs_nothing(&operator);
+}
+
+/// Pauses the group when it has saved upload 1, and returns a copy that has taken over and saved upload 2. The witnesses last told
+/// the group that they held its watermark, and it never hears from them again.
+fn shut_out_unawares(operator: &Operator) -> Group {
     let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
     group.kill();
     let (copy, host) = (group.duplicate(), group.replicas[0].host());
@@ -243,17 +286,18 @@ fn f13_a_group_that_cannot_hear_that_it_is_shut_out_gives_up_nothing_of_the_late
     drop(links);
     copy.start();
     copy.save(&sealed[1..]);
-    let key = copy.replicas[0].key(&KeyRequest { slots: hours(0, 12), readers: [].into() });
-    let public = key.terms.public;
-    operator.append(&[Entry::Key(key)]);
+    copy
+}
 
-    group.replicas.iter().for_each(|replica| replica.process.resume());
+fn assert_the_earlier_copy_costs_nothing(operator: &Operator) {
+    let first_hour = hours(0, 1).start;
+    let key = operator.catalog().current_offer(first_hour).unwrap().keys()[0].public;
+    operator.advance_to(1);
     until("the earlier copy to be stopped", || {
-        let closing = operator.catalog().closing(&public, hours(0, 12).start.plus(11));
-        assert_eq!(closing, None, "a copy that is shut out has closed the other's key");
+        assert_eq!(operator.catalog().closing(&key, first_hour), None, "an hour that is whole was given up");
         let said =
             |replica: &Replica| replica.output().contains("too few witnesses have stored its watermark");
-        group.replicas.iter().any(said)
+        operator.group().replicas.iter().any(said)
     });
     // No grace lasts as long as this.
     operator.advance_to(26);

@@ -316,7 +316,11 @@ impl Run {
     }
 
     fn log_the_watermark(&mut self, at: usize) {
-        if let Some(entry) = self.copies[at].committed.state.watermark_to_log() {
+        let Running { committed, heard, .. } = &self.copies[at];
+        let is_stored = |it| heard.iter().flatten().filter(|held| held.covers(it)).count() >= QUORUM;
+        if let Some(entry) = committed.state.watermark_to_log()
+            && (entry.watermark.batches == 0 || is_stored(entry.watermark))
+        {
             self.send(Message::Append(Entry::Watermark(entry)));
         }
     }
