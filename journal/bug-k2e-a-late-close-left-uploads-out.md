@@ -36,3 +36,4 @@ Then each thing that a group writes outside itself was taken in turn.
 | A release's numbers | They are stored under the hash that was charged. Only read |
 
 The sentence above, that a start holds a key which the earlier generation lacks only if it made one, was wrong. It can inherit one from an entry that was never committed, and K2f's fix covers that.
+[K2j's fix](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md) has since replaced both rules about keys.

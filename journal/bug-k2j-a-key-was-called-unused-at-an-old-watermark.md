@@ -1,4 +1,4 @@
-# K2j: a key can be called unused without the watermark moving
+# K2j: a key could be called unused without the watermark moving
 
 **How it showed.** On the state machine, which shows only the missing wait. No short release was produced. A leader that could not commit wrote a key. A copy of its disk had that key logged, and the leader then wrote that news too.
 A second copy inherited both entries, while the group itself went on without the key, and called its slots unused. That copy lacked none of the group's watermarks, and had read its key in the ledger.
@@ -6,12 +6,14 @@ So it began to count without logging a further watermark, and [K2e's fence](bug-
 
 **Cause.** The later start had to guess whether the earlier one lacked any of its keys. [K2f](bug-k2f-uncommitted-batches-hid-a-rollback.md) took a key that had been read in the ledger for one that was committed, but that reading can be uncommitted too.
 
-**It is open.** `known_issue_k2j_a_copy_that_holds_a_key_which_the_group_calls_unused_reads_the_ledger_again` in `aggregator-host` shows it.
+**Fix.** The guess is gone, and with it `History::note_new_key`. The group moves its watermark whenever it reads in the ledger a key of its own that it lacks (`State::read_entry`), and only such a key is ever called unused.
+A later start then either lacks that watermark, and so logs a further one, or descends from that state, and so [can never hold the key](bug-k2i-a-key-came-back-without-its-counts.md).
 
-**The attempt.** `State::read_entry` moved the watermark whenever the group read a key of its own that it lacked. A later start then either lacks that watermark, and so logs a further one, or descends from that state,
-and so [can never hold the key](bug-k2i-a-key-came-back-without-its-counts.md). That passed this test, and 40,000 seeds of [the model](what-a-watermark-promises.md).
+The same change was tried once before, and taken out because a test in `attacks` then found a whole hour reported lost. That was a bug of its own, [K2k](bug-k2k-a-shut-out-copy-logged-its-watermark.md), which is now fixed.
 
-But `f13_a_group_that_cannot_hear_that_it_is_shut_out_gives_up_nothing_of_the_later_copy` in `attacks` then found a whole hour reported lost, so it was taken out.
-By reading, the copy that was shut out moved its watermark and logged it, and the later copy took that for a rollback.
+**Tests.** `f13_a_copy_that_inherited_a_key_and_the_news_of_it_counts_nothing_until_it_has_read_the_ledger_again` in `aggregator-host` is the test that was expected to fail. The planted bug is `unused-at-an-old-watermark`.
 
-**What is left to try.** The same, with `watermarks::log` logging the ten-minute watermark only once three witnesses hold it. The planted bug `stale-answers-let-a-close-through` would then need another test.
+The two tests before it, of a copy that made a key and of one that inherited an unlogged key, changed. They demanded the wait even if the earlier copy had never heard of the key, when no close can be on its way.
+Now the earlier copy reads the key and calls it unused, and they demand the same wait. Their last upload is an hour later, for the reason below.
+
+**Cost.** If the earlier of two running copies reads a key of the later one's before that has taken over, the later one now gives up all its slots that have begun, and not only that key's. It already did so if the earlier had been sent one upload. No format changes.

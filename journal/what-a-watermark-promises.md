@@ -1,6 +1,6 @@
 # What a watermark promises
 
-K2, K22 and K2c to K2j were found one at a time, most by attacking the last fix. This page states the invariant that they broke, gives an argument that the code keeps it but for K2j, and says how far a model has checked that.
+K2, K22 and K2c to K2k were found one at a time, most by attacking the last fix. This page states the invariant that they broke, gives an argument that the code keeps it, and says how far a model has checked that.
 
 ## The invariant
 
@@ -23,10 +23,7 @@ It assumes that Raft is safe within a generation, that the ledger loses nothing 
    that start doubts it. A key that arrives after the slots were given up is in the ledger if it has any uploads, and is refused (K2i).
 5. **A close names a history too.** Its mark is a hash of its watermark. So by 1, a state that has the ledger's close has the log of the state that made it, which was current, and held the register afterwards (K2d, K2h).
 6. **No later start uses what was closed.** Freezing a slot moves the watermark before the witnesses are asked. A later start that covers it has the slot closed, and one that does not gives the slot up by 3.
-   A late `unused` is fenced out by the further watermark of a start that lacks anything, or that made or inherited a key which it had not read in the ledger (K2e).
-   **This step has a gap, [K2j](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md):** that reading may never have been committed.
-
-Nobody else has checked this argument yet.
+   So does reading a key that the group lacks, before that key is called unused. A later start that covers that watermark can never hold the key, and one that does not logs a further watermark, which fences out a late close (K2e, K2j).
 
 ## The model
 
@@ -47,8 +44,7 @@ It did not find K2j either. So it is good at faults that need two or three coinc
 
 ## Simpler rules
 
-One rule gives steps 1, 5 and 6 by construction: **whatever a group says outside itself about a slot must name a watermark that it moved for the purpose.** The code follows it except for `unused`.
-The fix that was tried for K2j does so there too. It would make `History::note_new_key` needless: with that fix, 20,000 seeds passed without it.
+One rule gives steps 1, 5 and 6 by construction: **whatever a group says outside itself about a slot must name a watermark that it moved for the purpose.** Since K2j's fix, the code follows it for `frozen` and `unused`. A `lost` needs no such care, since it leaves no release short.
 
 Two more rules would shorten the argument. Neither was tried.
 

@@ -60,7 +60,7 @@ pub(super) struct History {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Overlap {
     None,
-    /// We have seen a watermark that we lack, or have made a key, and have yet to take over the register.
+    /// We have seen a watermark that we lack, and have yet to take over the register.
     Possible,
     /// We have taken it over. A checkpoint that holds this watermark has a time that is later than the other copy's last receipt.
     EndedBefore(Watermark),
@@ -293,14 +293,6 @@ impl History {
             // So that the watermark is one which the ledger cannot hold yet.
             self.step();
             self.overlap = Overlap::EndedBefore(self.now);
-        }
-    }
-
-    /// Until we have the register, a copy of the generation that we inherited may still run. It lacks the key, and may log that its
-    /// slots are unused.
-    pub fn note_new_key(&mut self) {
-        if !self.has_register && self.past.back() != Some(&Watermark::default()) {
-            self.overlap = Overlap::Possible;
         }
     }
 

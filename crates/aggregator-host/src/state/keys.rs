@@ -144,7 +144,6 @@ impl State {
         let is_new = self.key_for(terms.group, terms.slots, &terms.readers).is_none();
         if is_new && self.may_add_key(&terms.public, drawn_for) && self.minted_today < MAX_MINTS_PER_DAY {
             self.minted_today += 1;
-            self.history.note_new_key();
             let (closings, uploads, done_jobs, just_closed) = Default::default();
             self.keys.insert(
                 terms.public,

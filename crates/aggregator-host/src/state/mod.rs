@@ -165,6 +165,11 @@ impl State {
         match decode(entry) {
             Ok(Entry::Release(entry)) => self.compare_charge_with_drafts(&entry),
             Ok(Entry::Watermark(entry)) if entry.group == self.group => self.read_watermark(entry.watermark),
+            // We will call its later slots unused, and can never add it now. So a later start that holds it lacks this watermark,
+            // and reads the ledger again before it counts.
+            Ok(Entry::Key(key)) if key.terms.group == self.group && !self.has_key(&key.terms.public) => {
+                self.history.step()
+            }
             _ => {}
         }
     }
@@ -272,10 +277,6 @@ impl StateMachine for State {
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
         let name = |replica::Generation { number, tag }| Generation { number, nonce: tag };
         self.history.begin(name(generation));
-        // Such a key may come from an entry that was never committed.
-        if self.live_keys().any(|key| self.catalog.key(&key.terms.public).is_none()) {
-            self.history.note_new_key();
-        }
         self.grace.service = Service::Resuming(self.watermark());
         match loss {
             Some(Loss::Of(lost)) => self.history.suspect(lost.into_iter().map(name)),

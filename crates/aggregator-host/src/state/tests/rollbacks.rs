@@ -483,42 +483,63 @@ fn f13_a_later_copy_saves_nothing_in_a_slot_that_the_earlier_is_closing() {
     assert_eq!(twin.send(&late), Closed);
 }
 
-/// The later copy lacks nothing, and makes a key before it reaches the witnesses. Until then the earlier may call that key gone.
+/// The later copy lacks nothing, and makes a key before it reaches the witnesses.
 #[test]
 fn f13_a_copy_that_made_a_key_before_it_took_over_counts_nothing_until_it_has_read_the_ledger_again() {
-    let (mut world, [mut group], _) = World::collecting(job(DENSE));
-    group.cold_start(false);
-    group.catch_up(&mut world);
-    let mut twin = group.copy();
-    twin.cold_start(false);
-    twin.read_ledger(&mut world);
-    twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
-
-    assert!(store(&mut group.state.watermark(), &mut twin));
-    twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
-    twin.follow(&world);
-    assert!(!twin.state.is_current(), "it may not have read all the closes of the earlier copy");
-    twin.read_ledger(&mut world);
-    twin.save(&world, 0, &[(0, 1)]);
+    call_the_key_of_a_copy_unused(|twin, world| {
+        twin.cold_start(false);
+        twin.read_ledger(world);
+        log_a_second_key(twin, world);
+    });
 }
 
 /// The same, but it inherits the key from an entry that the earlier copy never committed.
 #[test]
 fn f13_a_copy_that_inherited_an_unlogged_key_counts_nothing_until_it_has_read_the_ledger_again() {
+    call_the_key_of_a_copy_unused(|twin, world| {
+        twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
+        twin.cold_start(false);
+        twin.read_ledger(world);
+        log_a_second_key(twin, world);
+    });
+}
+
+/// The same, but another copy had that key logged, and the leader that could not commit wrote that news too.
+#[test]
+fn f13_a_copy_that_inherited_a_key_and_the_news_of_it_counts_nothing_until_it_has_read_the_ledger_again() {
+    call_the_key_of_a_copy_unused(|twin, world| {
+        log_a_second_key(twin, world);
+        twin.follow(world);
+        twin.cold_start(false);
+        twin.read_ledger(world);
+    });
+}
+
+fn log_a_second_key(group: &mut Group, world: &mut World) {
+    world.log_key(GENUINE, group.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap());
+}
+
+/// A copy starts with a key that the group lacks. The group calls its later slots unused, and the copy then takes over. That close
+/// may still be on its way, and only a further watermark of the copy's fences it out.
+fn call_the_key_of_a_copy_unused(start: impl Fn(&mut Group, &mut World)) {
     let (mut world, [mut group], _) = World::collecting(job(DENSE));
     group.cold_start(false);
     group.catch_up(&mut world);
     let mut twin = group.copy();
-    twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
-    twin.cold_start(false);
-    twin.read_ledger(&mut world);
+    start(&mut twin, &mut world);
+    group.state.leader_changed();
+    group.follow(&world);
+    assert!(group.state.unlogged_closes(group.id).iter().any(|close| close.closing == Closing::Unused));
 
     assert!(store(&mut group.state.watermark(), &mut twin));
     twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
     twin.follow(&world);
-    assert!(!twin.state.is_current(), "it may not have read all the closes of the earlier copy");
-    twin.read_ledger(&mut world);
-    twin.save(&world, 0, &[(0, 1)]);
+    twin.apply(Command::GiveUpDoubtfulSlots);
+    assert!(!twin.state.is_current(), "no watermark of its own fences out that close");
+    twin.close(&mut world);
+    world.catalog.witness(slot(1).time());
+    twin.follow(&world);
+    twin.save(&world, 1, &[(0, 1)]);
 }
 
 #[test]
@@ -656,29 +677,6 @@ fn f13_a_start_from_empty_disks_doubts_a_copy_of_itself_that_overtook_it() {
         assert!(store(&mut register, later));
     }
     assert_hour_0_is_lost(world, group, &job);
-}
-
-/// A leader that cannot commit writes a key. One copy of its disk has that key logged, which the leader then reads. Another copy
-/// inherits both entries, while the group itself goes on without the key, and calls its slots unused.
-#[test]
-#[should_panic(expected = "no watermark of its own fences out that close")]
-fn known_issue_k2j_a_copy_that_holds_a_key_which_the_group_calls_unused_reads_the_ledger_again() {
-    let (mut world, [mut group], _) = World::collecting(job(DENSE));
-    group.cold_start(false);
-    group.catch_up(&mut world);
-    let mut twin = group.copy();
-    let key = twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
-    world.log_key(GENUINE, key);
-    twin.follow(&world);
-    twin.cold_start(false);
-    twin.read_ledger(&mut world);
-    group.state.leader_changed();
-    group.follow(&world);
-    assert!(group.state.unlogged_closes(group.id).iter().any(|close| close.closing == Closing::Unused));
-
-    assert!(store(&mut group.state.watermark(), &mut twin));
-    twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
-    assert!(!twin.state.is_current(), "no watermark of its own fences out that close");
 }
 
 /// Two copies start together. The one with the lower number reaches the ledger second, so it is the later.
