@@ -22,3 +22,15 @@ Three tests changed. The witness's test of votes restarts it between two pages o
 The fuzz target `entries` lets a page that is no vote be in the draft. The test of the operator's remedy now empties two witnesses' `entries` to reach the stall, which only such damage can still cause.
 
 **Cost.** To replace an unsigned end, a witness copies all the entries before it, and needs the disk and the memory for a second copy. That was not measured. It happens only after a ledger is restored, or when two run at once.
+
+## The attempt to break it
+
+It found two faults on a failing disk, which are fixed: [G6i](bug-g6i-a-draft-and-a-failing-disk.md). It found no fork, and no lost entry.
+
+**Run.** The new test `a_power_cut_at_any_step_of_a_replacement_leaves_a_vote_with_its_entries` opens every state that a power cut can leave before a sync, and passed at once.
+Failed syncs of the draft, of `ballot` and of the folder. All of `ledger`'s `cluster`, and `witness`'s `network`.
+
+**Only read.** The ledger's resending of pages after a restart or a timeout, a draft that is shorter than what was cosigned, and a stale draft's file that is used again. No disk was really filled.
+
+**The changed tests.** The test of votes is as strict: it still demands that no vote is shown before all its entries are kept. The fuzz target still demands that a whole proposal is in `entries`, and nothing rests on other pages.
+The test of the operator's remedy ignored whether the ledger had stalled, so it could have passed without needing the remedy. It now demands the stall.

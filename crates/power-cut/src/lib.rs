@@ -40,6 +40,8 @@ pub enum Syncs {
     Hang,
     /// The call fails with `EIO`, and saves nothing.
     Fail,
+    /// The same for folders only. Files are synced.
+    FailForFolders,
 }
 
 struct State {
@@ -127,7 +129,8 @@ impl Disk {
             }
         }
         match syncs {
-            Syncs::Work => platter.sync(file).map(|()| Reply::Success),
+            Syncs::FailForFolders if file.metadata()?.is_dir() => Ok(Reply::Failure),
+            Syncs::Work | Syncs::FailForFolders => platter.sync(file).map(|()| Reply::Success),
             Syncs::Hang => Ok(Reply::Never),
             Syncs::Fail => Ok(Reply::Failure),
         }

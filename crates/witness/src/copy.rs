@@ -29,7 +29,7 @@ use crate::{Ballot, Proposal};
 /// Each entry in turn, after its length in four bytes. The last of each request has [`SEALED`] set in its length, and is
 /// followed by its proposal's ballot and signature.
 const FILE: &str = "entries";
-/// The same for the draft. Nothing rests on it, so a restart forgets it, and the next vote removes it.
+/// The same for the draft. Nothing rests on it, so a restart forgets it, and the next vote or failure of the disk removes it.
 const DRAFT_FILE: &str = "entries.draft";
 /// A [`Standing`]. A later vote may be in the last seal of the entries, which saves a second sync.
 const STANDING_FILE: &str = "ballot";
@@ -88,6 +88,8 @@ pub struct LogCopy {
     kept: Entries,
     draft: Option<Entries>,
     standing: Standing,
+    /// Whether a draft has been renamed, and the folder not synced since. Nothing is promised or voted for meanwhile.
+    is_name_unsynced: bool,
     /// How many entries have been seen to hash to a root that this witness cosigned.
     firm: u64,
 }
@@ -172,18 +174,30 @@ impl LogCopy {
         });
         copy.truncate(last.map_or(0, |proposal| proposal.size));
         let standing = last.map_or(standing, |last| standing.after_keeping(last));
-        Ok(Self { folder: folder.into(), kept: copy, draft: None, standing, firm: 0 })
+        Ok(Self {
+            folder: folder.into(),
+            kept: copy,
+            draft: None,
+            standing,
+            is_name_unsynced: false,
+            firm: 0,
+        })
     }
 
     /// Heeds no lower ballot than that of `request` from now on. Blocks on the disk, unless it has promised as much.
     pub fn promise(&mut self, request: Proposal) -> io::Result<Standing> {
-        self.store(self.standing.after_seeing(request))?;
+        let stored = self.sync_name().and_then(|()| self.store(self.standing.after_seeing(request)));
+        stored.inspect_err(|_| self.remove_draft())?;
         Ok(self.standing)
     }
 
     /// Blocks on the disk, unless nothing is new. `None` if it has promised a higher ballot, is full, or has cosigned other
     /// entries.
     pub fn add(&mut self, request: Proven, cosigned: &Checkpoint) -> io::Result<Option<Held>> {
+        self.try_to_add(request, cosigned).inspect_err(|_| self.remove_draft())
+    }
+
+    fn try_to_add(&mut self, request: Proven, cosigned: &Checkpoint) -> io::Result<Option<Held>> {
         let proposal = request.proposal;
         // This also stores the last vote, whose seal may be the last no longer.
         if self.promise(proposal)?.promise.is_some_and(|it| it.ballot > proposal.ballot) {
@@ -204,8 +218,7 @@ impl LogCopy {
         }
         self.store(self.standing.after_keeping(proposal))?;
         if proposal.is_whole() {
-            self.draft = None;
-            _ = fs::remove_file(self.folder.join(DRAFT_FILE));
+            self.remove_draft();
         }
         Ok(self.kept.held(&proposal))
     }
@@ -224,7 +237,6 @@ impl LogCopy {
         if first < self.firm {
             return Ok(None);
         }
-        // It is taken out, so that a failure drops it.
         let mut draft = match self.draft.take().filter(|_| in_draft.is_some()) {
             Some(draft) => draft,
             None => self.kept.copy_to(&path, first)?,
@@ -242,13 +254,27 @@ impl LogCopy {
         if is_written && proposal.is_whole() {
             // Commit point. Crash earlier: the old vote and its entries. Crash later: the new vote and its entries.
             fs::rename(path, self.folder.join(FILE))?;
-            self.kept = draft;
-            File::open(&self.folder)?.sync_all()?;
+            (self.kept, self.is_name_unsynced) = (draft, true);
             self.standing = self.standing.after_keeping(proposal);
+            self.sync_name()?;
         } else {
             self.draft = Some(draft);
         }
         Ok(held)
+    }
+
+    /// After any failure too, since the draft may be what has filled the disk.
+    fn remove_draft(&mut self) {
+        self.draft = None;
+        _ = fs::remove_file(self.folder.join(DRAFT_FILE));
+    }
+
+    fn sync_name(&mut self) -> io::Result<()> {
+        if self.is_name_unsynced {
+            File::open(&self.folder)?.sync_all()?;
+            self.is_name_unsynced = false;
+        }
+        Ok(())
     }
 
     fn store(&mut self, standing: Standing) -> io::Result<()> {
@@ -306,9 +332,8 @@ impl Entries {
         let (file, length) = (open_file(path)?, self.start_of(size as usize));
         for at in (0..length).step_by(MAX_PAGE_BYTES) {
             let mut bytes = vec![0; MAX_PAGE_BYTES.min((length - at) as usize)];
-            let copied = self.file.read_exact_at(&mut bytes, at).and_then(|()| file.write_all_at(&bytes, at));
-            // It must not keep the disk full.
-            copied.inspect_err(|_| _ = fs::remove_file(path))?;
+            self.file.read_exact_at(&mut bytes, at)?;
+            file.write_all_at(&bytes, at)?;
         }
         let tree = (0..size).filter_map(|index| self.tree.leaf(index)).collect();
         Ok(Self { file, tree, ends: self.ends[..size as usize].to_vec() })
@@ -378,6 +403,7 @@ fn is_entry_length(length: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use power_cut::{Disk, Survivors, Syncs};
     use tlog::Signer;
 
     use super::*;
@@ -466,6 +492,83 @@ mod tests {
         assert_eq!(add(&mut open(&folder), "5apq", 2), (false, "abxy".into()));
         assert!(add(&mut open(&folder), "6abxy", 4).0);
         assert!(!folder.path().join(DRAFT_FILE).exists());
+    }
+
+    /// The vote that it shows for a promise of ballot 9, and the letters that it holds.
+    fn shown(copy: &mut LogCopy) -> io::Result<(u64, String)> {
+        let vote = copy.promise(request("9a", 1).proposal)?.vote.unwrap();
+        Ok((vote.ballot.number, String::from_utf8(copy.page(0)?.concat()).unwrap()))
+    }
+
+    fn on_a_disk(test: impl FnOnce(&tempfile::TempDir, &Disk) + Send) {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::holding(folder.path()).unwrap();
+        disk.run(|| test(&folder, &disk)).unwrap();
+    }
+
+    fn fails(copy: &mut LogCopy, log: &str, from: usize) -> bool {
+        copy.add(request(log, from).prove().unwrap(), &Checkpoint::empty("log")).is_err()
+    }
+
+    #[test]
+    fn a_power_cut_at_any_step_of_a_replacement_leaves_a_vote_with_its_entries() {
+        on_a_disk(|folder, disk| {
+            let mut copy = open(folder);
+            add(&mut copy, "1abcd", 0);
+            disk.take_crash_points();
+            for (log, from) in [("2abxYZ", 0), ("2abxyz", 3), ("3apqR", 1), ("4apq", 3)] {
+                assert!(add(&mut copy, log, from).0);
+            }
+            let images = disk.take_crash_points();
+            disk.lose_unsynced(Survivors::Nothing).unwrap();
+            assert_eq!(shown(&mut open(folder)).unwrap(), (4, "apq".into()));
+            let after = |image| {
+                disk.restore(image).unwrap();
+                shown(&mut open(folder)).unwrap()
+            };
+            let expected = [(1, "abcd".into()), (2, "abxyz".into()), (4, "apq".into())];
+            assert_eq!(std::collections::BTreeSet::from_iter(images.iter().map(after)), expected.into());
+        });
+    }
+
+    #[test]
+    fn a_vote_follows_its_entries_though_the_sync_of_their_new_name_fails() {
+        for is_sent_again in [false, true] {
+            on_a_disk(|folder, disk| {
+                let mut copy = open(folder);
+                add(&mut copy, "1abcd", 0);
+                add(&mut copy, "2abxY", 0);
+                disk.set_syncs(Syncs::FailForFolders);
+                assert!(fails(&mut copy, "2abxy", 3) && fails(&mut copy, "2abxy", 4));
+                disk.set_syncs(Syncs::Work);
+                match is_sent_again {
+                    true => assert!(add(&mut copy, "2abxy", 4).0),
+                    false => assert_eq!(shown(&mut copy).unwrap(), (2, "abxy".into())),
+                }
+                disk.lose_unsynced(Survivors::Nothing).unwrap();
+                assert_eq!(shown(&mut open(folder)).unwrap(), (2, "abxy".into()));
+            });
+        }
+    }
+
+    /// A draft can be what has filled the disk, and then no vote comes to remove it.
+    #[test]
+    fn a_write_that_fails_frees_the_room_that_a_draft_took() {
+        for (restarts, log, from) in [(false, "2abxy", 3), (false, "3abcde", 4), (true, "3abcde", 4)] {
+            on_a_disk(|folder, disk| {
+                let mut copy = open(folder);
+                add(&mut copy, "1abcd", 0);
+                add(&mut copy, "2abxY", 0);
+                if restarts {
+                    copy = open(folder);
+                }
+                disk.set_syncs(Syncs::Fail);
+                assert!(fails(&mut copy, log, from));
+                assert!(!folder.path().join(DRAFT_FILE).exists(), "the draft keeps the disk full");
+                disk.set_syncs(Syncs::Work);
+                assert_eq!(add(&mut copy, "4abxy", 0), (true, "abxy".into()));
+            });
+        }
     }
 
     #[test]

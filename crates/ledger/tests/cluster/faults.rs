@@ -568,7 +568,8 @@ async fn f10_the_ledger_goes_on_by_itself_after_two_replacements_of_entries_were
 
 #[tokio::test]
 async fn f10_when_two_votes_have_outlived_their_entries_the_ledger_goes_on_once_one_is_removed() {
-    let (mut cluster, _) = cut_two_replacements_short(true).await;
+    let (mut cluster, went_on) = cut_two_replacements_short(true).await;
+    assert!(!went_on, "the ledger has passed over two votes that may have been signed");
     cluster.witnesses[0] = None;
     fs::remove_file(cluster.path("witness-0/ballot")).unwrap();
     cluster.start_witness(0);
