@@ -9,4 +9,12 @@ The replica comes back and refuses it. When two witnesses then went down, no tok
 
 **Test.** `issuing::a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next_whatever_the_clock_says`, in `commands`, timed out without the fix and passes with it.
 
-**Cost.** The issuer replaces a small file, `term`, at each start. If its disk is lost as well, a restart while that keeper is up is still the remedy.
+**Cost.** The issuer replaces a small file, `term`, at each start. If its disk is lost as well, the fix of [K8j](bug-k8j-another-issuers-unfinished-start-stops-tokens.md) takes that keeper back.
+
+## The attempt to break it
+
+Nothing was found on one disk. The same fault from another disk was still open, and is fixed: [K8j](bug-k8j-another-issuers-unfinished-start-stops-tokens.md).
+
+**Run.** All of `issuing::`. **Only read.** No term is sent before it is synced, a damaged `term` counts as lost, and two copies of one disk draw different terms.
+
+The changed test with bad disks is stricter than before. It used to accept any failure of an issuer that it had killed, and now demands a 503 from one that runs.

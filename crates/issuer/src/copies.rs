@@ -18,7 +18,8 @@
 //! too, or a replaced issuer could answer a line because a later one had spread it.
 //!
 //! That holds however terms are chosen. An issuer raises its term only while it starts, and then reads everything again.
-//! So the last to start takes over, and one that is shut out stays so until it is restarted.
+//! So the last to start takes over, and one that is shut out stays so until it is restarted. One that has lost keepers to
+//! another that never finished starting [starts again](Copies::until_hindered) by itself, and answers nothing from before.
 //!
 //! A witness keeps a [tag](crate::tags) after each line, so that it can make none up.
 //!
@@ -36,11 +37,14 @@ use std::{
     convert::Infallible,
     future::pending,
     io,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::{
     TryStreamExt,
     future::{join_all, select_all},
@@ -53,7 +57,7 @@ use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout_at},
 };
-use transport::{Bytes, Client, Method, Replicas};
+use transport::{Bytes, Client, Method, Problem, Replicas};
 
 use crate::{WitnessLink, tags::Tags};
 
@@ -63,6 +67,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 /// How long a line waits for the replicas before the witnesses will do. They are other parties' machines.
 const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
+/// How long another issuer has to finish starting, once a replica has refused us for its sake.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(10);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 /// How many characters of a keeper's error are logged.
 const MAX_QUOTED: usize = 300;
@@ -79,8 +85,16 @@ pub struct Copies {
     /// Held while lines from another are added to our files.
     taking: Arc<Mutex<()>>,
     term: watch::Sender<Term>,
-    /// Set once `term` can rise no more.
-    caught_up: OnceLock<()>,
+    /// False during a start, which is the only time at which `term` rises.
+    caught_up: AtomicBool,
+}
+
+/// A commit to our own disk.
+#[derive(Clone, Copy)]
+pub struct Commit {
+    number: u64,
+    /// Its requests were judged by what we read in this term.
+    term: Term,
 }
 
 /// The ledger's replicas, or the witnesses.
@@ -121,18 +135,19 @@ impl Copies {
             own: watch::Sender::new((1, Day(0))),
             taking: Arc::default(),
             term,
-            caught_up: OnceLock::new(),
+            caught_up: AtomicBool::new(false),
         }
     }
 
-    /// Notes a commit to our own disk, and returns its number.
-    pub fn announce(&self, first_day: Day) -> u64 {
+    /// Notes a commit to our own disk.
+    pub fn announce(&self, first_day: Day) -> Commit {
         self.own.send_modify(|own| *own = (own.0 + 1, first_day));
-        self.own.borrow().0
+        Commit { number: self.own.borrow().0, term: *self.term.borrow() }
     }
 
-    /// Resolves once all the replicas, or a quorum of the witnesses, hold that commit and all before it.
-    pub async fn hold(&self, commit: u64) {
+    /// Resolves once all the replicas, or a quorum of the witnesses, hold that commit and all before it. False if we have started
+    /// again since, because another issuer may have answered the same accounts in between.
+    pub async fn hold(&self, Commit { number: commit, term }: Commit) -> bool {
         let witnesses = async {
             if self.ledger.take_lines() {
                 sleep(LEDGER_PATIENCE).await;
@@ -140,6 +155,7 @@ impl Copies {
             self.witnesses.hold(commit).await;
         };
         tokio::select! { () = self.ledger.hold(commit) => {}, () = witnesses => {} }
+        *self.term.borrow() == term
     }
 
     /// Whether we have caught up, and the replicas or the witnesses take our lines.
@@ -150,12 +166,18 @@ impl Copies {
     /// Whether another issuer has taken over, so that neither the replicas nor the witnesses will hold our lines again.
     pub fn is_shut_out(&self) -> bool {
         let term = *self.term.borrow();
-        self.caught_up.get().is_some() && self.ledger.rival().min(self.witnesses.rival()) > term
+        self.caught_up.load(SeqCst) && self.ledger.rival().min(self.witnesses.rival()) > term
     }
 
     /// Shuts out every earlier issuer, and takes what we lack from the others. It fails only if our own disk does.
+    ///
+    /// Nothing may be committed or supplied meanwhile.
     pub async fn catch_up(&self) -> io::Result<()> {
         let rival = || self.ledger.rival().max(self.witnesses.rival());
+        self.caught_up.store(false, SeqCst);
+        for keepers in [&self.ledger, &self.witnesses] {
+            keepers.held.send_modify(|held| held.fill(0));
+        }
         loop {
             // On our own disk first, so that the next start outranks this one whatever the clock says, and whoever is down.
             let (files, term) = (self.files.clone(), *self.term.borrow());
@@ -170,7 +192,7 @@ impl Copies {
             };
             tokio::select! { read = self.read_all() => read?, () = outranked => {} }
             if rival() <= term {
-                _ = self.caught_up.set(());
+                self.caught_up.store(true, SeqCst);
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
@@ -181,6 +203,26 @@ impl Copies {
     async fn read_all(&self) -> io::Result<()> {
         self.read_ledger().await?;
         self.read_witnesses().await
+    }
+
+    /// Resolves when we should [catch up](Self::catch_up) again: another issuer has taken a replica from us and has not taken
+    /// over, and enough keepers answer for a start. An issuer calls the replicas first, so no witness's word is needed.
+    pub async fn until_hindered(&self) {
+        loop {
+            let is_refused = self.ledger.rival() > *self.term.borrow() && !self.is_shut_out();
+            if !is_refused {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            sleep(RIVAL_PATIENCE).await;
+            // The witnesses come last, so that their word on whether the other has taken over is fresh.
+            if 2 * self.ledger.answering().await > self.ledger.all.len()
+                && self.witnesses.answering().await >= self.witnesses.quorum
+                && !self.is_shut_out()
+            {
+                return;
+            }
+        }
     }
 
     /// Keeps every replica and witness supplied. Each has its own loop, so a frozen one delays nothing.
@@ -329,6 +371,14 @@ impl Keepers {
         self.quorum.checked_sub(1).and_then(|place| terms.get(place).copied()).unwrap_or_default()
     }
 
+    /// How many of them answer now, if only to refuse our term.
+    async fn answering(&self) -> usize {
+        let is_refusal =
+            |why: &anyhow::Error| why.downcast_ref::<Problem>().is_some_and(|it| it.code == Term::SUPERSEDED);
+        let answers = join_all(self.all.iter().map(Keeper::lengths)).await;
+        answers.iter().filter(|answer| answer.as_ref().err().is_none_or(is_refusal)).count()
+    }
+
     fn is_quorum(&self, held: &[u64], commit: u64) -> bool {
         held.iter().filter(|held| **held >= commit).count() >= self.quorum
     }
@@ -386,7 +436,7 @@ impl Keeper {
             && let Some(term) = Term::parse(&refusal.detail)
         {
             self.rival.send_modify(|rival| *rival = term.max(*rival));
-            anyhow::bail!("another issuer has called it, with the higher term {term}");
+            return answer.map(|it| it.body).context("another issuer has called it, with a higher term");
         }
         Ok(answer?.body)
     }

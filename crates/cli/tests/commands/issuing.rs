@@ -809,6 +809,55 @@ async fn a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next_whatever_
     assert!(office.ask("zoe", DAY, &first).await.is_ok());
 }
 
+/// The other issuer has reached the replicas and one witness when it dies. Without them, one more witness is too many to lose.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_wins_back_the_keepers_from_another_that_died_while_it_started() {
+    let office = Office::open().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    let witnesses = Vec::from_iter(office.cluster.with_role(Role::Witness));
+    office.ask("ann", DAY, &first).await.unwrap();
+    witnesses[1..].iter().for_each(|witness| witness.kill());
+    let term = |node: &Process| fs::read(node.data_folder().join("issuer/term")).ok();
+    let before = until(async || term(witnesses[0])).await;
+    let spare = Spare::of(&office);
+    spare.process.start().unwrap();
+    until(async || term(witnesses[0]).filter(|term| *term != before)).await;
+    spare.process.kill();
+
+    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+    assert!(office.ask("zoe", DAY, &first).await.is_ok());
+    witnesses[2].kill();
+    assert!(office.ask("eve", DAY, &first).await.is_ok());
+}
+
+/// Only one witness that answers remembers the other issuer, so the first cannot tell that it ever finished starting.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request_that_was_waiting() {
+    let office = Office::open().await;
+    let (keys, old) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let witnesses = Vec::from_iter(office.cluster.with_role(Role::Witness));
+    let [absent, forgetful, silent, _] = witnesses[..] else { panic!("there are four witnesses") };
+    office.ask("ann", DAY, &first).await.unwrap();
+    old.pause();
+    absent.kill();
+    let new = Spare::of(&office);
+    new.process.start().unwrap();
+    until(async || new.signs(&office, "zoe", &first).await.then_some(())).await;
+    [&new.process, forgetful, silent].iter().for_each(|node| node.kill());
+    fs::remove_dir_all(forgetful.data_folder().join("issuer")).unwrap();
+    [absent, forgetful].iter().for_each(|node| node.start().unwrap());
+
+    old.resume();
+    // They begin at different times, so that some are waiting whenever it takes the keepers back.
+    let ask = async |delay| {
+        sleep(Duration::from_secs(delay)).await;
+        assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    };
+    join_all((0..4).map(ask)).await;
+    assert!(office.ask("eve", DAY, &first).await.is_ok());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_issuer_takes_over_from_one_whose_clock_was_far_ahead() {
     let office = Office::open().await;
