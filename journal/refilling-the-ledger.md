@@ -73,7 +73,7 @@ In 30 simulated days (3,333 releases), old and new side by side, one run each on
   off, or in the moment before, or whose fronts lost their disks too. So a release that was served is lost only if the
   front that served it loses its disk as well, or could not write to it.
 - A front that lacks a release says "lost" while the only one that has it is down, and serves it once that one is back.
-- Builds that nobody fetched must be published again.
+- Builds that nobody fetched must be published again. `tally status` names them.
 - If the witnesses lose their copies but not their checkpoints, only a group can refill the log, as before.
 - If every server is wiped at once, nobody holds the log. Releases are refused.
 - A missing release stays pending while the group that drew it is not running.

@@ -70,6 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         None => Err("No ledger replica can say which releases are overdue.".to_owned()),
     };
     let weights = ledger.map(|(_, status)| &status.weights);
+    let missing_builds = ledger.map(|(_, status)| &status.missing_builds);
     let causes = Findings {
         nodes: &nodes,
         answers: &answers,
@@ -84,6 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
             "nodes": lines,
             "weights": weights,
             "missing_releases": missing.ok(),
+            "missing_builds": missing_builds,
             "problems": causes,
         }))?;
     } else {
@@ -92,6 +94,12 @@ pub async fn run(args: Args) -> Result<()> {
         if let Some(weights) = weights.filter(|weights| weights.len() > 1) {
             let each: Vec<_> = weights.iter().map(|(group, weight)| format!("{group}={weight}")).collect();
             say!("\nWeights of the groups on offer: {}", each.join(" "));
+        }
+        for build in missing_builds.into_iter().flatten() {
+            say!(
+                "\nThe ledger lacks the binary of build {}: run `tally build publish` with it again.",
+                build.short()
+            );
         }
         match missing {
             Ok(missing) => show_missing(&missing),

@@ -53,6 +53,9 @@ pub struct NodeStatus {
     /// Whatever else the node knows to be wrong, in words.
     #[serde(default)]
     pub problems: Vec<String>,
+    /// The logged builds whose binaries a ledger replica lacks.
+    #[serde(default)]
+    pub missing_builds: Vec<Hash>,
     /// Of a front.
     pub front: Option<FrontStatus>,
     /// What keeps an issuer from signing.

@@ -1,9 +1,9 @@
 //! What a replica tells its operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use host::ClockReading;
-use ledger_client::Power;
+use ledger_client::{Power, Shelf};
 use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,9 @@ pub struct Status {
     pub is_offer_whole: bool,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
+    /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
+    #[serde(default)]
+    pub missing_builds: BTreeSet<Hash>,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
     pub stalled: Option<String>,
 }
@@ -96,6 +99,7 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
+            missing_builds: node.replica.read(missing_builds).unwrap_or_default(),
             stalled,
             replica,
             log_size,
@@ -113,6 +117,11 @@ pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
         endorsing::first_to_expire(&state.catalog, &node.endorsers(state), state.slot()?.day())
     };
     node.replica.read(look).ok()?
+}
+
+fn missing_builds(state: &State) -> BTreeSet<Hash> {
+    let logged = state.catalog.builds().values().map(|build| build.measurement);
+    logged.filter(|build| !state.blobs.has(Shelf::Public, *build)).collect()
 }
 
 fn retired_warning(state: &State) -> Option<String> {

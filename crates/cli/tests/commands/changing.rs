@@ -106,7 +106,12 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");
-    assert!(!eventually(|| site.run("status")).contains(&old));
+    // Fronts keep no builds, so the operator is told which to publish again. A retired one is among them, for auditors.
+    let lack = format!("The ledger lacks the binary of build {old}");
+    assert!(!eventually(|| site.run("status")).replace(&lack, "").contains(&old));
+    wait_for_row(&site, "status", &lack);
+    site.ok("build publish old --commit one");
+    eventually(|| site.run("status").and_then(|said| if said.contains(&old) { Err(said) } else { Ok(()) }));
     // Group 1 was made with 80. A ledger that had forgotten its 30 would say that this is to come back.
     assert!(!site.ok("group list").contains("will weigh"));
     wait_for_row(&site, "status", "on offer: 1=30 2=120");
@@ -117,6 +122,7 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     }
     site.fails("group add", "publish it again");
     site.ok("build publish new --commit two");
+    wait_for_row(&site, "status --json", r#""missing_builds": []"#);
     assert!(site.ok("group add --now").contains("Group 3 is ready"));
 }
 
