@@ -220,9 +220,117 @@ fn ledger_down(error: LedgerError) -> Problem {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        future::poll_fn,
+        pin::pin,
+        sync::atomic::{AtomicUsize, Ordering::SeqCst},
+        task::Poll,
+    };
+
+    use axum::{Extension, extract::Path};
+    use bytes::Bytes;
     use futures_util::{FutureExt, future::join_all};
+    use ledger_client::{BLOB_SIZE_HEADER, Directory, DirectoryCopy, Powers};
+    use protocol::{Domain, Entry, Job, Slot, decode, encode};
+    use transport::{Client, RoleToken};
 
     use super::*;
+    use crate::{batcher::Batcher, dispatch::Dispatcher, spares::Spares, test_trust};
+
+    /// 2030-01-01, at midnight.
+    const START: Slot = Slot(21_915 * 24);
+
+    /// A front whose ledger has only the given routes.
+    async fn front_before(routes: Router, folder: &tempfile::TempDir) -> Shared {
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &RoleToken::generate());
+        tokio::spawn(transport::serve(listener, routes));
+        let spares = Spares::open(folder.path(), "test").unwrap();
+        let mirror = Mirror::follow(ledger.clone(), test_trust().into(), host::Clock::system());
+        let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
+        let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
+        let (client, powers) = (Client::plain(), Powers::default());
+        let groups =
+            Groups::follow(Vec::new(), client, batcher, ledger.clone(), mirror.clone(), spares, powers).await;
+        Shared {
+            tokens: auth::Tokens::new(Vec::new(), None, groups.clone(), ledger.clone()).into(),
+            mirror,
+            ledger,
+            blobs,
+            groups,
+            configured_endorsers: Arc::default(),
+            released: Arc::default(),
+            first_schema: "".into(),
+            last_record: Arc::default(),
+            last_endorsements: Arc::default(),
+            rendered: Arc::default(),
+        }
+    }
+
+    /// A job of a week that renews itself.
+    fn job(epsilon: f64, start: Slot) -> Job {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = {epsilon}, days = 7, renew = TRUE) \
+             platform, COUNT(*) AS warnings FROM warnings GROUP BY platform"
+        );
+        query::compile("weekly", &sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_retirement_that_resumes_a_renewal_ends_though_only_one_turn_is_free() {
+        let copy = |directory| encode(&DirectoryCopy { directory, tag: Vec::new() });
+        let directory = get(async move || copy(Directory::default()))
+            .post(async move |changes: Bytes| copy(decode(&changes).unwrap()));
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(Router::new().route("/v1/directory", directory), &folder).await;
+        let log =
+            |job: &Job| shared.mirror.hear_of(vec![encode(&Entry::Job(job.clone())).into()], START.time());
+        let (first, successor) = (job(0.5, START), job(0.25, START.plus(7 * 24)));
+        log(&first);
+        log(&successor);
+        let id = successor.check(&test_trust()).unwrap().id();
+        let term = shared.read(|catalog| Ok(admission::term_to_resume(catalog, &[id].into(), &id)));
+
+        // As other retirements would hold them, each waiting for a second.
+        let _others = ASKING.acquire_many(15).await;
+        let caller = Extension(auth::Caller("engineer".into()));
+        let mut retiring = pin!(jobs::retire(State(shared.clone()), caller, Path(id.to_string())));
+        poll_fn(|context| {
+            assert!(retiring.as_mut().poll(context).is_pending());
+            if shared.groups.directory().retired.contains(&id) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        // Another front logs the term just now, so this one asks the ledger whether that is retired.
+        log(&term.unwrap().unwrap());
+        let outcome = tokio::time::timeout(Duration::from_secs(30), retiring).await;
+        assert_eq!(outcome.expect("it waits for a second turn").unwrap().id, id);
+    }
+
+    #[tokio::test]
+    async fn only_four_lists_are_fetched_at_once() {
+        static AT_ONCE: AtomicUsize = AtomicUsize::new(0);
+        static MOST: AtomicUsize = AtomicUsize::new(0);
+        let mut job = job(0.5, START);
+        let listed = job.dimensions[0].domain.clone();
+        let Domain::Names(names) = &listed else { unreachable!() };
+        let list = Bytes::from(encode(names));
+        job.dimensions[0].domain =
+            Domain::Listed { blob: Hash::of(&list), count: 2, bytes: list.len() as u64 };
+        let slowly = async move || {
+            MOST.fetch_max(AT_ONCE.fetch_add(1, SeqCst) + 1, SeqCst);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            AT_ONCE.fetch_sub(1, SeqCst);
+            ([(BLOB_SIZE_HEADER, list.len().to_string())], list.clone())
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(Router::new().route("/v1/blobs/public/{hash}", get(slowly)), &folder).await;
+
+        let job = job.check(&test_trust()).unwrap();
+        for domains in join_all((0..20).map(|_| shared.domains(&job))).await {
+            assert_eq!(domains.unwrap()[0], listed);
+        }
+        assert!(MOST.load(SeqCst) <= 4, "{MOST:?} were fetched at once");
+    }
 
     #[tokio::test]
     async fn plans_that_queue_up_leave_a_turn_to_other_work() {

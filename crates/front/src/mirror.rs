@@ -161,12 +161,32 @@ fn cache_control(clock: &Clock) -> http::HeaderValue {
 }
 
 #[cfg(test)]
+impl Mirror {
+    /// Takes in a checkpoint that adds `entries`, and was witnessed at `time`.
+    pub fn hear_of(&self, entries: Vec<bytes::Bytes>, time: u64) {
+        use tlog::{Checkpoint, Hash, Signer};
+
+        let witness = Signer::witness("witness", &[1; 32]);
+        let policy =
+            tlog::Policy { witnesses: vec![witness.vkey()], quorum: 1, ..crate::test_trust().ledger };
+        let mut tree = self.look(|log| log.tree.clone()).unwrap_or_default();
+        entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
+        let size = tree.size();
+        let checkpoint = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
+        let checkpoint = Signer::log("log", &[0; 32]).sign(&checkpoint) + &witness.cosign(&checkpoint, time);
+        let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
+        let (advance, witnessed) =
+            position.check(protocol::LogUpdate { checkpoint, size, entries }, &policy).unwrap();
+        self.take_in(advance, &witnessed, &Clock::system());
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use std::{sync::mpsc, thread};
 
     use bytes::Bytes;
-    use protocol::{Hash, LogUpdate};
-    use tlog::{Checkpoint, Signer, Tree};
+    use protocol::Hash;
     use tokio::{io::AsyncReadExt, net::TcpListener, time::timeout};
 
     use super::*;
@@ -174,19 +194,7 @@ mod tests {
 
     /// Has `mirror` hear of the log's entry number `size`, counting from 1.
     fn grow(mirror: &Mirror, size: u8) {
-        let (mut tree, witness) = (Tree::default(), Signer::witness("witness", &[1; 32]));
-        let policy = tlog::Policy { witnesses: vec![witness.vkey()], quorum: 1, ..test_trust().ledger };
-        (1..=size).for_each(|entry| tree.push(Hash::leaf(&[entry])));
-        let (size, entries) = (tree.size(), vec![Bytes::from(vec![size])]);
-        let checkpoint = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
-        let update = LogUpdate {
-            checkpoint: Signer::log("log", &[0; 32]).sign(&checkpoint) + &witness.cosign(&checkpoint, 1),
-            size,
-            entries,
-        };
-        let position = mirror.read(|catalog| catalog.position().clone()).unwrap_or_default();
-        let (advance, witnessed) = position.check(update, &policy).unwrap();
-        mirror.take_in(advance, &witnessed, &Clock::system());
+        mirror.hear_of(vec![vec![size].into()], 1);
     }
 
     #[tokio::test]
