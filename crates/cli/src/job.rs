@@ -13,7 +13,7 @@ use question::{Formula, Measure, Notes, Question};
 use serde::Serialize;
 
 use crate::{
-    job_file::{JobFile, current_schema},
+    job_file::JobFile,
     output::{self, date, length, one_line, period, say, table},
     target::Target,
 };
@@ -113,12 +113,12 @@ pub async fn find(client: &Client, wanted: &str) -> Result<String> {
 }
 
 async fn create(path: &Path, target: &Target) -> Result<()> {
-    let client = target.client(Role::Engineer)?;
-    let file = JobFile::with_schema(path, current_schema(&client).await?)?;
+    let (client, deployment) = (target.client(Role::Engineer)?, target.folder.open()?);
+    let file = JobFile::with_schema(path, client.schema_for_jobs(deployment.schema().as_ref()).await?)?;
     // The front compiles it too, but only here can a mistake be shown in its file.
     let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time))?;
     let before = client.jobs().await?;
-    let (query, trust) = (file.query(), target.folder.open()?.trust()?);
+    let (query, trust) = (file.query(), deployment.trust()?);
     let report = client.create_sql_job(&query).await?.verified_against(&query, &file.schema, &trust)?;
     if before.iter().any(|logged| logged.id == report.summary.id) {
         say!("This job is logged already.\n");

@@ -60,7 +60,7 @@ async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Probl
 async fn create(State(reader): State<Arc<Reader>>, body: Bytes) -> Result<Json<JobReport>, Problem> {
     let query: Query = serde_json::from_slice(&body).map_err(|why| Problem::bad_request("bad_json", why))?;
     let verify = async {
-        let schema = reader.client.schema_or(None).await?;
+        let schema = reader.client.schema_for_jobs(reader.schema.as_ref()).await?;
         reader.client.create_sql_job(&query).await?.verified_against(&query, &schema, &reader.trust)
     };
     verify.await.map(Json).map_err(as_problem)

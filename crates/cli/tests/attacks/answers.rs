@@ -361,6 +361,48 @@ fn a_front_cannot_log_another_job_than_an_engineer_wrote() {
 }
 
 #[test]
+fn a_front_cannot_change_an_engineers_job_by_serving_a_narrower_schema() {
+    const SQL: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1) \
+                       action, COUNT(*) AS warnings FROM warnings GROUP BY action";
+    let operator = Operator::start();
+    let (engineer, liar) =
+        (operator.cluster.deployment().api(api::Role::Engineer).unwrap(), LyingFront::start(&operator));
+    let folder = liar.engineers_folder.path();
+    fs::copy(folder.join("admin/reader.token"), folder.join("admin/engineer.token")).unwrap();
+    let whole = query::Schema::EXAMPLE;
+    let narrow = whole.replace(", \"reported\"]\nexpect = [55, 15, 20, 10]", "]");
+
+    for (name, own, served, is_honest) in
+        [("old-copy", &*narrow, whole, true), ("narrow", whole, &narrow, false)]
+    {
+        fs::write(liar.engineers_folder.schema_path(), own).unwrap();
+        liar.lie("/api/schema.toml", served.to_owned());
+        let job = query::compile(name, SQL, &served.parse().unwrap(), DAY.slots().end).unwrap();
+        let report = persist("the job", || wait(engineer.create_job(&job)));
+        liar.lie("/api/sql/jobs", json!(report).to_string());
+        let file = folder.join(format!("{name}.sql"));
+        fs::write(&file, SQL).unwrap();
+        let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+        let (address, secret) = door.link.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
+        let browser = Client::plain().with_token(secret.parse().unwrap());
+        let body = json!({ "name": name, "sql": SQL }).to_string().into();
+        let answer = wait(browser.call(Method::POST, address, "/api/sql/jobs", body, TIMEOUT)).unwrap();
+        let outcomes = [
+            liar.run(&["job", "create", file.to_str().unwrap()]),
+            (answer.status.is_success(), String::from_utf8_lossy(&answer.body).into()),
+        ];
+        assert_eq!(outcomes.each_ref().map(|it| it.0), [is_honest; 2], "{name}: {outcomes:?}");
+        for (_, text) in outcomes {
+            assert_eq!(
+                text.contains("lacks something that your public/schema.toml has"),
+                !is_honest,
+                "{text}"
+            );
+        }
+    }
+}
+
+#[test]
 fn neither_a_front_nor_a_jobs_names_can_draw_on_a_terminal_or_put_a_formula_in_a_spreadsheet() {
     const DRAWING: &str = "\r\x1b[2K\u{9b}2J\nforged line";
     let drawing = edited(|job| (job.name, job.counters[0].name) = (DRAWING.into(), DRAWING.into()));

@@ -8,7 +8,7 @@ use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, decode, encode};
 use query::Schema;
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Serialize, de::DeserializeOwned};
-use transport::{BearerToken, CallError, Method, Problem, Replicas};
+use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode};
 
 use super::{
     Format, JobReport, JobSummary, NewBuild, Published, Query, ReleaseReport, ReleaseSummary, Selection,
@@ -143,6 +143,18 @@ impl Client {
         let served = self.schema().await?.parse::<Schema>();
         let served = served.map_err(|_| Error::Garbled("the schema cannot be read".into()))?;
         Ok(own.filter(|own| served.additions_to(own).is_err()).cloned().unwrap_or(served))
+    }
+
+    /// The schema under which the front compiles jobs. It is refused unless it has all that the engineer's `own` has,
+    /// since a job leaves out the values that its schema lacks.
+    pub async fn schema_for_jobs(&self, own: Option<&Schema>) -> Result<Schema, Error> {
+        let served = self.schema_or(None).await?;
+        let Some(lack) = own.and_then(|own| served.additions_to(own).err()) else { return Ok(served) };
+        let detail = format!(
+            "the front's schema lacks something that your public/schema.toml has ({lack}). Either that file is still to \
+             be applied with `tally schema apply`, or the front is behind, or it lies. The job was not sent"
+        );
+        Err(Problem::new(StatusCode::CONFLICT, "narrower_schema", detail).into())
     }
 
     /// Logs a calibrated job, unless it is logged already.

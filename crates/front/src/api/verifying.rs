@@ -304,7 +304,7 @@ impl JobReport {
     }
 
     /// This answer to creating `query`, verified, if its job is what that SQL compiles to under `schema`. The front
-    /// chooses only what the SQL leaves open: the start and the owner.
+    /// chooses only what the SQL leaves open: the start, the owner, and which term this one renews.
     pub fn verified_against(self, query: &Query, schema: &Schema, trust: &Trust) -> Result<Self, Error> {
         let report = self.verified(&query.name, trust)?;
         let Notes { owner, renewal_of, .. } = Notes::of(&report.job);
