@@ -25,12 +25,7 @@ pub fn powers_key(peer_seed: &Seed, node: &str) -> Hash {
 /// It does not wait for the witnesses, so a front can start with new settings while they are down.
 pub(crate) async fn record(node: &Node, powers: &Powers) -> Result<(), Problem> {
     let _one_at_a_time = node.recording.lock().await;
-    let look = |state: &State| {
-        let news = powers.news_for(&state.directory)?;
-        let name = &powers.config.node;
-        let recorded = state.directory.powers.get(name);
-        Some((recorded.map_or(news.powers[name].len(), |it| it.union(&news.powers[name]).count()), news))
-    };
+    let look = |state: &State| counted_news(powers, &state.directory);
     let Some((count, news)) = node.replica.read(look).map_err(unavailable)? else { return Ok(()) };
     if count > MAX_POWERS {
         let detail = format!("a node may give at most {MAX_POWERS} powers in all");
@@ -41,6 +36,23 @@ pub(crate) async fn record(node: &Node, powers: &Powers) -> Result<(), Problem> 
     node.replica.propose(Command::Amend(counted)).await.map_err(unavailable)?;
     append_withdrawals(node, &news).await?;
     node.replica.barrier().await.map_err(unavailable)
+}
+
+/// What `directory` must be told of `powers`, if anything, and how many their node would then have had.
+fn counted_news(powers: &Powers, directory: &Directory) -> Option<(usize, Directory)> {
+    let (news, name) = (powers.news_for(directory)?, &powers.config.node);
+    let recorded = directory.powers.get(name);
+    Some((recorded.map_or(news.powers[name].len(), |it| it.union(&news.powers[name]).count()), news))
+}
+
+/// For the status, if a replica's own `powers` cannot be recorded. It goes on serving by its file.
+pub(crate) fn bound_problem(powers: &Powers, directory: &Directory) -> Option<String> {
+    counted_news(powers, directory).filter(|(count, _)| *count > MAX_POWERS).map(|_| {
+        format!(
+            "its endorsers and quorum are not remembered, since a node may give at most {MAX_POWERS} powers in all; \
+             an old copy of its file would undo the last changes to them"
+        )
+    })
 }
 
 /// Appends what `changes` withdraw to the log. Some leader will have that witnessed.

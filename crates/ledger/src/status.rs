@@ -86,7 +86,8 @@ impl Status {
         let ignored = |state: &State| {
             let configured = Power::of_endorsers(&node.configured_endorsers);
             let ignored = configured.filter_map(|power| node.powers.problem(&power, &state.directory));
-            Vec::from_iter(ignored.chain(node.powers.quorum_problem(&state.directory)))
+            let unrecorded = crate::powers::bound_problem(&node.powers, &state.directory);
+            Vec::from_iter(ignored.chain(node.powers.quorum_problem(&state.directory)).chain(unrecorded))
         };
         let ignored = node.replica.read(ignored).unwrap_or_default();
         let problems =

@@ -378,7 +378,26 @@ async fn a_quorum_that_was_raised_only_on_the_machines_stays_until_the_revision_
 
     assert_eq!(restart_with(0, 2).await, (3, 3), "an old file lowered it");
     stage.wait_for("status", "it demands 3 endorsers");
+    stage.lose_the_directory();
+    assert_eq!(restart_with(0, 2).await, (3, 3), "it is forgotten with the directory");
     assert_eq!(restart_with(1, 2).await, (2, 2), "the operator cannot lower it on purpose");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_names_a_ledger_replica_whose_powers_can_no_longer_be_recorded() {
+    let stage = Stage::serving(1);
+    let (deployment, replica) = (stage.site.deployment(), stage.cluster.process("ledger-1").unwrap());
+    let path = deployment.machine("ledger-1").config(Role::Ledger);
+    // In the course of its life, it has lost 1,024 endorsers.
+    let config: ledger::Config = read_toml(&path).unwrap();
+    let first = (0..1024u32).map(|number| Hash::of(&number.to_be_bytes())).collect();
+    let (powers, ledger) =
+        (Powers::new(PowersConfig { first, ..config.powers }, []), deployment.ledger().unwrap());
+    persist(async || ledger.record_powers(&powers).await).await;
+
+    edit(&path, |config| config["endorsers"]["quorum"] = 3.into());
+    replica.restart().unwrap();
+    stage.wait_for("status", "its endorsers and quorum are not remembered");
 }
 
 #[tokio::test(flavor = "multi_thread")]
