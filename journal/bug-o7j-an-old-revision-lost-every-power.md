@@ -10,7 +10,7 @@ The front ignored every grant and every endorser too, though nobody had taken th
 **Tests.** `mishaps::a_file_from_before_the_revision_was_raised_keeps_every_power_that_was_never_taken_out`, in `commands`, failed as above before the fix.
 The unit test in `ledger-client/src/powers.rs` expected the bug in its last line. It now expects the one power that was never taken out to be heeded, and also demands that a power stays out at lower revisions that never ran.
 
-**Cost.** The log shows the revision of each revoked power, and which revocations are of the same power. A change of `revision` no longer adds entries for the powers that the file gives.
+**Cost.** The log shows the revision of each revoked power, and which revocations are of the same power. A change of `revision` revokes none of the powers that the file gives. Since [O7o](bug-o7o-a-lost-directory-forgot-later-powers.md), it logs a marker for each.
 
 ## The attempt to break it
 

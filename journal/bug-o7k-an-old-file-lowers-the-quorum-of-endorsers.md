@@ -22,3 +22,14 @@ To make each quorum up to some bound a power of its own needs that bound, and le
 The procedure's fourth step needs a new `revision`. A file from before the procedure that comes back after it demands three of the two endorsers whom it still heeds, so that replica makes no offer until the file is put right.
 
 **What it does not cover.** A quorum counts from when the node has reached the ledger with it, and for that node alone. A quorum of two is not recorded, so a file that was edited to say one, which `tally init` refuses, is heeded unless the node has demanded three or more.
+
+## The attempt to break it
+
+Its test with real processes now also empties every disk of the ledger and the front after the quorum was raised. Both still demanded three, since the log has the revocation.
+`the_log_alone_remembers_every_power_and_quorum`, in `ledger-client`, tries every history of four files with three revisions and three quorums. The node always demanded the highest quorum of its revision or a later one.
+
+At the bound of 1,024, a replica's raised quorum was not recorded and nothing said so. That is [O7n](bug-o7n-a-replica-at-its-bound-said-nothing.md), which was run and is fixed.
+
+The rest was by reading. A quorum's id comes from the node's key, so no front can raise another node's quorum. The ledger tells nobody its endorsers until its log is known to be whole.
+A front's public `/api/transparency` shows its file's quorum until it has a directory, from its disk or from the ledger, but it serves no release before then.
+`promises/` and `outside/` change no quorum and no `revision`, and do not read the directory, so they needed no change. The known issue's test kept its assertions.

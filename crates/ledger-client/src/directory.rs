@@ -31,7 +31,7 @@ pub struct Directory {
     /// The hashes of tokens that fronts no longer accept, of [powers](crate::Powers) that were taken out, of the
     /// issuer's settings that were replaced, and of the numbers that groups were given.
     pub revoked: BTreeSet<Hash>,
-    /// For each node whose [powers](crate::Powers) have changed, all that it has gained or lost.
+    /// For each node whose [powers](crate::Powers) have changed, all that it has had logged about them.
     pub powers: BTreeMap<String, BTreeSet<Hash>>,
     /// The issuer's key for each run of days, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,

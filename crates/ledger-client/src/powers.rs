@@ -3,6 +3,8 @@
 //! A machine's configuration can go back to an old copy, as when the machine is replaced. So each node tells the ledger
 //! which powers it gives, and the ledger revokes in the log those that the node used to give. A node heeds no power that is
 //! revoked, whatever its file says. In the same way, a node that demands more than two endorsers has the lower quorums revoked.
+//!
+//! The directory can be lost. So the log also has a marker for each power that a node has gained since it was made.
 
 use std::collections::BTreeSet;
 
@@ -79,18 +81,18 @@ impl Powers {
         let given: BTreeSet<_> = self.given.iter().map(|power| self.id(*revision, power)).collect();
         let none = BTreeSet::new();
         let recorded = directory.powers.get(node).unwrap_or(&none);
+        let markers = self.marker_of(Hash([0; 32]))..=self.marker_of(Hash([u8::MAX; 32]));
+        let gained = recorded.range(markers.clone()).chain(directory.revoked.range(markers)).map(marked_by);
         // What the file gives has not been taken out, at whatever revision it was given before.
-        let is_gone = |id: &&Hash| !given.contains(&at_revision(**id, *revision));
-        let quorums = self.quorum_id(0, 0)..=self.quorum_id(u32::MAX, u32::MAX);
-        let gone = first.union(recorded).filter(|id| !quorums.contains(id)).filter(is_gone);
+        let gone =
+            first.iter().copied().chain(gained).filter(|&id| !given.contains(&at_revision(id, *revision)));
         // What is gone stays out at this file's revision too, though it may never have been given at that.
-        let mut revoked: BTreeSet<_> =
-            gone.flat_map(|&id| [id, id.max(at_revision(id, *revision))]).collect();
+        let mut revoked: BTreeSet<_> = gone.flat_map(|id| [id, id.max(at_revision(id, *revision))]).collect();
+        revoked.extend(given.difference(&first).map(|&id| self.marker_of(id)));
         revoked.extend((self.quorum > LOWEST_QUORUM).then(|| self.quorum_id(*revision, self.quorum)));
-        let all = &(&given - &first) | &revoked;
-        let is_known = all.is_subset(recorded) && revoked.is_subset(&directory.revoked);
+        let is_known = revoked.is_subset(recorded) && revoked.is_subset(&directory.revoked);
         (!is_known).then(|| Directory {
-            powers: [(node.clone(), all)].into(),
+            powers: [(node.clone(), revoked.clone())].into(),
             revoked,
             ..Directory::default()
         })
@@ -148,8 +150,20 @@ impl Powers {
     }
 
     /// What the log and the directory call a power. The key keeps the public from guessing what it is.
+    /// It is 20 bytes of a hash, 8 zeros that leave room for a marker, and the revision.
     fn id(&self, revision: u32, power: &Hash) -> Hash {
-        at_revision(Hash::of_parts(&[b"tally power v2\n", &self.config.key.0, &power.0]), revision)
+        let mut id = Hash::of_parts(&[b"tally power v3\n", &self.config.key.0, &power.0]);
+        id.0[20..28].fill(0);
+        at_revision(id, revision)
+    }
+
+    /// What is logged, as a revocation that names no power, to say that this node has given the power `id`. It is the
+    /// id without its zeros, behind 8 bytes that all this node's markers start with.
+    fn marker_of(&self, mut id: Hash) -> Hash {
+        let start = Hash::of_parts(&[b"tally power marker v1\n", &self.config.key.0]);
+        id.0[..28].rotate_right(8);
+        id.0[..8].copy_from_slice(&start.0[..8]);
+        id
     }
 
     /// What they call all quorums below `quorum`, at `revision`. It ends in the revision and then the quorum.
@@ -159,6 +173,14 @@ impl Powers {
         id.0[28..].copy_from_slice(&quorum.to_be_bytes());
         id
     }
+}
+
+/// The id of the power that `marker` stands for.
+fn marked_by(marker: &Hash) -> Hash {
+    let mut id = *marker;
+    id.0[..8].fill(0);
+    id.0[..28].rotate_left(8);
+    id
 }
 
 /// A power's id ends in the revision, so that its ids at all revisions lie side by side, in order.
@@ -204,6 +226,37 @@ mod tests {
         assert_eq!(run(8, &[&a]), "a");
         assert_eq!(run(8, &[&a, &b]), "a", "b was taken out again as the revision was raised for a");
         assert_eq!(run(9, &[&a, &b]), "ab");
+    }
+
+    /// Every history of four files of one node, of which each has one of three revisions, one of three quorums, and a
+    /// power or not.
+    #[test]
+    fn the_log_alone_remembers_every_power_and_quorum() {
+        let power = Power("a".into());
+        for (is_first, history) in (0..2 * 18u32.pow(4)).map(|it| (it % 2 == 0, it / 2)) {
+            let first = BTreeSet::from_iter(is_first.then(|| power.hash()));
+            let (mut directory, mut quorums) = (Directory::default(), Vec::new());
+            let (mut given_at, mut out_up_to) = (is_first.then_some(0), None);
+            for file in (0..4).map(|place| history / 18u32.pow(place) % 18) {
+                let (revision, quorum, gives) = (file % 3, 2 + file as usize / 3 % 3, file >= 9);
+                let config = PowersConfig { revision, first: first.clone(), ..PowersConfig::default() };
+                let powers = Powers::new(config, gives.then(|| power.clone())).demanding(quorum);
+                directory.powers.clear();
+                directory.merge(powers.news_for(&directory).unwrap_or_default());
+                assert_eq!(powers.news_for(&directory), None);
+
+                if gives {
+                    given_at = given_at.max(Some(revision));
+                    assert_eq!(powers.heeds(&power, &directory), out_up_to < Some(revision), "{history}");
+                } else {
+                    out_up_to = out_up_to.max(given_at.map(|at| at.max(revision)));
+                }
+                quorums.push((revision, quorum));
+                let highest = quorums.iter().filter(|it| it.0 >= revision).map(|it| it.1).max();
+                let demanded = powers.endorsers(&Endorsers { quorum, ..Endorsers::default() }, &directory);
+                assert_eq!(Some(demanded.quorum), highest, "{history}");
+            }
+        }
     }
 
     #[test]

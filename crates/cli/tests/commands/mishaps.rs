@@ -300,6 +300,34 @@ fn a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_re
     assert!(is_accepted(), "the operator cannot give it again on purpose");
 }
 
+#[test]
+fn a_later_grant_that_was_taken_out_while_the_directory_was_lost_stays_out() {
+    let stage = Stage::made(1, None);
+    let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    // As if every power had been added since `tally init`.
+    edit(&path, |config| config["powers"]["first"].as_array_mut().unwrap().clear());
+    let (old_copy, token) = (fs::read(&path).unwrap(), site.deployment().token(api::Role::Reader).unwrap());
+    let is_accepted = || {
+        eventually(|| match site.run(&format!("job list --token {}", token.reveal())) {
+            Err(said) if !said.contains("HTTP 401") => Err(said),
+            outcome => Ok(outcome.is_ok()),
+        })
+    };
+    stage.cluster.start_all().unwrap();
+    assert!(is_accepted());
+    // Once this is witnessed, so is all that was logged before it.
+    eventually(|| site.run("build publish --commit one"));
+
+    stage.lose_the_directory();
+    edit(&path, |config| config["grants"].as_array_mut().unwrap().clear());
+    front.start().unwrap();
+    assert!(!is_accepted());
+    fs::write(&path, old_copy).unwrap();
+    front.restart().unwrap();
+    assert!(!is_accepted(), "the token works again");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_endorser_that_was_taken_out_only_on_the_machines_stays_out_when_their_folders_are_copied_over() {
     let stage = Stage::made(1, None);
