@@ -16,3 +16,8 @@ now demands that the reader's measurement equals an honest front's.
 **Cost.** To measure the share, a reader fetches two days' releases of the job and of the one that counts the warned phones. A reader with an old `public/schema.toml` gets no forecast for jobs on newer columns.
 
 **What it does not show.** A front can serve a checkpoint from just after the release. The reader may then have only an earlier period's measurement, or the forecast, and says which.
+
+## The attempt to break it
+
+Its two tests in `attacks` were run again, and passed. The rest was by reading, and found nothing. Every number in the calculation comes from the verified log, from a checked release or from the reader's own schema, and a refusal is shown in fixed words, never the front's.
+Only the log can excuse a release that is not served. An export's warning is about the last release that the export holds, so a front that withholds later ones also withholds their numbers.

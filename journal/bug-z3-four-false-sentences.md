@@ -11,3 +11,7 @@ They were found by reading the documents against the code. Each had been true on
 
 The code was right, so only the words changed, and that cost nothing. The test `every_planted_bug_still_applies_and_names_what_catches_it`
 now fails if a planted bug is missing from the list. The other three sentences have no test.
+
+## The attempt to break it
+
+By reading only. `docs/changing.md` gives the steps of `tally role-tokens`, the example schema says that `expect` sets a job's typical noise, `docs/jobs.md` says when an empty cell is NULL, and `docs/accidents.md` lists `endorsements-not-required`. It found nothing.

@@ -16,7 +16,7 @@ use ledger_client::Shelf;
 use phone::{Expr, Question, Value, WARNINGS};
 use protocol::{
     Attestation, AttestationTerms, AttestedRelease, Build, Close, Closing, Entry, GroupId, Hash, Job, Key,
-    KeyTerms, PublicKey, Release, ReleaseEntry, Row, Slots, encode, keys_digest,
+    KeyTerms, PublicKey, Release, ReleaseEntry, Row, Slot, Slots, encode, keys_digest,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde_json::json;
@@ -481,6 +481,23 @@ fn a_front_cannot_add_a_namesakes_rows_to_an_export_by_calling_their_hours_misse
     liar.lie("/api/jobs/census/releases", json!([honest, other]).to_string());
     let (_, text) = liar.run(&["release", "export", "census"]);
     assert!(!text.contains("54321"), "the hour is exported twice");
+    assert!(text.contains("one name and the same hours"), "{text}");
+}
+
+#[test]
+fn two_namesakes_that_missed_the_same_hour_do_not_share_another_in_an_export() {
+    // Both begin an hour before the first offer.
+    let jobs = [census(), impostor_named("census")].map(|mut job| {
+        (job.slots, job.releases[0].length) = (Slots::starting(Slot(DAY.slots().start.0 - 1), 2), 2);
+        job.calibrated().unwrap()
+    });
+    let operator = released(&jobs);
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let listed = jobs.map(|job| wait(api.releases(id(&job))).unwrap()[0]);
+    assert_eq!(listed.map(|it| it.hours_missed), [1, 1]);
+    let (_, text) = liar.run(&["release", "export", "census"]);
+    assert!(!text.contains("54321"), "the hour is exported twice: {text}");
     assert!(text.contains("one name and the same hours"), "{text}");
 }
 

@@ -169,7 +169,7 @@ impl VerifyingClient {
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
         self.mark(&mut releases).await?;
-        refuse_overlaps(&releases)?;
+        refuse_overlaps(&*self.log.catalog().await, &releases)?;
         let latest = releases.last().copied();
         let fetches = releases.into_iter().map(|it| {
             let job = &jobs[&it.job];
@@ -355,11 +355,12 @@ fn describes(schema: &Schema, job: &Job) -> bool {
 
 /// A name has one job at a time. Two of its releases share hours only if one job was retired and the other took its
 /// place, and then each of those hours is missed by one of them. `releases` are of one length, and in order.
-fn refuse_overlaps(releases: &[ReleaseSummary]) -> Result<(), Error> {
+fn refuse_overlaps(catalog: &Catalog, releases: &[ReleaseSummary]) -> Result<(), Error> {
     for (at, first) in releases.iter().enumerate() {
         for second in releases[at + 1..].iter().take_while(|it| it.slots.start < first.slots.end) {
-            if second.slots.within(first.slots).len() > first.hours_missed.saturating_add(second.hours_missed)
-            {
+            let missed =
+                [first, second].map(|it| admission::slots_missed(catalog, &it.job, it.slots)).concat();
+            if second.slots.within(first.slots).iter().any(|slot| !missed.contains(&slot)) {
                 let (one, other) = (first.job, second.job);
                 return Err(refused(&format!(
                     "jobs {one} and {other} have one name and the same hours (ask for one by its id)"
