@@ -83,3 +83,28 @@ A demand for service ends without a verdict when the load ends. A round begins o
 With each fix of R1 to R5 taken out in turn at `e41508c`, the default rounds failed at the same seeds as in the table above. Seeds 1 to 2,000 of the replicas scenario passed with all of them in.
 
 **Cost.** By estimate, the mean seed takes about 15% longer.
+
+## Three more gaps in the excuse for old copies
+Only the replicas scenario has this excuse. Tracing `expect_rollback` showed three ways in which it could cover a loss that the group should have reported. All are closed.
+- A round may lose a majority twice. The disks are emptied one by one, so an old copy from before the second loss granted the excuse for a moment. It was then not withdrawn, because promises from before that loss were taken for a cold start on those copies.
+- An old copy may have been taken while its disk was empty. It counted as a disk with data. A copy with neither a log nor a checkpoint now counts as empty.
+- The excuse ended only once a new note was acknowledged. A group that has served a read has had its chance to report the loss too, so a barrier of any process that started after the loss now ends it.
+
+The faults are unchanged. Seeds 730001 to 730400 of `lost-majority` pass with these changes and without them, so none of them shows a gap, and the gaps were found by reading alone.
+The excuse is in force in four of those seeds, and excuses notes in one: two, in seed 730040. A replay now prints that count.
+
+An old copy in which a bit is then flipped still counts as a copy, although its replica may set it aside. The simulator cannot tell whether that bit mattered.
+
+## The first kinds of round are drawn less often
+A third of the rounds are drawn evenly from a list, which had 9 kinds at `998b8ca`. It now has 13 in the replicas scenario, and 11 in a deployment.
+The replicas scenario always plays four rounds. A deployment played 3.84 on average then, in the 100 odd seeds below 200, and plays 4.03 now, in the 98 of them that are not long. The 10,000 default seeds are therefore expected to draw these numbers, which were not counted one by one.
+
+| Rounds | At `998b8ca` | Now | Seeds that `make simulate-rounds` adds |
+|---|---|---|---|
+| Replicas: each of the six scripted kinds | 741 | 513 | 500, of four rounds each |
+| Replicas: random ones | 15,556 | 13,846 | 500, of four rounds each |
+| Deployment: each of the eight scripted kinds | 711 | 598 | 150, of several rounds each |
+| Deployment: random ones | 13,511 | 13,765 | None |
+
+To change the draw would change what every seed means. So `make simulate-rounds` plays each of those kinds by itself, in more seeds than there are rounds missing, or for random rounds in enough to make them up.
+It passes `--any-peers`, so that the rounds strike the ledger as often as drawn ones do. So far only its first eight seeds of each kind have been played for replicas, and its first two for deployments. All passed.

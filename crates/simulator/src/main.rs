@@ -58,6 +58,9 @@ struct Choices {
     /// Play only rounds of this kind
     #[arg(long)]
     round: Option<Round>,
+    /// Aim those rounds at the peers that the seed draws, such as the ledger, and not always at the first group
+    #[arg(long, requires = "round")]
+    any_peers: bool,
 }
 
 /// What runs in a simulation.
@@ -100,9 +103,9 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
     };
     conclude(match choices.scenario.unwrap_or(usual) {
         scenario @ (Scenario::Deployment | Scenario::LongDeployment | Scenario::Upgrade) => {
-            deployment::play(scenario, choices.round, &mut random)
+            deployment::play(scenario, choices, &mut random)
         }
-        Scenario::Replicas => replicas::play(choices.round, &mut random),
+        Scenario::Replicas => replicas::play(choices, &mut random),
         Scenario::AnotherBuild => deployment::play_with_another_build(&mut random),
     })
 }
@@ -139,6 +142,7 @@ impl Choices {
             self.round.and_then(|it| it.to_possible_value()),
         ];
         let options = ["--scenario", "--round"].into_iter().zip(values);
-        options.filter_map(|(option, value)| Some(format!("{option}={}", value?.get_name()))).collect()
+        let options = options.filter_map(|(option, value)| Some(format!("{option}={}", value?.get_name())));
+        options.chain(self.any_peers.then(|| "--any-peers".into())).collect()
     }
 }

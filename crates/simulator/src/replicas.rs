@@ -18,7 +18,7 @@ use rand::RngExt;
 use replica::{Config, Generation, Machine, Replica, Status};
 
 use crate::{
-    conclude,
+    Choices, conclude,
     faults::{Faults, Peers, Round, Server, Service, System},
     kernel::{MachineId, Random, kernel},
     notebook::{Chip, Notebook, Receipt},
@@ -73,11 +73,14 @@ struct Seen {
 
 /// The loss of most disks, in the round that is being played. The group must report it, or else honour every receipt.
 struct LostMajority {
+    at: Duration,
+    /// Whether a process that started after it has passed a barrier. The group has then had its chance to report it.
+    has_served: bool,
     /// The last note that had been sent by then.
     last_note: u64,
     /// By machine: how many notes its disk held by then, at least.
     on_disk: Vec<usize>,
-    /// Set if old copies took the place of the emptied disks before the group had acknowledged another note. The disks then
+    /// Set if old copies took the place of the emptied disks before the group had served again. The disks then
     /// look just as if the latest notes had never been acknowledged, and only a minority had been emptied. No replica
     /// can see such a rollback, and this scenario has no witnesses. So those notes may go unreported, but no others.
     rollback: Option<Rollback>,
@@ -97,10 +100,10 @@ struct Owed {
 }
 
 /// Plays a few rounds of faults.
-pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
+pub fn play(choices: Choices, random: &mut Random) -> Result<String> {
     let size = pick(random, &[3, 3, 5]);
     let group = Group::new(size, random);
-    let mut faults = Faults::start(&group, only_round, random)?;
+    let mut faults = Faults::start(&group, choices, random)?;
     for _ in 0..ROUNDS {
         faults.play_round(Duration::MAX)?;
     }
@@ -217,6 +220,7 @@ impl Group {
 
     async fn read(&self, replica: &Replica<Notebook>, me: usize, receipts_at_start: Owed) {
         let (mut receipts_at_start, mut applied) = (Some(receipts_at_start), VecDeque::new());
+        let started = kernel().now;
         let demand = |notebook: &Notebook, owed: Owed, when: &str| {
             let seen = self.seen.borrow();
             let is_void = seen.lost_majority.is_some() || seen.losses != owed.losses;
@@ -247,6 +251,9 @@ impl Group {
                 let Ok(Ok(())) = tokio::time::timeout(20 * LOOK_EVERY, replica.barrier()).await else {
                     continue;
                 };
+                if let Some(lost) = &mut self.seen.borrow_mut().lost_majority {
+                    lost.has_served |= started > lost.at;
+                }
                 let Ok(notebook) = replica.read(Notebook::clone) else { continue };
                 demand(&notebook, owed, "after a barrier");
                 if is_asked {
@@ -339,13 +346,18 @@ impl System for Rc<Group> {
 
     fn expect_loss(&self) {
         let seen = &mut *self.seen.borrow_mut();
-        seen.lost_majority =
-            Some(LostMajority { last_note: seen.notes_sent, on_disk: seen.on_disk.clone(), rollback: None });
+        seen.lost_majority = Some(LostMajority {
+            at: kernel().now,
+            has_served: false,
+            last_note: seen.notes_sent,
+            on_disk: seen.on_disk.clone(),
+            rollback: None,
+        });
     }
 
     fn expect_rollback(&self, to: Duration, intact: &[&Server]) {
         let Seen { lost_majority: Some(lost), receipts, .. } = &mut *self.seen.borrow_mut() else { return };
-        if receipts.iter().all(|receipt| receipt.note <= lost.last_note) {
+        if !lost.has_served && receipts.iter().all(|receipt| receipt.note <= lost.last_note) {
             let kept = intact.iter().map(|server| lost.on_disk[self.machine_of(server)]).min();
             lost.rollback = Some(Rollback { to, kept: kept.unwrap_or(0) });
         }
@@ -390,7 +402,9 @@ impl System for Rc<Group> {
                 let is_rolled_back = |receipt: &Receipt| {
                     receipt.given_at > to && receipt.position >= kept && receipt.note <= last_note
                 };
+                let before = seen.receipts.len();
                 seen.receipts.retain(|receipt| longest.honours(receipt) || !is_rolled_back(receipt));
+                eprintln!("EXCUSED: {} notes, whose loss old copies hid", before - seen.receipts.len());
                 seen.on_disk.fill(0);
                 seen.losses += 1;
             }

@@ -20,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use self::workload::{NO_CHECKPOINTS, Setting};
 use crate::{
-    Scenario,
+    Choices, Scenario,
     faults::{Faults, Peers, Round, Server, Service, System},
     kernel::{Image, MachineId, Random, kernel, wait_for_line},
 };
@@ -59,9 +59,9 @@ struct Cluster {
 /// Plays rounds of faults for as long as phones check in, waits for the last releases, and judges the history.
 ///
 /// A long deployment lasts several days, and spends most of them in rounds that demand service while a fault lasts.
-pub fn play(scenario: Scenario, only_round: Option<Round>, random: &mut Random) -> Result<String> {
+pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result<String> {
     let (setting, is_long) =
-        (Setting::draw(scenario, only_round, random)?, scenario == Scenario::LongDeployment);
+        (Setting::draw(scenario, choices.round, random)?, scenario == Scenario::LongDeployment);
     eprintln!("{setting}");
     let start_s = host::real_ms() / 1000 + SET_UP_S;
     let until_start = Duration::from_millis(start_s * 1000 - host::real_ms());
@@ -70,7 +70,7 @@ pub fn play(scenario: Scenario, only_round: Option<Round>, random: &mut Random) 
     let (cluster, calm) = (Cluster::new(&setting, start_s, load_ends)?, load_ends - CALM);
     let report = start_fleet(&setting, &cluster, start_s);
 
-    let mut faults = Faults::start(&cluster, only_round, random)?;
+    let mut faults = Faults::start(&cluster, choices, random)?;
     let until_start = began.saturating_sub(kernel().now);
     sleep(until_start + WARM_UP);
     faults.demand_that_files_get_synced()?;

@@ -46,6 +46,9 @@ pub(super) enum Fault {
     StartAll,
 }
 
+/// The files that a replica writes even while it has neither a log nor a checkpoint.
+const NO_DATA: [&str; 3] = ["label", "head", "draft"];
+
 /// Each kind with its weight, and with the share of runs in which it occurs.
 const KINDS: [(Fault, usize, f64); 21] = [
     (Fault::Stop, 3, 0.7),
@@ -258,7 +261,8 @@ impl Faults<'_> {
         kernel().stop(machine, Stop::Kill);
         kernel().restore(machine, &data, image);
 
-        self.hosts[victim].disk = disk;
+        // An old copy that was taken before an emptied disk had been refilled is as empty as that disk.
+        self.hosts[victim].disk = if image.has_bytes_except_in(&NO_DATA) { disk } else { Disk::Empty };
         if adds_to_a_loss {
             self.note_rollback(&self.among(self.hosts[victim].server.peers));
         }
@@ -285,6 +289,8 @@ impl Faults<'_> {
             return Ok(());
         }
         self.system.expect_loss();
+        // What was promised on old copies before this loss cannot hide it.
+        self.promises_before_rollback = None;
         victims.iter().for_each(|peer| self.hosts[*peer].may_find_damage = true);
         victims.shuffle(random);
         victims.truncate(random.random_range(victims.len() / 2 + 1..=victims.len()));

@@ -291,6 +291,16 @@ impl Image {
         Self::Folder(BTreeMap::new())
     }
 
+    /// Whether some file in it is not empty, other than those with these names.
+    pub fn has_bytes_except_in(&self, names: &[&str]) -> bool {
+        match self {
+            Self::File(contents) => contents.length > 0,
+            Self::Folder(entries) => entries
+                .iter()
+                .any(|(name, it)| !names.contains(&name.as_str()) && it.has_bytes_except_in(names)),
+        }
+    }
+
     /// A file that holds `bytes`.
     pub fn file(bytes: &[u8]) -> Self {
         let mut contents = Contents::default();
