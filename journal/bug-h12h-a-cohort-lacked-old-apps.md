@@ -11,3 +11,11 @@ The same number had one if it was asked for with `WHERE memory = 12`.
 `a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count` now demands the caveat of its job that groups by `kind`, and demands none of one that groups by `hours_ago`. The test in `commands/names.rs` expects the caveat in its exports.
 
 **Cost.** Nearly every job with dimensions has the caveat, even if the schema has never grown.
+
+## The attempt to break it
+
+An independent review compared each reason for which a phone skips a job with the jobs that have no caveat. It ran a job on a new table through the phones' own code, and found it short and unmarked, which is [H12i](bug-h12i-a-new-table-lacked-old-apps.md).
+
+By reading, one way is left for a plain count of warnings to be short. If a newer model gives a score beyond the app's own schema, and the app records it as it is, the row is refused and dropped. The app is told so, and can avoid it by clamping the score. `docs/sdk.md` now says that.
+
+The changed tests were read. `commands/names.rs` still compares whole exports, and the job that groups by `hours_ago` takes over the demand for no caveat.

@@ -4,14 +4,15 @@ use std::fmt;
 
 use phone::HOURS_AGO;
 use protocol::{CheckedJob, Job, Slots};
-use question::{Notes, Question};
+use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{Schema, Values, noise::can_run_out};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
-/// The columns that the library works out, whatever the schema.
+/// The tables that every schema has, and the columns that the library works out, whatever the schema.
+const TABLES_IN_EVERY_APP: [&str; 2] = [WARNINGS, CHECK_INS];
 const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 
 /// One such thing. `Display` gives its name in exports.
@@ -22,7 +23,7 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
-    /// An app that lacks a column or a value which the job reads keeps from it rows that it would count.
+    /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
     /// sure that those are still the whole ranges.
@@ -90,8 +91,8 @@ impl Caveat {
                                   with most events to their limit for all jobs together. Those hold back from this job too."
                 .into(),
             Self::OlderApps => {
-                "If the schema gained columns or values that this job reads, phones whose app lacks them are left \
-                 out, or count as having none of the new values, until it is updated."
+                "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
+                 left out, or count as having none of the new values, until it is updated."
                     .into()
             }
             Self::MayBeOutgrown => {
@@ -107,10 +108,11 @@ impl Caveat {
     }
 }
 
-/// A job does not say how old its columns and values are, so any that a schema declares may be new. That holds for those
-/// that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
+/// A job does not say how old its table, columns and values are, so any that a schema declares may be new. That holds for
+/// those that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
-    question.columns(job).iter().any(|column| !IN_EVERY_APP.contains(column))
+    !TABLES_IN_EVERY_APP.contains(&question.from.as_str())
+        || question.columns(job).iter().any(|column| !IN_EVERY_APP.contains(column))
 }
 
 impl fmt::Display for Caveat {

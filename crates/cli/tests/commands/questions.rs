@@ -36,6 +36,7 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     )
     .await;
     create(&stage, "reports", "hours_ago, COUNT(*) AS reports FROM scam_reports GROUP BY ALL").await;
+    create(&stage, "phones", "COUNT(*) AS phones FROM check_ins").await;
     let last = create(&stage, "domains", "link_domain, COUNT(*) AS uploads FROM warnings GROUP BY 1").await;
     stage.advance_to(START).await;
     wait_until_offered(&stage.site, last).await;
@@ -113,7 +114,10 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     assert!(stage.site.ok("release export scores").contains(",older_apps may_be_outgrown,"));
     assert!(csv.contains(",older_apps,"));
     let reports = get("reports");
-    assert!(!stage.site.ok("release export reports").contains("older_apps"));
+    assert!(stage.site.ok("release export reports").contains(",older_apps,"));
+    get("phones");
+    let phones = stage.site.ok("release export phones");
+    assert!(phones.lines().count() > 1 && !phones.contains("older_apps"), "{phones}");
     // Nothing shows what share of the fleet uploads in a deployment's first hour. `uneven_hours.rs` has later ones.
     for row in [
         "hours_ago uploads reports reports_per_hour",

@@ -238,7 +238,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(`${bounds(job, metric)} A phone keeps the cohorts in which most rows add to any of the job’s numbers. Phones that installed the app after the job began may be left out. So are phones that cannot reach the service, which is marked only if fewer upload than before.`),
     caveats(release, "older_apps").length > 0 &&
-      aside("If the schema gained columns or values that this job reads, phones whose app lacks them are left out, or count as having none of the new values, until it is updated."),
+      aside("If the schema gained tables, columns or values that this job reads, phones whose app lacks them are left out, or count as having none of the new values, until it is updated."),
     caveats(release, "may_be_outgrown").length > 0 &&
       aside("If the schema has widened a column that this job sums, averages or takes a percentile of, the job cuts the newer values."),
     job.dimensions.length > 0 &&

@@ -234,6 +234,28 @@ fn a_job_that_only_groups_is_marked_if_an_old_app_is_missing_from_its_cohort() {
     assert_eq!(caveats, [query::Caveat::OlderApps], "the cohort has one of its three phones");
 }
 
+/// And for a table: a phone scans links whether or not its app can record that.
+#[test]
+fn a_job_on_a_table_that_an_old_app_lacks_is_marked_though_it_reads_no_column() {
+    let [old, new] = old_and_new();
+    for what in ["COUNT(*) AS n FROM scans", "COUNT(*) AS n FROM scans WHERE hours_ago <= 1"] {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
+        let asked = query::compile("a", &sql, &new, protocol::Slot(0)).unwrap();
+        let caveats = query::Caveat::of(&asked);
+        let mut world = World::new([job_with("a", |job| {
+            (job.question, job.counters, job.dimensions) = (asked.question, asked.counters, asked.dimensions);
+        })]);
+        let cohorts = [&old, &new].map(|schema| {
+            let config = world.config().with_schema(schema.clone());
+            let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+            phone.record(Event::new("scans", Columns::default()).at(world.time)).unwrap();
+            world.collect(&mut phone)[0].len()
+        });
+        assert_eq!(cohorts, [0, 1]);
+        assert_eq!(caveats, [query::Caveat::OlderApps], "{what} has one of its two phones");
+    }
+}
+
 #[test]
 fn a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count() {
     let [old, new] = old_and_new();

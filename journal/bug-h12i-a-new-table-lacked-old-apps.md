@@ -1,0 +1,13 @@
+# H12i: a count of a new table lacked the old apps, with no mark
+
+**How it showed.** Two phones each scanned a link, and one had an app whose schema lacked the table `scans`. `COUNT(*) FROM scans` counted one, and had no caveat. A job that asked about `scans_seen` in `check_ins` had one.
+
+**Cause.** The caveat `older_apps` went by a job's columns alone. [H12e](bug-h12e-old-apps-left-out-unmarked.md) held that such a job lacks nothing, since old apps record no such rows.
+But as in [H12h](bug-h12h-a-cohort-lacked-old-apps.md), the thing happens whether or not the app can record it. The count grew with the app's rollout, and its estimate for each hour claimed to be the whole fleet's.
+
+**Fix.** A job also has the caveat if it reads any table other than `warnings` and `check_ins`, which every schema has.
+
+**Test.** `a_job_on_a_table_that_an_old_app_lacks_is_marked_though_it_reads_no_column`, through the phones' own code, failed without the fix.
+`an_engineer_reads_rates_subtotals_percentiles_and_domains` demanded no caveat of its job on `scam_reports`. It now demands the caveat there, and none of a new job that only counts check-ins.
+
+**Cost.** Every job on a declared table has the caveat, even if the schema has never grown.
