@@ -10,3 +10,10 @@ The SDK reports a failure after the rename as an error of another kind.
 **Test.** `a_task_that_finds_the_disk_full_does_not_stop_later_warnings_being_kept`, in `phone`, failed without the fix. The planted bug is `full-disk-ends-the-change-log`.
 
 **Cost.** None. The log still holds only 64 writes. After those, rows wait in memory until there is room.
+
+## The attempt to break it
+
+An independent review ran the first case again on a full tmpfs, and both warnings were kept. It then had rows pile up, and had a write fail for a quota. Each stopped the use of the log, which is [K20g](bug-k20g-a-pile-of-rows-ended-the-change-log.md).
+An opt-out on the full tmpfs still wiped every row.
+
+By reading, the old log is never used in a new file. An earlier failure of another kind leaves no blocks to go back to. An opt-out may empty the state file, but the phone then records nothing until `opt_in` has written a whole one.

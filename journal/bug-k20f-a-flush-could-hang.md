@@ -10,3 +10,10 @@ A flush on any other thread waits for at most 20 seconds, and then throws. The r
 **Tests**, in `sdk`. `p7_a_flush_from_within_a_request_returns_and_makes_the_same_writes_with_a_warning_as_without` and `a_flush_for_which_a_request_waits_on_another_thread_gives_up_and_writes_nothing` both hung without the fix, until their limit of two minutes.
 
 **Cost.** A flush from within a request takes over a second. One on another thread can throw during a long download. An app whose request waits for such a flush shows by its delay that a row was waiting, as with any of its own work on warnings.
+
+## The attempt to break it
+
+An independent review had every request of a check-in, of a model's update and of the daily work record and flush, while two other threads did the same. In two of four runs the request also called `name_domains`.
+No call hung or threw, and after a power cut each run had exactly the rows whose flush had returned. An opt-out and an opt-in from within a request, with a flush after each, left only the later row. Nothing was found.
+
+By reading, a flush from within a request throws on a full disk even if no row waits, since it must write the whole state. The rows stay in the queue. An app that begins a second task from within a request still waits for itself.

@@ -122,6 +122,14 @@ impl<S: Storage> Phone<S> {
         Ok(())
     }
 
+    /// Makes as many of the first `changes` as fit in one block of the change log, and returns how many that is. This needs
+    /// no room on the disk.
+    pub fn apply_first(&mut self, changes: &[Change]) -> Result<usize, StorageError> {
+        let fits = |count: &usize| self.free_blocks.block_for(&changes[..*count]).is_some();
+        let Some(count) = (1..=changes.len()).take_while(fits).last() else { return Ok(0) };
+        self.apply(changes[..count].to_vec()).map(|()| count)
+    }
+
     /// The same as [`apply`](Self::apply), for when a request waits. It writes the whole state, even if there are no changes.
     pub fn apply_in_fixed_time(&mut self, changes: &[Change]) -> Result<(), StorageError> {
         if self.state.opted_out {

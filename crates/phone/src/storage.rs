@@ -15,7 +15,8 @@ pub trait Storage {
     fn read(&mut self, file: File) -> io::Result<Option<Bytes>>;
 
     /// Replaces the file atomically. After `Ok` the new bytes survive a power cut. After an error or a crash,
-    /// the file holds either all the old bytes or all the new. After an error of the kind `StorageFull`, it must hold the old.
+    /// the file holds either all the old bytes or all the new. After an error of the kind `StorageFull` or `QuotaExceeded`,
+    /// it must hold the old.
     fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()>;
 
     /// Replaces some bytes inside a file that exists, and leaves its length as it is. After `Ok` the file survives a power
@@ -62,8 +63,10 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    pub(crate) fn is_for_lack_of_room(&self) -> bool {
-        matches!(self, Self::Failed(_, why) if why.kind() == io::ErrorKind::StorageFull)
+    /// Whether the disk is full, or the app has used up its share of it.
+    pub fn is_for_lack_of_room(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Failed(_, why) if [StorageFull, QuotaExceeded].contains(&why.kind()))
     }
 }
 

@@ -82,6 +82,11 @@ impl Store {
         self.shared.flush(phone)
     }
 
+    #[cfg(test)]
+    pub fn flush_some(&self, phone: &mut Phone<Folder>) -> Result<bool, StorageError> {
+        self.shared.flush_some(phone)
+    }
+
     /// The same, with writes and a time that do not depend on what is in the queue.
     pub fn flush_in_fixed_time(
         &self,
@@ -118,7 +123,10 @@ impl Store {
             }
             if !work.is_paused() {
                 drop(work);
-                return Some(self.flush(&mut phone));
+                match self.shared.flush_some(&mut phone) {
+                    Ok(false) => {}
+                    flushed => return Some(flushed.map(drop)),
+                }
             }
         }
     }
@@ -168,13 +176,21 @@ impl Shared {
     }
 
     fn flush(&self, phone: &mut Phone<Folder>) -> Result<(), StorageError> {
-        let changes = lock(&self.work).queue.take();
+        while !self.flush_some(phone)? {}
+        Ok(())
+    }
+
+    /// Returns whether it wrote the whole queue. On a full disk it writes only one block of the change log, since a task
+    /// that begins meanwhile waits for it in a fixed time.
+    fn flush_some(&self, phone: &mut Phone<Folder>) -> Result<bool, StorageError> {
+        let mut changes = lock(&self.work).queue.take();
         if changes.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
-        phone
-            .apply(changes.clone())
-            .inspect_err(|why| lock(&self.work).queue.put_back(changes, why.to_string()))
+        let Err(why) = phone.apply(changes.clone()) else { return Ok(true) };
+        let written = if why.is_for_lack_of_room() { phone.apply_first(&changes).unwrap_or(0) } else { 0 };
+        lock(&self.work).queue.put_back(changes.split_off(written), why.to_string());
+        if written > 0 { Ok(false) } else { Err(why) }
     }
 
     /// Group commit: whatever is recorded during one write goes into the next.
@@ -205,7 +221,7 @@ impl Shared {
         let mut phone = self.phone();
         // A check-in may have begun while this thread waited for the phone.
         let is_paused = lock(&self.work).is_paused();
-        if is_paused { Ok(()) } else { self.flush(&mut phone) }
+        if is_paused { Ok(()) } else { self.flush_some(&mut phone).map(drop) }
     }
 }
 

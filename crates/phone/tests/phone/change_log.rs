@@ -22,8 +22,8 @@ impl phone::Clock for Stopped {
 struct Flash {
     files: MemoryStorage,
     bytes_written: usize,
-    /// There is no room for a new file.
-    is_full: bool,
+    /// Why there is no room for a new file, if there is none.
+    lacks_room: Option<io::ErrorKind>,
 }
 
 impl Storage for Flash {
@@ -32,8 +32,8 @@ impl Storage for Flash {
     }
 
     fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
-        if self.is_full {
-            return Err(io::ErrorKind::StorageFull.into());
+        if let Some(why) = self.lacks_room {
+            return Err(why.into());
         }
         self.bytes_written += bytes.len();
         self.files.write(file, bytes)
@@ -70,13 +70,16 @@ fn recording_writes_little_and_never_changes_the_file_s_size_though_the_app_rest
 #[test]
 fn a_task_that_finds_the_disk_full_does_not_stop_later_warnings_being_kept() {
     let config = real(&World::new([job("a")]));
-    let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
-    phone.record(warning(1)).unwrap();
-    let mut phone = Phone::open(config.clone(), Flash { is_full: true, ..phone.into_storage() }).unwrap();
-    phone.record(warning(2)).unwrap();
-    phone.apply_in_fixed_time(&[]).unwrap_err();
-    phone.record(warning(3)).expect("the change log needs no room");
-    assert_eq!(Phone::open(config, phone.into_storage()).unwrap().events().count(), 3);
+    for why in [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded] {
+        let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
+        phone.record(warning(1)).unwrap();
+        let mut phone =
+            Phone::open(config.clone(), Flash { lacks_room: Some(why), ..phone.into_storage() }).unwrap();
+        phone.record(warning(2)).unwrap();
+        phone.apply_in_fixed_time(&[]).unwrap_err();
+        phone.record(warning(3)).expect("the change log needs no room");
+        assert_eq!(Phone::open(config.clone(), phone.into_storage()).unwrap().events().count(), 3);
+    }
 }
 
 #[test]

@@ -384,6 +384,33 @@ fn a_flush_for_which_a_request_waits_on_another_thread_gives_up_and_writes_nothi
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn rows_that_pile_up_on_a_full_disk_still_go_into_the_change_log_in_order() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    handset.run(|| tally.flush()).unwrap();
+    // The next try at a new state file finds no room, and then removes this link.
+    let fill_disk = || std::os::unix::fs::symlink("/dev/full", handset.folder().join("state.new")).ok();
+    // Far more rows than fit in one block wait for a task to end.
+    let pile_up =
+        || (0..100).map(|row| 5 + row % 5).inspect(|score| _ = warn(&tally, *score)).collect::<Vec<_>>();
+    let pause = tally.store.pause_writer();
+    let mut recorded = pile_up();
+    while !tally.store.with_queue(|queue| queue.is_empty()) {
+        fill_disk();
+        handset
+            .run(|| tally.store.flush_some(&mut tally.store.phone()))
+            .expect("the change log needs no room");
+    }
+    recorded.extend(pile_up());
+    fill_disk();
+    drop(pause);
+    handset.run(|| tally.flush()).unwrap();
+    assert_eq!(handset.cut_power(tally), recorded);
+}
+
+#[test]
 fn p7_a_warning_that_cannot_be_written_does_not_change_a_check_in() {
     let handset = Handset::new();
     let tally = handset.open();
