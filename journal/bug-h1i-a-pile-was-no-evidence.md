@@ -15,3 +15,11 @@ The first of them then failed: after a stall of 50 hours in a young deployment, 
 So a day with an hour that is empty beyond chance no longer counts towards the shares, unless every full day has one.
 
 **Cost.** A day that lasts longer gives phones that run late more time. If that adds over 5% to it, later releases are marked until a job gives `fleet_since`, as after any other large day.
+
+## The attempt to break it
+
+An independent review ran models of each hour's uploads through the marks' own code. It took launches at midnight, at noon and in the evening, losses of 6%, 15% and a half, and each of 176 hours as the start of the outage.
+After a launch at noon or in the evening, an outage that began on the third day left some hours unmarked for good. The last part of this fix caused that, which is [H1k](bug-h1k-an-outage-lowered-its-own-hours-shares.md).
+A fleet with a daily rhythm showed an older fault, [H1l](bug-h1l-a-pile-in-a-quiet-hour.md). The cost above is now the known issue [H1j](bug-h1j-one-busy-day-marks-the-days-after-it.md).
+
+The two changed tests were read. Their stalls and limits are as before. Their piles are smaller, which is right, since a phone seals once in a witnessed day.

@@ -8,7 +8,7 @@
 //! fleet is at least so large. The whole fleet is therefore the largest of those days. Their medians say only how it is
 //! spread over the hours.
 
-use std::collections::VecDeque;
+use std::{cmp::Ordering, collections::VecDeque};
 
 use protocol::{Day, Slot, Slots};
 
@@ -89,10 +89,10 @@ impl FullDays {
         Self { first: days.front().map(|it| it.0), levels }
     }
 
-    /// Whether `slots` had far fewer uploads than the whole fleet makes, by the log's first `size` entries. `uploads` gives
-    /// a slot's number by those.
-    pub fn lack_phones(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> bool {
-        let mut whole_fleet = 0.0;
+    /// Whether `slots` had far fewer uploads than the whole fleet makes in them, or far more, by the log's first `size`
+    /// entries. `uploads` gives a slot's number by those. None has too many until each hour's share is known.
+    pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Ordering {
+        let (mut whole_fleet, mut has_shares) = (0.0, true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
             let known = self.levels.partition_point(|level| level.from <= day && level.index < size);
             let (phones, medians) =
@@ -101,16 +101,28 @@ impl FullDays {
             let before =
                 day.0.checked_sub(1).map(Day).filter(|before| self.first.is_some_and(|it| it <= *before));
             let before = before.map_or([0; 24], |before| hours_of(before, &uploads));
-            // Any hour may be the one that lacks the phones which the day before lacked.
-            if medians.is_none() && is_short(sum(before), phones) {
-                return true;
+            // Any hour may be the one that lacks the phones which the day before lacked. An hour's share cannot rule
+            // that out while the last 24 hours lack them too, since outages on the full days may have lowered it.
+            let end = slots.within(day.slots()).end;
+            let last_24_hours = || sum((end.0.saturating_sub(24)..end.0).map(|hour| uploads(Slot(hour))));
+            if is_short(sum(before), phones) && (medians.is_none() || is_short(last_24_hours(), phones)) {
+                return Ordering::Less;
             }
+            has_shares &= medians.is_some();
             let phones = phones.max(sum(before)).max(medians.map_or(0, sum));
             let shares = medians.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
             let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
             whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
         }
-        is_short(sum(slots.iter().map(uploads)), whole_fleet as u64)
+        let own = sum(slots.iter().map(uploads));
+        if is_short(own, whole_fleet as u64) {
+            Ordering::Less
+        } else if has_shares && own as f64 > (1.0 + EVEN_WITHIN) * whole_fleet + by_chance(whole_fleet as u64)
+        {
+            Ordering::Greater
+        } else {
+            Ordering::Equal
+        }
     }
 }
 

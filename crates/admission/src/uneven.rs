@@ -4,7 +4,7 @@
 //! breaks that. Its own hours get none, and their phones land in the hour before it, where witnessed time stood still,
 //! or in the hour after it. The totals of those hours then follow the outage, and not what the fleet saw.
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{cell::RefCell, cmp::Ordering, collections::BTreeMap};
 
 use phone::HOURS_AGO;
 use protocol::{Catalog, Hash, Job, Slot, Slots};
@@ -63,26 +63,30 @@ impl<'a> Evenness<'a> {
         };
         let full_days =
             full_days.entry(since).or_insert_with(|| FullDays::of(catalog.first_closes(since), uploads));
-        let lack_phones = |slots| full_days.lack_phones(slots, size, |slot| uploads(slot, size));
-        count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size), lack_phones)
+        let beside_the_fleet = |slots| full_days.compare(slots, size, |slot| uploads(slot, size));
+        count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size), beside_the_fleet)
     }
 }
 
-/// `until` gives the uploads of the slots up to its argument that had any, latest first. `are_short` says whether some
-/// slots had far fewer uploads than the whole fleet's.
+/// `until` gives the uploads of the slots up to its argument that had any, latest first. `beside_the_fleet` says whether
+/// some slots had far fewer uploads than the whole fleet's, or far more.
 fn count_uneven<I: Iterator<Item = (Slot, u64)>>(
     job: &Job,
     slots: Slots,
     until: impl Fn(Slot) -> I,
-    are_short: impl Fn(Slots) -> bool,
+    beside_the_fleet: impl Fn(Slots) -> Ordering,
 ) -> u32 {
     let Ok(question) = job.question.parse::<Question>() else { return 0 };
     let columns = question.columns(job);
+    let are_short = |slots| beside_the_fleet(slots).is_lt();
     let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot)) || are_short(Slots::starting(*slot, 1));
     let were_usual = |slots: Slots| is_usual(slots, until(slots.end)) && !are_short(slots);
-    let own = match !columns.contains(HOURS_AGO) && were_usual(slots) {
-        true => 0,
-        false => slots.iter().filter(is_uneven).count(),
+    // A pile can make a quiet hour as busy as the median one.
+    let has_pile = |slot: &Slot| beside_the_fleet(Slots::starting(*slot, 1)).is_gt();
+    let own = match columns.contains(HOURS_AGO) {
+        true => slots.iter().filter(is_uneven).count(),
+        false if were_usual(slots) => 0,
+        false => slots.iter().filter(|slot| is_uneven(slot) || has_pile(slot)).count(),
     };
 
     let midnight = slots.start.day().slots().start;
@@ -177,7 +181,7 @@ mod tests {
         move |slots| {
             let until =
                 |last: Slot| (0..=last.0).rev().map(move |at| (Slot(at), of(Slot(at)))).filter(|it| it.1 > 0);
-            count_uneven(&job, slots, until, |own| full_days.lack_phones(own, slots.end.0.into(), of))
+            count_uneven(&job, slots, until, |own| full_days.compare(own, slots.end.0.into(), of))
         }
     }
 
@@ -326,6 +330,44 @@ mod tests {
     }
 
     #[test]
+    fn a_lasting_outage_is_marked_also_in_hours_that_had_few_uploads_on_the_full_days() {
+        const USUAL: u64 = 1_000_000;
+        let unmarked = |before: &[u64], left: u64| {
+            let (start, uploads) = (before.len() as u32, [before, &[left; 24 * 10]].concat());
+            let (asks_when, plain) = (uneven(&uploads), marker(job(Question::of(CHECK_INS)), &uploads));
+            let is_marked =
+                |hour: &u32| asks_when.contains(hour) && plain(Slots::starting(Slot(*hour), 1)) > 0;
+            (start..start + 24 * 10).filter(|hour| !is_marked(hour)).collect::<Vec<_>>()
+        };
+        // A launch at noon. The third day loses so few uploads to the outage's first hours that it is still full.
+        let launched = [vec![0; 12], vec![13 * USUAL], vec![USUAL; 59]].concat();
+        for (start, left) in [(70, USUAL / 2), (66, USUAL * 85 / 100), (55, USUAL * 94 / 100)] {
+            assert_eq!(unmarked(&launched[..start], left), [0; 0], "{left} phones from hour {start}");
+        }
+        // On four days, most phones of the first six hours get through only in the seventh.
+        let bad_night = [vec![USUAL / 4; 6], vec![USUAL * 11 / 2], vec![USUAL; 17]].concat();
+        let before = [vec![USUAL; 24 * 9], bad_night.repeat(4), vec![USUAL; 24 * 3]].concat();
+        assert_eq!(unmarked(&before, USUAL / 2), [0; 0]);
+    }
+
+    #[test]
+    fn a_pile_is_marked_although_it_makes_a_quiet_hour_like_the_median_one() {
+        // This fleet has a quiet night and a busy evening.
+        let steady: Vec<u64> =
+            (0..24 * 12).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
+        let mut uploads = steady.clone();
+        // An outage takes the last quarter of an hour.
+        (uploads[242], uploads[243]) = (600_000, 1_000_000);
+        for table in [CHECK_INS, "warnings"] {
+            let marked = |uploads: &[u64]| {
+                let mark = marker(job(Question::of(table)), uploads);
+                (24 * 5..24 * 11).filter(|hour| mark(Slots::starting(Slot(*hour), 1)) > 0).collect::<Vec<_>>()
+            };
+            assert_eq!((marked(&steady), marked(&uploads)), (vec![], vec![242, 243]), "{table}");
+        }
+    }
+
+    #[test]
     fn time_that_stands_still_over_midnight_does_not_enlarge_the_fleet() {
         for (first, hours, trickle) in
             [(23, 2, 0), (20, 14, 0), (24, 50, 0), (47, 30, 0), (245, 40, 0), (260, 14, 900)]
@@ -359,6 +401,33 @@ mod tests {
     fn marked_days(uploads: &[u64]) -> Vec<u32> {
         let mark = marker(job(Question::of(CHECK_INS)), uploads);
         (1..60).filter(|day| mark(Day(*day).slots()) > 0).collect()
+    }
+
+    /// Each hour's uploads in 60 days, if 6% more phones upload on the days that are `busy`.
+    fn with_busy_days(busy: impl Fn(u32) -> bool) -> Vec<u64> {
+        (0..24 * 60).map(|hour| if busy(hour / 24) { 1_060_000 } else { 1_000_000 }).collect()
+    }
+
+    /// The busy days' further phones see warnings every day, and are shut out on all others. Those then lack over 5%.
+    #[test]
+    fn phones_that_get_through_only_once_or_once_a_week_are_missed_on_the_other_days() {
+        for every in [7, 60] {
+            let is_busy = |day: u32| day % every == 6;
+            let marked = marked_days(&with_busy_days(is_busy));
+            assert_eq!(
+                (7..60).find(|day| !is_busy(*day) && !marked.contains(day)),
+                None,
+                "every {every} days"
+            );
+        }
+    }
+
+    /// Here they are switched off, and see nothing. The log is the same as in the test above, so only one of the two can pass.
+    #[test]
+    #[should_panic(expected = "ordinary days are marked")]
+    fn known_issue_h1j_the_days_between_a_fleets_ordinary_peaks_are_not_marked() {
+        let marked = [7, 60].map(|every| marked_days(&with_busy_days(|day| day % every == 6)));
+        assert!(marked.iter().all(|days| !days.contains(&52)), "ordinary days are marked");
     }
 
     #[test]
