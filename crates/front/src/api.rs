@@ -141,7 +141,7 @@ pub struct ReleaseSummary {
 pub enum ReleaseStanding {
     /// Its slots are not all closed.
     Open,
-    /// They are, and the aggregators are at work on it.
+    /// They are, and the aggregators are at work on it, or it lacks endorsers that this front demands.
     Pending,
     /// It can be read, now and for good.
     Released,
@@ -179,7 +179,7 @@ impl ReleaseStanding {
                 "its window is still open; it comes out by itself about an hour after the window ends"
             }
             Self::Pending => {
-                "its window has closed and the release is being made; try again shortly, and if this lasts, see `tally status`"
+                "its window has closed and the release is being made, or lacks endorsers that this front demands; try again shortly, and if this lasts, see `tally status`"
             }
             Self::Released => "it is out",
             Self::Lost => "some of its uploads were lost, so it will never be released",

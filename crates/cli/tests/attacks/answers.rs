@@ -10,7 +10,7 @@ use std::{
 use attest::Identity;
 use axum::{Router, extract::Request, response::IntoResponse};
 use cli::door::Door;
-use deployment::Deployment;
+use deployment::{Deployment, Role};
 use front::api::{self, ReleaseStanding};
 use ledger_client::Shelf;
 use phone::{Expr, Question, Value, WARNINGS};
@@ -124,6 +124,30 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
     }
     group.gateway.lost_close();
     assert!(group.gateway.numbers() == [genuine.release], "the true numbers of the others never leave");
+}
+
+#[test]
+fn a_genuine_release_that_lacks_one_fronts_endorsers_is_not_said_to_be_gone() {
+    let (operator, job) = (released(&[census()]), census());
+    let (deployment, front) = (operator.cluster.deployment(), operator.cluster.process("front-1").unwrap());
+    let (api, path) =
+        (deployment.api(api::Role::Reader).unwrap(), deployment.machine("front-1").config(Role::Front));
+    let first: toml::Table = deployment::read_toml(&path).unwrap();
+    let standing_with = |revision: i64, change: fn(&mut toml::Value)| {
+        let mut config = first.clone();
+        config["powers"]["revision"] = revision.into();
+        change(&mut config["endorsers"]);
+        fs::write(&path, config.to_string()).unwrap();
+        front.restart().unwrap();
+        persist("the list", || wait(api.releases(id(&job))))[0].standing
+    };
+    let changes: [fn(&mut toml::Value); 2] =
+        [|it| it["quorum"] = 4.into(), |it| it["keys"].as_table_mut().unwrap().clear()];
+    for (revision, change) in (1..).zip(changes) {
+        assert_eq!(standing_with(revision, change), ReleaseStanding::Pending);
+        assert_eq!(wait(api.raw_release(id(&job), job.slots)).unwrap_err().code(), Some("pending"));
+    }
+    assert_eq!(standing_with(3, |_| ()), ReleaseStanding::Released);
 }
 
 #[test]

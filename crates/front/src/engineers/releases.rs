@@ -16,8 +16,8 @@ use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Shelf;
 use protocol::{
-    AttestedRelease, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, coordinator,
-    decode,
+    AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Entry, Hash, ReleaseEntry, Slot, Slots,
+    Standing, coordinator, decode,
 };
 use query::Caveat;
 use tokio::sync::Semaphore;
@@ -161,7 +161,11 @@ impl Shared {
         Ok(match blob {
             // Never `lost`, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
             None => Err(ReleaseStanding::Pending),
-            Some(blob) if !self.is_attested(entry, blob.clone()).await? => Err(ReleaseStanding::Unattested),
+            Some(blob) if !self.is_attested(entry, blob.clone()).await? => {
+                // This front's endorsers and quorum can change, and another front may serve the release now.
+                let is_genuine = self.holds_for(entry, blob, all_who_signed).await?;
+                Err(if is_genuine { ReleaseStanding::Pending } else { ReleaseStanding::Unattested })
+            }
             Some(_) if entry.is_too_large => Err(ReleaseStanding::TooLarge),
             Some(blob) => Ok(blob),
         })
@@ -174,21 +178,36 @@ impl Shared {
         if self.known_releases().contains(&id) {
             return Ok(true);
         }
-        let trust = self.read(|catalog| Ok(catalog.trust().clone()))?;
-        let quoted = compute(move || Ok(QuotedRelease::check(&blob, &trust))).await?;
-        let checked =
-            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &self.endorsers()))))?;
-        let is_attested =
-            checked.is_ok_and(|it| (it.release().job, it.release().slots) == (entry.job, entry.slots));
+        let is_attested = self.holds_for(entry, blob, |_| self.endorsers()).await?;
         if is_attested {
             self.known_releases().insert(id);
         }
         Ok(is_attested)
     }
 
+    /// Whether a build that the `endorsers` vouch for produced `blob` for `entry`.
+    async fn holds_for(
+        &self,
+        entry: &ReleaseEntry,
+        blob: Bytes,
+        endorsers: impl FnOnce(&Catalog) -> Endorsers,
+    ) -> Result<bool, Problem> {
+        let trust = self.read(|catalog| Ok(catalog.trust().clone()))?;
+        let quoted = compute(move || Ok(QuotedRelease::check(&blob, &trust))).await?;
+        let checked =
+            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &endorsers(catalog)))))?;
+        Ok(checked.is_ok_and(|it| (it.release().job, it.release().slots) == (entry.job, entry.slots)))
+    }
+
     fn known_releases(&self) -> MutexGuard<'_, HashSet<Hash>> {
         self.released.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// The least that a sound front demands: any two of those who have an endorsement in the log. Nothing is served by this.
+fn all_who_signed(catalog: &Catalog) -> Endorsers {
+    let keys = catalog.endorsements().values().map(|it| (it.endorser.0.to_string(), it.endorser));
+    Endorsers { quorum: 2, keys: keys.collect() }
 }
 
 /// A charged release's entry, or else why there are no numbers.
