@@ -28,9 +28,9 @@ The fuzz target `entries` lets a page that is no vote be in the draft. The test 
 It found two faults on a failing disk, which are fixed: [G6i](bug-g6i-a-draft-and-a-failing-disk.md). It found no fork, and no lost entry.
 
 **Run.** The new test `a_power_cut_at_any_step_of_a_replacement_leaves_a_vote_with_its_entries` opens every state that a power cut can leave before a sync, and passed at once.
-Failed syncs of the draft, of `ballot` and of the folder. All of `ledger`'s `cluster`, and `witness`'s `network`.
+Failed syncs of the draft, of `ballot` and of the folder. All of `ledger`'s `cluster`, and `witness`'s `network`. Fifteen of the accidents and seven of the attacks, chosen for the witnesses' part in them, and the fuzz target `witness-entries`.
 
 **Only read.** The ledger's resending of pages after a restart or a timeout, a draft that is shorter than what was cosigned, and a stale draft's file that is used again. No disk was really filled.
 
-**The changed tests.** The test of votes is as strict: it still demands that no vote is shown before all its entries are kept. The fuzz target still demands that a whole proposal is in `entries`, and nothing rests on other pages.
+**The changed tests.** The test of votes is as strict: it still demands that no vote is shown before all its entries are kept. The fuzz target still demands that a whole proposal is in `entries`, and nothing rests on other pages. But 100,000 inputs never reached its check of a draft, since its seeds differed only within the cosigned entries. A new seed does.
 The test of the operator's remedy ignored whether the ledger had stalled, so it could have passed without needing the remedy. It now demands the stall.

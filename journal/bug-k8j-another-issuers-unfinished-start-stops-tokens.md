@@ -12,7 +12,7 @@ This is an ordinary start, so the argument against a second token is unchanged, 
 
 **Tests.** In `issuing::` of `commands`, these timed out without the fix and pass with it:
 - `an_issuer_wins_back_the_keepers_from_another_that_died_while_it_started`
-- `an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request_that_was_waiting`, in which the other issuer has signed, and only one witness that answers remembers it. The planted bug `request-outlives-its-term` is aimed at it.
+- `an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request_that_was_waiting`, in which the other issuer has signed, and only one witness that answers remembers it. With the planted bug `request-outlives-its-term`, it fails with "a second token".
 
 **Cost.**
 - Tokens pause while the issuer reads its tables again, which takes some seconds for 40 million accounts. That recurs every 10 to 15 s for as long as another issuer keeps calling the replicas without taking over, and that one's start is interrupted each time, though it keeps what it has read.

@@ -173,5 +173,14 @@ fn add_entries((history, from, size): (usize, u64, u64)) -> AddEntries {
 pub fn entry_seeds() -> Vec<Vec<u8>> {
     let request = |request: (usize, u64, u64)| (add_entries(request), request.1 as usize);
     let scripts = [[(0, 5, 8), (1, 4, 7)], [(1, 6, 8), (0, 6, 9)], [(0, 8, 9), (0, 6, 6)]];
-    scripts.map(|requests| write_script(&requests.map(request))).into()
+    // These differ only after the cosigned entries, so they reach a draft.
+    let other: Vec<_> = (0..9).map(|n| entry(usize::from(n >= 6), n)).collect();
+    let tree: Tree = other.iter().map(|entry| Hash::leaf(entry)).collect();
+    let ballot = Ballot { number: 9, size: 9, root: head(&tree, 9).root };
+    let page = |from: usize, size: u64| {
+        let proposal = log_key().propose(size, head(&tree, size).root, ballot);
+        (AddEntries::new(proposal, &tree, &other[from..size as usize]).unwrap(), from)
+    };
+    let replacement = write_script(&[request((0, 6, 8)), page(6, 8), page(8, 9)]);
+    scripts.map(|requests| write_script(&requests.map(request))).into_iter().chain([replacement]).collect()
 }
