@@ -8,7 +8,7 @@ Another front served that release, and so did this one once its file was put rig
 **Fix.** A release that fails only by this front's endorsers is `pending` there, and is answered with 409. It is `unattested` if it fails even by any two of those who have an endorsement in the log. Neither is served.
 
 **Test.** `answers::a_genuine_release_that_lacks_one_fronts_endorsers_is_not_said_to_be_gone`, in `attacks`, raises a front's quorum, takes out its endorsers, and puts them back. It failed without the fix.
-The eight forgeries of A25 are all still `unattested`. The run that first showed the bug was not played again.
+The eight forgeries of A25 are all still `unattested`. The run that first showed the bug was played again with the fix. Every step of it held, and no request for a release got 410.
 
 **Cost.** A front checks the quote of a refused release twice. A release that rests on endorsers whom the operator has taken out on purpose stays `pending`, as does a forgery for which he logs two endorsements of his own. `tally audit` still reports those.
 
