@@ -43,8 +43,9 @@ pub(super) struct History {
     /// Whether this generation has taken over the register at the witnesses. Until then a receipt of an earlier one may be
     /// unknown to it, or still on its way out.
     has_register: bool,
-    /// Whether any generation of this history has taken it over. Until then the registers are rightly empty.
-    ever_had_register: bool,
+    /// Whether any generation of this history has taken it over, or has left a key with which it may have gone on to give receipts.
+    /// Until then empty registers can hide no loss.
+    may_have_used_register: bool,
     overlap: Overlap,
     /// When each generation that got as far as `started_at` started, oldest first.
     starts: VecDeque<Start>,
@@ -118,7 +119,7 @@ impl State {
 
     /// Whether a witness may know of receipts that this generation has yet to judge.
     pub fn must_hear_the_witnesses(&self) -> bool {
-        self.history.ever_had_register && !self.history.has_register
+        self.history.may_have_used_register && !self.history.has_register
     }
 
     /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.
@@ -249,7 +250,7 @@ impl Default for History {
             past: [none; BLANKS].into(),
             started_at: Some(0),
             has_register: true,
-            ever_had_register: false,
+            may_have_used_register: false,
             overlap: Overlap::None,
             starts: [Start::default(); BLANKS].into(),
             suspects: Vec::new(),
@@ -286,9 +287,13 @@ impl History {
         self.suspects.extend(generations);
     }
 
+    pub fn note_inherited_keys(&mut self) {
+        self.may_have_used_register = true;
+    }
+
     pub fn note_take_over(&mut self, generation: Generation) {
         self.has_register |= generation == self.now.generation;
-        self.ever_had_register |= generation == self.now.generation;
+        self.may_have_used_register |= generation == self.now.generation;
         if self.has_register && self.overlap == Overlap::Possible {
             // So that the watermark is one which the ledger cannot hold yet.
             self.step();

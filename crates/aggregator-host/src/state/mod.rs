@@ -277,6 +277,9 @@ impl StateMachine for State {
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
         let name = |replica::Generation { number, tag }| Generation { number, nonce: tag };
         self.history.begin(name(generation));
+        if !self.keys.is_empty() {
+            self.history.note_inherited_keys();
+        }
         self.grace.service = Service::Resuming(self.watermark());
         match loss {
             Some(Loss::Of(lost)) => self.history.suspect(lost.into_iter().map(name)),

@@ -108,6 +108,17 @@ fn f13_nothing_is_counted_or_closed_until_this_very_generation_has_taken_over_th
     assert!(!group.state.has_open_slot_before(slot(1)));
 }
 
+/// The first start has made a key when its disks are backed up, and goes on to give receipts under it.
+#[test]
+fn f13_a_backup_from_before_the_first_takeover_takes_no_empty_register_on_trust() {
+    let (_, mut group, add_key) = about_to_add_a_key();
+    group.apply(add_key);
+    assert!(!group.state.must_hear_the_witnesses());
+    let mut restored = group.copy();
+    restored.cold_start(false);
+    assert!(restored.state.must_hear_the_witnesses());
+}
+
 #[test]
 fn an_honest_watermark_causes_no_doubt_however_many_cold_starts_have_followed() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
