@@ -25,6 +25,9 @@ It assumes that Raft is safe within a generation, that the ledger loses nothing 
 6. **No later start uses what was closed.** Freezing a slot moves the watermark before the witnesses are asked. A later start that covers it has the slot closed, and one that does not gives the slot up by 3.
    So does reading a key that the group lacks, before that key is called unused. A later start that covers that watermark can never hold the key, and one that does not logs a further watermark, which fences out a late close (K2e, K2j).
 
+A second reader checked each step against the code, and found no gap once K2j was fixed. Two things are worth adding. In step 5, the state that logs a close may be an heir of the one that made it, and it is the heir that is current and holds the register.
+And the invariant rules out short releases only. It says nothing against a false report of loss, such as [K2k](bug-k2k-a-shut-out-copy-logged-its-watermark.md), and the model does not look for one.
+
 ## The model
 
 `state/tests/histories.rs` in `aggregator-host` plays seeded runs of 600 steps over the real `history.rs`, `closing.rs`, `keys.rs` and `grace.rs`. It has elections with uncommitted entries, commands that are proposed again, cold starts from any old or empty disk,

@@ -39,6 +39,7 @@ pub struct HostConfig {
     /// The secret by which the hosts of all the deployment's aggregators know each other. It protects no phone's counts.
     pub peer_seed: Seed,
     /// Where each witness is dialled, by its name in the ledger's policy. They keep the group's watermark.
+    /// One that is not Tally's own program keeps none, and may have `none` for its address.
     pub witnesses: BTreeMap<String, String>,
     /// Signs that watermark. It is here and not in `folder`, so that it outlives the disk.
     pub watermark_key: WatermarkKey,

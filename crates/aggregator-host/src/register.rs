@@ -14,7 +14,9 @@
 //! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
 //! take the register from the other, which can then neither give a receipt nor log a close.
 //!
-//! Every replica keeps all four up to date as far as it can, which refills one that has lost its disk.
+//! Every replica keeps all four up to date as far as it can, which refills one that has lost its disk. But an old watermark there
+//! would pass for knowledge. So each write names what it replaces, an empty register refuses one that names anything, and a replica
+//! catches up with its group before it fills one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -42,6 +44,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const TAKE_OVER_PAUSE: Duration = Duration::from_millis(20);
 const FAILURE_PAUSE: Duration = Duration::from_millis(200);
+/// In place of an address, the operator's word that this witness is not Tally's own program. Its refusals are not signed.
+const KEEPS_NONE: &str = "none";
 const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
 /// It acknowledges nothing and replaces nothing, so only an empty register takes it.
 const BLANK: Watermark = Watermark { generation: Generation { number: 0, nonce: 0 }, batches: 0 };
@@ -64,6 +68,8 @@ struct Heard {
     held: Option<Watermark>,
     /// When the call began that it last answered.
     asked_at: Option<Instant>,
+    /// The generation that made that call.
+    asked_by: Generation,
     /// Why the last call failed, or why the witness will store nothing of ours.
     trouble: Option<String>,
     /// It is not Tally's own program, so it has nothing to tell.
@@ -77,18 +83,21 @@ impl Register {
         trust: &Trust,
         addresses: &BTreeMap<String, String>,
     ) -> anyhow::Result<Self> {
-        let (policy, mut witnesses) = (&trust.ledger, Vec::new());
+        let (policy, mut witnesses, mut heard) = (&trust.ledger, Vec::new(), Vec::new());
         for witness in &policy.witnesses {
             let address = addresses.get(witness.name());
             let address =
                 address.with_context(|| format!("add {}'s address to `witnesses`", witness.name()))?;
             witnesses.push(Witness::new(Client::plain(), address, witness.clone(), policy.log.clone()));
+            let keeps_no_register = address == KEEPS_NONE;
+            let trouble = keeps_no_register.then(|| "it keeps no watermarks".into());
+            heard.push(Heard { keeps_no_register, trouble, ..Heard::default() });
         }
         Ok(Self {
             writer: key.writer(group.0),
             quorum: policy.quorum,
             wanted: watch::Sender::new(None),
-            heard: watch::Sender::new(vec![Heard::default(); witnesses.len()]),
+            heard: watch::Sender::new(heard),
             witnesses,
         })
     }
@@ -135,8 +144,10 @@ impl Register {
     fn has_heard_enough(&self, generation: Generation) -> bool {
         let heard = self.heard.borrow();
         let is_ours = |heard: &Heard| heard.held.is_some_and(|held| held.generation == generation);
+        // One that was blank for an earlier generation may have stored its receipts since.
+        let is_blank = |heard: &Heard| heard.held == Some(BLANK) && heard.asked_by == generation;
         heard.iter().filter(|it| is_ours(it)).count() + self.quorum > heard.len()
-            || heard.iter().all(|it| is_ours(it) || it.held == Some(BLANK) || it.keeps_no_register)
+            || heard.iter().all(|it| is_ours(it) || is_blank(it) || it.keeps_no_register)
     }
 
     /// Whether too few witnesses serve us for any receipt to be given.
@@ -156,7 +167,9 @@ impl Register {
 
 /// Runs for ever, on every replica. Each witness has a loop of its own, so a frozen one delays nothing.
 pub(crate) async fn keep(node: &Node) {
-    join_all((0..node.register.witnesses.len()).map(|witness| keep_at(node, witness))).await;
+    let keeps_one = |witness: &usize| !node.register.heard.borrow()[*witness].keeps_no_register;
+    let witnesses = (0..node.register.witnesses.len()).filter(keeps_one);
+    join_all(witnesses.map(|witness| keep_at(node, witness))).await;
 }
 
 async fn keep_at(node: &Node, witness: usize) {
@@ -175,17 +188,24 @@ async fn keep_at(node: &Node, witness: usize) {
 async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Result<bool, Setback> {
     let register = &node.register;
     let held = register.heard.borrow()[witness].held;
+    let may_be_empty = held.is_none_or(|held| held == BLANK);
     let (ours, replaces) = match wanted.zip(held) {
         Some((wanted, held)) if wanted.generation == held.generation && !held.covers(wanted) => {
-            (wanted, None)
+            (wanted, Some(held))
         }
         _ => {
+            let is_ready = node.replica.read(State::awaits_ledger) == Ok(false);
+            if is_ready && may_be_empty {
+                node.replica.barrier().await?;
+            }
             // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
             let reading = node.replica.read(|state| {
-                (state.awaits_ledger(), state.watermark(), held.filter(|held| state.may_replace(*held)))
+                let is_ours = |held: &Watermark| held.generation == state.watermark().generation;
+                let replaces = held.filter(|held| is_ours(held) || state.may_replace(*held));
+                (state.awaits_ledger(), state.watermark(), replaces)
             });
             // A generation writes only once the ledger has its first watermark, which says what it came after.
-            let Ok((false, ours, replaces)) = reading else {
+            let (true, Ok((false, ours, replaces))) = (is_ready, reading) else {
                 // What an earlier state of this replica heard is no longer what it waits for.
                 register.heard.send_if_modified(|heard| heard[witness].trouble.take().is_some());
                 return Ok(false);
@@ -194,15 +214,22 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         }
     };
     // Once our watermark is in a register that was empty, nobody can tell that the witness knew nothing.
-    let only_asks = replaces.is_none_or(|held| held == BLANK)
-        && held.is_none_or(|held| held.generation != ours.generation)
-        && !register.has_heard_enough(ours.generation)
-        && node.replica.read(State::must_hear_the_witnesses)?;
+    let only_asks = if may_be_empty {
+        !register.has_heard_enough(ours.generation) && node.replica.read(State::must_hear_the_witnesses)?
+    } else {
+        replaces.is_none()
+    };
     let (written, replaces) = if only_asks { (BLANK, None) } else { (ours, replaces) };
     let asked_at = Instant::now();
     let write =
         register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
     let answer = write.await.map(received);
+    if matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::CONFLICT) && replaces.is_some()
+    {
+        // It has lost its disk.
+        register.heard.send_modify(|heard| heard[witness].held = None);
+        return Ok(false);
+    }
     let foreign = answer.as_ref().ok().copied().filter(|held| held.generation != ours.generation);
     let is_later =
         foreign.is_some_and(|held| node.replica.read(|state| state.comes_after(held)) == Ok(false));
@@ -210,10 +237,9 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         let heard = &mut heard[witness];
         heard.trouble =
             answer.as_ref().err().map(ToString::to_string).or(is_later.then(|| TAKEN_OVER.into()));
-        heard.keeps_no_register =
-            matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::NOT_FOUND);
-        heard.held = answer.as_ref().ok().copied().or(heard.held);
-        heard.asked_at = answer.is_ok().then_some(asked_at).or(heard.asked_at);
+        if let Ok(held) = answer {
+            (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
+        }
     });
     let held = answer?;
     if is_later {
@@ -232,4 +258,24 @@ fn sent(Watermark { generation, batches }: Watermark) -> witness::Watermark {
 
 fn received(witness::Watermark { generation: (number, nonce), batches }: witness::Watermark) -> Watermark {
     Watermark { generation: Generation { number, nonce }, batches }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_that_was_blank_for_an_earlier_generation_has_not_been_heard() {
+        let [earlier, ours] = [1, 2].map(|number| Generation { number, nonce: 0 });
+        let blank = |asked_by| Heard { held: Some(BLANK), asked_by, ..Heard::default() };
+        let register = |fourth| Register {
+            writer: WatermarkKey::generate(&host::Seed::generate()).writer(0),
+            witnesses: Vec::new(),
+            quorum: 3,
+            wanted: watch::Sender::new(None),
+            heard: watch::Sender::new(vec![blank(ours), blank(ours), blank(ours), blank(fourth)]),
+        };
+        assert!(register(ours).has_heard_enough(ours));
+        assert!(!register(earlier).has_heard_enough(ours));
+    }
 }

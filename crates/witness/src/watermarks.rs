@@ -3,7 +3,8 @@
 //!
 //! Within one generation of the group, the register only rises. Another generation takes it over by compare-and-swap: it
 //! must name exactly the watermark that it replaces, which shows that it has judged that one. So evidence is never
-//! overwritten unseen, and a process of an earlier generation can store nothing more.
+//! overwritten unseen, and a process of an earlier generation can store nothing more. An empty register refuses a write that names
+//! one to replace, which is how a group learns that the witness has lost its disk.
 //!
 //! Writes are signed with a key that the log's key has certified, and answers with the witness's own. So a stranger can
 //! store nothing, a witness can make nothing up, and one witness cannot pass for two.
@@ -167,22 +168,27 @@ impl Registers {
         let (folder, write) = (self.folder.clone(), request.write.clone());
         let file = format!("{}-{}", hex::encode(request.register.key), request.register.group);
         // The lock goes with the work, so a caller that hangs up cannot part the comparison from the write.
-        let work = move || -> Result<Write> {
+        let work = move || -> Result<Option<Write>> {
             let before = match &*synced {
-                Some(held) if !write.supersedes(held.watermark) => return Ok(held.clone()),
+                Some(held) if !write.supersedes(held.watermark) => return Ok(Some(held.clone())),
                 Some(held) => Some(held.clone()),
                 // An earlier process may have died before it synced this, so it is stored again either way.
                 None => folder.load(&file)?.map(|bytes| postcard::from_bytes(&bytes)).transpose()?,
             };
+            if before.is_none() && write.replaces.is_some() {
+                return Ok(None);
+            }
             let held = before.filter(|held| !write.supersedes(held.watermark)).unwrap_or(write);
             // Commit point. After a failure the disk holds either write, and neither is lower than what was answered.
             folder.store(&file, &postcard::to_stdvec(&held)?)?;
-            Ok(synced.insert(held).clone())
+            Ok(Some(synced.insert(held).clone()))
         };
         let held = spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
             tracing::error!("cannot store a watermark: {error:#}");
             Problem::unavailable("disk", "this witness cannot write to its disk")
         })?;
+        let empty = || Problem::new(StatusCode::CONFLICT, "empty", "this register holds nothing to replace");
+        let held = held.ok_or_else(empty)?;
         Ok(Answer { signature: self.key.sign(&request.answered_with(&held)).as_ref().to_vec(), held })
     }
 

@@ -366,6 +366,78 @@ async fn f13_a_group_that_finds_two_empty_registers_waits_for_the_fourth_witness
     assert_lost(&stage, 1).await;
 }
 
+/// The same, but something that is no witness answers at the third one's address.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_stranger_that_knows_of_no_register_does_not_pass_for_the_fourth_witness() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    stage.save_some().await;
+    cut_power(witnesses[..1].to_vec());
+    snapshot(&stage, "earlier");
+    save_some_unseen_by_the_ledger(&stage).await;
+    forget_watermarks(&witnesses[1..3]);
+    let stranger = transport::listen("127.0.0.1:0").await.unwrap();
+    let moved =
+        format!("{} {}\n", witnesses[3].node().address(Service::Main), stranger.local_addr().unwrap());
+    for process in stage.all(Role::Aggregator) {
+        let folder = stage.cluster.deployment().machine(&process.node().machine);
+        fs::write(folder.path().join(transport::MOVES_FILE), &moved).unwrap();
+    }
+    tokio::spawn(transport::serve(stranger, axum::Router::new()));
+    assert_a_restore_waits_for_the_fourth_witness(&stage).await;
+}
+
+/// The same, but the two come back while a replica runs that was frozen during those uploads.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_replica_that_is_behind_does_not_refill_empty_registers_with_an_old_watermark() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    stage.save_some().await;
+    cut_power(witnesses[..1].to_vec());
+    snapshot(&stage, "earlier");
+    let [leader, second, behind] = stage.aggregators().await;
+    behind.pause();
+    stage.until_two_vote([leader, second]).await;
+    stage.tap.set(Link::Cut);
+    stage.save_some().await;
+    cut_power([leader, second]);
+    forget_watermarks(&witnesses[1..3]);
+    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+    behind.resume();
+    sleep(WATCH_FOR).await;
+    behind.kill();
+    stage.tap.set(Link::Open);
+    stage.block(&stage.all(Role::Aggregator), Some(witnesses[3].node().address(Service::Main)));
+    assert_a_restore_waits_for_the_fourth_witness(&stage).await;
+}
+
+/// Restores the aggregators to "earlier". They cannot reach the one witness that knows better, until their way is opened again.
+async fn assert_a_restore_waits_for_the_fourth_witness(stage: &Stage) {
+    cut_power(stage.all(Role::Front));
+    restore(stage, Role::Aggregator, "earlier");
+    let upload = stage.seal().await;
+    eventually("the group to wait for the witnesses", async || {
+        assert_eq!(stage.send(&upload).await, None, "a receipt was given");
+        let leader = stage.cluster.leader(Some(GroupId(0))).await.context("it has no leader")?;
+        let status = stage.cluster.status(leader).await?;
+        ensure!(status.waiting_for().is_some_and(|it| it.contains("the witnesses")), "it does not say so");
+        Ok(())
+    })
+    .await;
+    let began = Instant::now();
+    while began.elapsed() < WATCH_FOR {
+        assert_eq!(stage.send(&upload).await, None, "a receipt was given");
+        sleep(Duration::from_millis(100)).await;
+    }
+    // A connection that is open would go on leading to the wrong place.
+    cut_power(stage.all(Role::Aggregator));
+    stage.block(&stage.all(Role::Aggregator), None);
+    stage.cluster.start_all().unwrap();
+    stage.deliver(&upload).await;
+    stage.go_to(3).await;
+    assert_lost(stage, 1).await;
+}
+
 /// The group then sees just what it would after a power cut, which must lose nothing.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "hour 1 was released with")]

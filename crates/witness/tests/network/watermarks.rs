@@ -65,3 +65,12 @@ async fn a_stranger_stores_no_watermark_and_a_witness_can_neither_invent_one_nor
     let answer = rig.client(0).write_watermark(&key.writer(1), at(2, 0), None).await;
     assert!(matches!(answer, Err(Error::BadAnswer(_))));
 }
+
+#[tokio::test]
+async fn an_empty_register_refuses_a_write_that_names_a_watermark_to_replace() {
+    let (mut rig, writer) = (Rig::new().await, certified_key().writer(0));
+    rig.start(0).await;
+    let answer = rig.client(0).write_watermark(&writer, at(1, 6), Some(at(1, 5))).await;
+    assert!(matches!(answer, Err(Error::Refused(why)) if why.status == transport::StatusCode::CONFLICT));
+    assert_eq!(rig.client(0).write_watermark(&writer, at(1, 1), None).await.unwrap(), at(1, 1));
+}
