@@ -7,6 +7,6 @@ Restored to that moment, it took empty registers at once, so two witnesses that 
 
 **Fix.** A cold start that inherits any upload key asks first too. One that inherits none has no slot to release short.
 
-**Test.** `f13_a_backup_from_before_the_first_takeover_takes_no_empty_register_on_trust` in `aggregator-host`.
+**Test.** `f13_a_backup_from_before_the_first_takeover_takes_no_empty_register_on_trust` in `aggregator-host` failed without the fix, and passes with it.
 
 **Cost.** If a group's very first start is interrupted after it has made a key, and before it has written to two witnesses, its next start waits for all four. It cannot tell that from the rollback.

@@ -16,3 +16,5 @@ The parts have `an_empty_register_refuses_a_write_that_names_a_watermark_to_repl
 
 **What remains, by reading.** A second running copy of the group has a quorum of its own, and a write can be held up after the replica has caught up. Either can still put an old watermark in an empty register.
 That witness then counts as one with an old disk, so it takes two such faults, which is [K22c](bug-k22c-no-witness-remembers.md).
+
+**Other runs.** With this fix, K22d's and K22e's, the tests of F13 in `accidents` and `attacks` passed, as did 60 new seeds of the simulator's deployment, half with `lost-majority`. This page's planted bug has not been run.

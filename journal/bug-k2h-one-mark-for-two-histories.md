@@ -11,3 +11,8 @@ It takes a rollback to such a disk, and the same number of uploads in both.
 **Tests.** `f13_a_close_that_was_proposed_again_vouches_only_for_the_log_in_which_it_was_committed` in `aggregator-host` failed without the fix, and passes with it. So does [the model](what-a-watermark-promises.md). The planted bug is `one-mark-for-two-histories`.
 
 **Cost.** One hash for each close. No format changes.
+
+## The attempt to break it
+
+The planted bug was applied by hand, beside others, and its test failed. The rest was only read, and nothing was found. Two logs that reach one watermark have the same commands up to it, whether both, one or neither was committed, and a close that freezes a slot always moves the watermark.
+A close that a later generation inherits keeps its mark, and that generation gives the slot up if it lacks a receipt. No existing test was changed by the fix.

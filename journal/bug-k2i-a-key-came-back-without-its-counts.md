@@ -16,3 +16,9 @@ and `f13_a_start_from_empty_disks_doubts_a_copy_of_itself_that_overtook_it`. Eac
 
 **Cost.** The command that adds an upload key names a generation, which changes the format of the aggregators' Raft log. A request for a key that meets a cold start must be made again.
 A group that starts on empty disks with its clock behind also gives up the slots of its new key that have begun. It already gave up those of its old key.
+
+## The attempt to break it
+
+The planted bug was applied by hand, beside others, and its test failed. The rest was only read, and nothing was found. A cold start does number its generation above the one that it inherits, whatever the clock says.
+These orders were followed through: the empty start restarts before it reads the ledger; it reads its own first watermark before the copy's; it adds the key after its slots were given up; and a group that is shut out commits a key that its copy has used.
+In each, the key is refused or its slots are given up.

@@ -17,3 +17,5 @@ The two tests before it, of a copy that made a key and of one that inherited an 
 Now the earlier copy reads the key and calls it unused, and they demand the same wait. Their last upload is an hour later, for the reason below.
 
 **Cost.** If the earlier of two running copies reads a key of the later one's before that has taken over, the later one now gives up all its slots that have begun, and not only that key's. It already did so if the earlier had been sent one upload. No format changes.
+
+**Runs.** With the planted bug applied by hand, all three tests failed. With this fix and K2k's, the model's 1,000 seeds passed, as did the tests of F13 and of clones in `accidents` and `attacks`, and 60 new seeds of the simulator's deployment, half with `lost-majority`.

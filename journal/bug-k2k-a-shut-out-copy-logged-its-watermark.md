@@ -11,7 +11,7 @@ A generation also always logs its first watermark before any other, since the wi
 **Tests.** `f13_a_group_that_is_shut_out_logs_no_watermark_that_the_later_copy_would_take_for_a_rollback` in `attacks` failed without the fix, and passes with it. The planted bug is `unconfirmed-watermark-logged`.
 
 Since [K2j's fix](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md), K2d's test no longer depends on the witnesses' answers being fresh. It is unchanged, and the planted bug `stale-answers-let-a-close-through` has a new test,
-`f13_a_group_that_cannot_hear_that_it_is_shut_out_reports_no_loss_on_the_witnesses_old_word`.
+`f13_a_group_that_cannot_hear_that_it_is_shut_out_reports_no_loss_on_the_witnesses_old_word`. Both planted bugs were applied by hand, with two others, and both tests failed.
 
 **Cost.** Each such entry waits for one round of calls to the witnesses. A group that reaches fewer than three logs none, and gives no receipt either.
 
