@@ -165,6 +165,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G6f: one lying witness could keep a restarted ledger shut](bug-g6f-a-lying-witness-kept-the-ledger-shut.md)
 - [G6g: a lying witness could keep a new leader bidding](bug-g6g-a-liar-kept-the-ledger-bidding.md)
 - [G6h: two votes that outlive their entries stop the ledger](bug-g6h-votes-that-outlive-their-entries.md)
+- [G6i: a disk that failed during a replacement left a witness's vote without its entries, or its disk full](bug-g6i-a-draft-and-a-failing-disk.md)
 - [G7: the audit passed a log with withheld entries if no witness answered](bug-g7-silent-witnesses-passed-an-audit.md)
 - [G8: replacing an endorser made an honest log fail every audit](bug-g8-a-replaced-endorser-failed-the-past.md)
 - [G9: a later job crowded out a renewal](bug-g9-a-later-job-crowded-out-a-renewal.md)
@@ -184,6 +185,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1g: an outage of a young or growing fleet stopped being marked](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md)
 - [H1h: the console did not show that a job goes by a smaller fleet](bug-h1h-the-console-hid-a-smaller-fleet.md)
 - [H1i: phones that all came in one hour were not missed](bug-h1i-a-pile-was-no-evidence.md)
+- [H1j: one busy day marks the ordinary days after it](bug-h1j-one-busy-day-marks-the-days-after-it.md)
+- [H1k: a lasting outage was not marked in hours whose share was too low](bug-h1k-an-outage-lowered-its-own-hours-shares.md)
+- [H1l: a pile in a quiet hour had no mark](bug-h1l-a-pile-in-a-quiet-hour.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
@@ -201,6 +205,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H12f: the share of phones with a new version read 100%](bug-h12f-every-phone-seemed-updated.md)
 - [H12g: a reader with an old schema took the front's word that a job cut nothing](bug-h12g-an-old-schema-on-both-sides.md)
 - [H12h: a cohort lacked the old apps, with no mark](bug-h12h-a-cohort-lacked-old-apps.md)
+- [H12i: a count of a new table lacked the old apps, with no mark](bug-h12i-a-new-table-lacked-old-apps.md)
 - [H13: rows whose group was NULL vanished](bug-h13-null-groups-vanished.md)
 - [H13b: the console's totals left out new values](bug-h13b-a-sum-that-lacked-new-values.md)
 - [H13c: a sum over a `CASE` was never marked as outgrown](bug-h13c-a-case-was-never-outgrown.md)
@@ -227,7 +232,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K2g: a copy that was shut out still gave new keys](bug-k2g-a-shut-out-copy-gave-new-keys.md)
 - [K2h: a close had the same mark in two histories](bug-k2h-one-mark-for-two-histories.md)
 - [K2i: a group could hold a key without the uploads that another history had saved under it](bug-k2i-a-key-came-back-without-its-counts.md)
-- [K2j: a key can be called unused without the watermark moving](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md)
+- [K2j: a key could be called unused without the watermark moving](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md)
+- [K2k: a copy that was shut out logged a watermark, and the later copy took it for a rollback](bug-k2k-a-shut-out-copy-logged-its-watermark.md)
 - [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
 - [K3b: a host that swapped two states had today's counts given to a retired chip](bug-k3b-a-swapped-state-gave-a-partial.md)
 - [K3c: after 45 days, a restart needed the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md)
@@ -239,6 +245,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K4e: without times of creation, as on Android, many restored folders were not noticed](bug-k4e-android-missed-most-restores.md)
 - [K4f: without times of creation, a change of owner, mode or label looked like a restore](bug-k4f-a-relabel-looked-like-a-restore.md)
 - [K4g: a backup that caught a stamp while it was full was believed](bug-k4g-a-backup-could-catch-a-full-stamp.md)
+- [K4h: a later backup emptied the copy of a full stamp](bug-k4h-a-later-backup-emptied-a-full-stamp.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
@@ -252,6 +259,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8g: one witness could fill the issuer's log](bug-k8g-a-witness-filled-the-issuers-log.md)
 - [K8h: two issuers that ran at once gave an account two tokens](bug-k8h-two-issuers-give-two-tokens.md)
 - [K8i: a start that was cut short could outrank the next, and stop tokens](bug-k8i-a-start-that-was-cut-short-outranks-the-next.md)
+- [K8j: an issuer that died while it started left keepers refusing the one that served](bug-k8j-another-issuers-unfinished-start-stops-tokens.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
@@ -266,9 +274,13 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K20d: a stalled disk can show that a row was being written as a task began](bug-k20d-a-stalled-disk-shows-a-write.md)
 - [K20e: after a task on a full disk, no row was kept](bug-k20e-a-task-on-a-full-disk-stopped-recording.md)
 - [K20f: a flush from within a request hung for ever](bug-k20f-a-flush-could-hang.md)
+- [K20g: on a full disk, a pile of rows ended the use of the change log](bug-k20g-a-pile-of-rows-ended-the-change-log.md)
 - [K22: one witness that lost its disk could hide a rollback](bug-k22-one-forgetful-witness-hid-a-rollback.md)
 - [K22b: two witnesses that lost their disks could hide a rollback](bug-k22b-two-empty-registers-hid-a-rollback.md)
 - [K22c: a short rollback goes unseen if no witness can show it](bug-k22c-no-witness-remembers.md)
+- [K22d: a backup from before the first takeover trusted empty registers](bug-k22d-a-backup-from-the-first-start.md)
+- [K22e: anything that answered 404 passed for a witness that had been heard](bug-k22e-a-stranger-passed-for-a-witness.md)
+- [K22f: a replica that was behind refilled empty registers with an old watermark](bug-k22f-an-old-watermark-refilled-a-register.md)
 - [K23: a release was called lost, and then came](bug-k23-lost-and-then-served.md)
 - [K23b: the judges excused a release that was merely stuck](bug-k23b-the-judges-excused-a-stuck-release.md)
 - [K23c: a front that started did not always give the ledger its releases back](bug-k23c-a-front-kept-its-copies-to-itself.md)
@@ -324,6 +336,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O7k: an old file lowered the quorum of endorsers again](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md)
 - [O7l: a power came back at the very revision that took it out](bug-o7l-a-power-came-back-at-the-revision-that-took-it-out.md)
 - [O7m: an ignored power came back when `revision` was raised for another](bug-o7m-an-ignored-power-came-back-when-the-revision-was-raised-for-another.md)
+- [O7n: a ledger replica that had used up its 1,024 powers said nothing of it](bug-o7n-a-replica-at-its-bound-said-nothing.md)
+- [O7o: a lost directory forgot the powers that a node had gained](bug-o7o-a-lost-directory-forgot-later-powers.md)
+- [O7p: a front with stricter endorsers called a genuine release gone for good](bug-o7p-a-genuine-release-was-called-gone.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -359,7 +374,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
 - [R8b: the test of two clones' disks failed one time in four](bug-r8b-the-test-of-two-clones-raced.md)
 - [R8c: after a wipe and a slow clock, one old disk made the loss be reported again](bug-r8c-a-wipe-was-reported-twice.md)
-- [R8d: after a restore on a slow clock, one abandoned disk costs the open slots a second time](bug-r8d-one-old-disk-after-a-slow-restore.md)
+- [R8d: after a restore on a slow clock, one abandoned disk cost the open slots a second time](bug-r8d-one-old-disk-after-a-slow-restore.md)
 - [R8e: after a restore on a slow clock, one late watermark cost the open slots a second time](bug-r8e-one-old-watermark-after-a-slow-restore.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
@@ -376,6 +391,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U5: another job's numbers passed for those of the job that was asked for](bug-u5-another-jobs-numbers.md)
 - [U5b: a lying front got a namesake's rows into an export](bug-u5b-a-namesakes-hours-called-missed.md)
 - [U5c: a front could log another job than an engineer wrote](bug-u5c-a-front-logged-another-job.md)
+- [U5d: a front could change an engineer's job by serving a narrower schema](bug-u5d-a-narrower-schema-changed-a-job.md)
+- [U5e: two namesakes that missed the same hours got into one export](bug-u5e-namesakes-that-missed-the-same-hours.md)
 - [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
 - [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
 - [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)
