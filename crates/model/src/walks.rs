@@ -67,6 +67,32 @@ fn a_walk_with_hung_disks_fails_once_either_defence_is_taken_out() {
     }
 }
 
+/// After a restore, any log that there ever was can win a cold start, and a disk that has applied any of the commits can turn up.
+#[test]
+fn every_log_can_tell_which_of_the_commits_it_holds() {
+    let (rules, mut outranked) = (Rules::of(3), 0);
+    for seed in 0..1000 {
+        let World { entries, acknowledged, .. } = World::walked(&rules, seed, false);
+        let chain = std::iter::successors(Some(acknowledged), |log| Some(entries[*log].before));
+        let commits: BTreeSet<_> = chain.take_while(|log| *log > 0).collect();
+        // The last commit in each log.
+        let mut shared = vec![0];
+        for (log, Entry { before, at: last, lineage, .. }) in entries.iter().enumerate().skip(1) {
+            shared.push(if commits.contains(&log) { log } else { shared[*before] });
+            let history =
+                Report { last: *last, lineage: Lineage::clone(lineage), ..Report::default() }.history();
+            for commit in &commits {
+                let (at, is_held) = (entries[*commit].at.unwrap(), *commit <= shared[log]);
+                assert_eq!(history.holds(at), is_held, "seed {seed}: {at:?} and {last:?}");
+                outranked +=
+                    u64::from(!is_held && last.is_some_and(|it| it.generation == at.generation && it > at));
+            }
+        }
+    }
+    println!("{outranked} times a log lacked a commit, and ended in a later term of its generation");
+    assert!(outranked > 0);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Defence {
     /// A cold start awaits those who were invited to an earlier one.
@@ -513,7 +539,7 @@ impl<'a> World<'a> {
             3 | 6 if leads => self.change_roster(at),
             3 if self.one_in(3) => self.campaign(at),
             4 if leads && self.one_in(3) => {
-                self.append(at, None, None);
+                self.append(at, None);
                 Some(())
             }
             4 | 6 => self.ask_to_join(at),
@@ -620,7 +646,7 @@ impl<'a> World<'a> {
         };
         let next = roster.next(self.rules.size, health)?;
         self.count("changes of membership");
-        self.append(at, Some(next), None);
+        self.append(at, Some(next));
         None
     }
 
@@ -778,7 +804,7 @@ impl<'a> World<'a> {
                     (member.granted, member.matched) = (None, Some(BTreeMap::new()));
                     self.count("elections");
                     tell!(self, "{at} leads in term {}", vote.0);
-                    self.append(at, None, None);
+                    self.append(at, None);
                 }
             }
             Body::Join(target) => {
@@ -786,7 +812,7 @@ impl<'a> World<'a> {
                 self.places[at].member.as_ref()?.matched.as_ref()?;
                 let roster = self.settled_roster(at)?;
                 if seat?.generation == target.generation && !roster.members.contains(&target.id) {
-                    self.append(at, Some(roster.admitting(target.id)), None);
+                    self.append(at, Some(roster.admitting(target.id)));
                     let log = self.places[at].now.log;
                     let answer =
                         self.message(at, back, Body::Joined(target, self.entries[log].lineage.clone()));
@@ -895,12 +921,8 @@ impl<'a> World<'a> {
                         self.fault = Some("a loss was reported needlessly");
                     }
                     self.places[at].member = Some(Member { vote: (0, target.id), ..Member::default() });
-                    self.append(at, None, Some(lineage.clone()));
-                    self.append(
-                        at,
-                        Some(Roster { voters: vec![voters.clone()], members: voters.clone() }),
-                        None,
-                    );
+                    self.append(at, None);
+                    self.append(at, Some(Roster { voters: vec![voters.clone()], members: voters.clone() }));
                 }
                 self.take_seat(at, target, lineage)?;
                 if *winner == target.id.machine {
@@ -966,7 +988,7 @@ impl<'a> World<'a> {
         Some(())
     }
 
-    fn append(&mut self, at: usize, roster: Option<Roster>, lineage: Option<Lineage>) {
+    fn append(&mut self, at: usize, roster: Option<Roster>) {
         let process = &self.places[at];
         let (Target { generation, id }, before) = (process.target.unwrap(), process.now.log);
         let (log, last) = (self.entries.len(), &self.entries[before]);
@@ -976,13 +998,16 @@ impl<'a> World<'a> {
             let voters: Vec<_> = voters.iter().map(machines).collect();
             tell!(self, "{at} appends entry {}: voters {voters:?} of {:?}", last.length, machines(members));
         }
+        let position = Position { generation, term, leader: id, index: last.length as u64 };
+        let mut lineage = Lineage::clone(&last.lineage);
+        lineage.note(last.at, position);
         self.entries.push(Entry {
             before,
             length: last.length + 1,
-            at: Some(Position { generation, term, leader: id, index: last.length as u64 }),
+            at: Some(position),
             last_roster: if roster.is_some() { log } else { last.last_roster },
             roster: roster.map(Rc::new),
-            lineage: lineage.map_or_else(|| last.lineage.clone(), Rc::new),
+            lineage: Rc::new(lineage),
         });
         self.write(at, log);
     }

@@ -60,6 +60,13 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Whether one leader wrote both entries, in one term. A log that has the later of two such entries has the earlier too.
+    pub fn has_the_leader_of(&self, other: Self) -> bool {
+        (self.generation, self.term, self.leader) == (other.generation, other.term, other.leader)
+    }
+}
+
 /// How many of `count` are more than half.
 pub fn majority(count: usize) -> usize {
     count / 2 + 1

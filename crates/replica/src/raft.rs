@@ -10,7 +10,7 @@ use openraft::vote::RaftTerm;
 use openraft::{EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::cold_start::{Lineage, Loss, Roll};
+use crate::cold_start::{Loss, Roll};
 use crate::ids::{Generation, NodeId, Position};
 
 /// How long a leader may go without a quorum's answer before it refuses commands. A follower
@@ -60,7 +60,7 @@ pub(crate) enum Action {
     /// An encoded command, decoded only when it is applied.
     Command(Bytes),
     /// The first entry of a generation.
-    ColdStart { lineage: Lineage, loss: Option<Loss> },
+    ColdStart { loss: Option<Loss> },
 }
 
 /// openraft prints entries in its logs and errors, so this shows nothing of a command (P7).

@@ -287,7 +287,7 @@ impl Group {
             let voters: BTreeSet<_> = voters.into_iter().map(seat).collect();
             let roster = Roster { members: voters.clone(), voters: vec![voters] };
             let founder = Member { target, vote: (0, target.id), leads: false };
-            self.machine_mut(at).append(founder, Some(roster), Some((lineage.clone(), loss.is_some())));
+            self.machine_mut(at).append(founder, Some(roster), Some(loss.is_some()));
         } else {
             return None;
         }
@@ -326,7 +326,7 @@ impl Group {
 
         let shared = self.acknowledged.iter().zip(&log).take_while(|(old, new)| old == new).count();
         if shared < log.len() {
-            let said_so = log[shared..].iter().any(|entry| matches!(entry.cold_start, Some((_, true))));
+            let said_so = log[shared..].iter().any(|entry| entry.cold_start == Some(true));
             self.lost_silently |= shared < self.acknowledged.len() && !said_so;
             self.acknowledged = log;
         }

@@ -13,8 +13,8 @@ pub type Log = Vec<Arc<Entry>>;
 pub struct Entry {
     pub at: Position,
     pub roster: Option<Roster>,
-    /// On a generation's first entry: its lineage, and whether it says that entries may have been lost.
-    pub cold_start: Option<(Lineage, bool)>,
+    /// On a generation's first entry: whether it says that entries may have been lost.
+    pub cold_start: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -86,8 +86,9 @@ impl Machine {
     }
 
     pub fn lineage(&self) -> Lineage {
-        let newest = self.disk.log.iter().rev().find_map(|entry| entry.cold_start.as_ref());
-        newest.map(|(lineage, _)| lineage.clone()).unwrap_or_default()
+        let mut lineage = Lineage::default();
+        self.disk.log.windows(2).for_each(|pair| lineage.note(Some(pair[0].at), pair[1].at));
+        lineage
     }
 
     /// It never says that it leads: a lease can run out at any moment, so safety must not rest on one.
@@ -124,7 +125,7 @@ impl Machine {
     }
 
     /// Appends an entry of its own.
-    pub fn append(&mut self, by: Member, roster: Option<Roster>, cold_start: Option<(Lineage, bool)>) {
+    pub fn append(&mut self, by: Member, roster: Option<Roster>, cold_start: Option<bool>) {
         let (Target { generation, id }, index) = (by.target, self.disk.log.len() as u64);
         let at = Position { generation, term: by.vote.0, leader: id, index };
         let entry = Arc::new(Entry { at, roster, cold_start });

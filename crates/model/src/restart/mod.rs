@@ -219,7 +219,7 @@ impl Model for Restarts {
             Property::always(NO_FALSE_ALARM, |model: &Self, (group, _): &Self::State| {
                 // The very first start, with every disk empty, does say so.
                 let mut later = group.acknowledged.iter().skip(1);
-                model.bad_disks > 1 || later.all(|entry| !matches!(entry.cold_start, Some((_, true))))
+                model.bad_disks > 1 || later.all(|entry| entry.cold_start != Some(true))
             }),
             Property::sometimes(
                 "every event happens, and then all catch up whose disks do not hang",

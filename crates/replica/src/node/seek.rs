@@ -272,7 +272,7 @@ async fn join<S: StateMachine>(
     let request = Request::Join(target, node.peers.this_process());
     match call_while_it_answers(node, leader, request, JOIN_TIMEOUT).await {
         Some(Answer::Joined(lineage)) if running.is_none() => {
-            tracing::info!("joining generation {} as a learner", lineage.ordinal());
+            tracing::info!("joining generation {} as a learner", lineage.ordinal(generation));
             node.join(asked_from, target, &lineage).await;
         }
         Some(Answer::NotAtAddress(why)) => return Err(not_at_address(&why)),
@@ -440,7 +440,7 @@ async fn begin<S: StateMachine>(
     join_all(losers.map(begin)).await.into_iter().collect::<Option<()>>()?;
     begin(plan.winner).await?;
 
-    let (number, winner) = (plan.lineage.ordinal(), node.peers.name(plan.winner));
+    let (number, winner) = (plan.lineage.ordinal(generation), node.peers.name(plan.winner));
     if plan.loss.is_some() && !plan.lineage.0.is_empty() {
         tracing::error!(
             "generation {number} starts from the log of {winner}; acknowledged commands may be lost"

@@ -1,16 +1,16 @@
-//! openraft's own tests of a log and a state machine, run on ours.
+//! openraft's own tests of a log and a state machine, run on ours, and a test of what a store reports.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, StorageError};
 use tempfile::TempDir;
 
 use super::{RaftLog, RaftMachine, Site, Store};
 use crate::disk::folder::Folder;
 use crate::ids::NodeId;
-use crate::raft::{Term, Types, Vote};
+use crate::raft::{Entry, LeaderId, LogId, Term, Types, Vote, position};
 use crate::{Part, StateMachine};
 
 impl From<u64> for NodeId {
@@ -74,4 +74,20 @@ impl StoreBuilder<Types, RaftLog, RaftMachine<Stateless>, TempDir> for Fresh {
 #[tokio::test]
 async fn openraft_accepts_the_store() {
     Suite::test_all(Fresh).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_report_names_exactly_the_entries_of_its_log_whether_or_not_they_are_applied() {
+    let (_root, _, RaftMachine { store, me }) = Fresh.build().await.unwrap();
+    let id = |term: u64, index| LogId::new(LeaderId { term: term.into(), node_id: me }, index);
+    let log: Vec<_> = [1, 1, 2, 2, 4, 6].into_iter().zip(0..).map(|(term, index)| id(term, index)).collect();
+    let blank = |log_id: &LogId| Entry { log_id: *log_id, payload: EntryPayload::Blank };
+    store.log.append(me, log.iter().map(blank).collect()).await.unwrap();
+    for entry in log.iter().map(blank) {
+        store.apply(Some(me), entry).unwrap();
+        let history = store.report().history();
+        let others = [id(1, 2), id(1, 9), id(2, 4), id(3, 4), id(4, 5), id(5, 5), id(6, 6), id(7, 6)];
+        assert!(log.iter().all(|id| history.holds(position(*id))));
+        assert!(!others.iter().any(|id| history.holds(position(*id))));
+    }
 }
