@@ -34,3 +34,12 @@ A disk from in between that a slow clock had numbered low used to cause a report
 
 **The two tests that changed** are as strict, by reading. After a wipe, the first demands exactly `None`, and still demands every acknowledged write. It cannot pass for want of a cold start, since the one before reported `Loss::Anything`.
 The second has the same assertions. Its old disks, which had no first start in common, are now the subject of the new test, which also demands a report where no majority of whole disks vouches for the winner.
+
+## A second attempt to break it
+
+It found nothing in this fix. A watermark from before the wipe had the same effect as the disk, which is [R8f](bug-r8f-one-old-watermark-after-a-slow-wipe.md).
+
+**Run.** The walks that start afresh still excused every loss that named a generation, so they did not test this fix at all. That excuse is gone, and they now demand that no loss be reported once every disk has been good.
+They pass, with 3,000 walks each of three and of five machines, with hung disks and without.
+
+**Read only.** `f13_a_restore_to_before_a_wipe_is_reported_although_no_witness_remembers` came with two new cases of A12 and A13, in which the clone starts later. The old cases start their copies in the same order as before, and no assertion changed.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use replica::cold_start::{
-    Decision, Generation, Lineage, Loss, MachineId, Machines, NodeId, Plan, Position, Report, Roll, Standing,
+    Decision, Generation, Lineage, MachineId, Machines, NodeId, Plan, Position, Report, Roll, Standing,
     decide, majority, next_generation,
 };
 use replica::roster::{Health, Roster};
@@ -915,9 +915,7 @@ impl<'a> World<'a> {
                 if *winner == target.id.machine {
                     self.count("cold starts");
                     tell!(self, "{at} founds generation {}", target.generation.number);
-                    // A disk from before does prove that something was lost once.
-                    let is_old_news = self.abandoned > 0 && matches!(loss, Some(Loss::Of(_)));
-                    if loss.is_some() && self.has_settled && !is_old_news {
+                    if loss.is_some() && self.has_settled {
                         self.fault = Some("a loss was reported needlessly");
                     }
                     self.places[at].member = Some(Member { vote: (0, target.id), ..Member::default() });

@@ -78,7 +78,7 @@ struct Start {
     time: u64,
     /// Whether the slots that had begun by then have been given up already.
     is_reported: bool,
-    /// The generation that started, unless it began empty. Such a start counts as reported before it has shut anyone out.
+    /// The generation that started, unless it began empty and has given up no slots. Such a start counts as reported before it has shut anyone out.
     generation: Generation,
 }
 
@@ -316,6 +316,10 @@ impl History {
     pub fn report(&mut self, number: u64) -> u64 {
         let place = self.starts.iter().position(|start| start.after_all_below > number);
         let place = place.unwrap_or(self.starts.len() - 1);
+        if place == self.starts.len() - 1 {
+            // Even if it began empty, it has shut the others out by now.
+            self.starts[place].generation = self.now.generation;
+        }
         let start = &mut self.starts[place];
         start.is_reported = true;
         start.time

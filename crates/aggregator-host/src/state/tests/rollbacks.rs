@@ -270,10 +270,12 @@ impl SlowRestore {
 
 #[test]
 fn p6_a_rollback_costs_slots_once_although_a_slow_clock_numbered_the_recovery() {
-    let mut story = SlowRestore::new();
-    story.restart(None);
-    story.restart(story.old_disk_and(&[]));
-    assert!(!story.loses_the_second_hour(), "one old disk cost a second hour");
+    for restarts_in_between in [0, 1] {
+        let mut story = SlowRestore::new();
+        (0..restarts_in_between).for_each(|_| story.restart(None));
+        story.restart(story.old_disk_and(&[]));
+        assert!(!story.loses_the_second_hour(), "one old disk cost a second hour");
+    }
 }
 
 #[test]
@@ -306,6 +308,40 @@ fn p6_a_late_watermark_costs_nothing_more_although_a_slow_clock_numbered_the_rec
     story.restart(None);
     story.group.hear(vec![story.abandoned[0]]);
     assert!(!story.loses_the_second_hour(), "one old watermark cost a second hour");
+}
+
+/// As above, but the group starts on empty disks.
+#[test]
+fn p6_a_late_watermark_costs_nothing_more_although_a_slow_clock_numbered_a_start_on_empty_disks() {
+    for is_slow in [false, true] {
+        let (mut world, [mut old], job) = World::collecting(job(DENSE));
+        let too_low = old.copy().cold_start_with(None);
+        let abandoned = [(); 2].map(|()| {
+            old.cold_start_with(None);
+            old.catch_up(&mut world);
+            old.save(&world, 0, &[(0, 1)]);
+            old.state.watermark()
+        });
+        let mut group = Group::start(old.id, &world);
+        let first = if is_slow { too_low } else { old.cold_start_with(None) };
+        group.state.cold_started(first, Some(Loss::Anything));
+        group.read_ledger(&mut world);
+        group.hear(vec![abandoned[1]]);
+        group.close(&mut world);
+        let key = world.log_key_of(&mut group, &[]);
+        world.log_offer(&[key], &[&job]);
+        world.catalog.witness(slot(1).time());
+        group.follow(&world);
+        group.save(&world, 1, &[(0, 2)]);
+
+        let mut story = SlowRestore { world, group, job, abandoned };
+        story.restart(None);
+        story.group.hear(vec![abandoned[0]]);
+        assert!(
+            !story.loses_the_second_hour(),
+            "one old watermark cost a second hour (slow clock: {is_slow})"
+        );
+    }
 }
 
 /// The recovery itself is rolled back, or a copy starts after it. Either has a lower number than the history that was abandoned.
