@@ -85,4 +85,20 @@ Nothing was run for this. The section was read against `cold_start.rs`, the aggr
 - The ledger waits for the witnesses when a change to its directory logs a withdrawal. It acknowledges other changes without them, so the objection stands.
 - For aggregators, the first objection costs less than it seems to. A new generation already counts and closes nothing until three witnesses have answered. The other two objections are the weighty ones.
 
-So this shows that no rule over the group's own disks can end the wait, and that the register as it stands cannot. It does not show that no fix is possible. A record that the cold start itself reads has not been tried.
+So this shows that no rule over the group's own disks can end the wait, and that the register as it stands cannot. It does not show that no fix is possible.
+
+## A record that the cold start reads, tried in the model
+The rule was written into a copy of the walks, and not kept. A cold start that `keepers` would stop goes ahead, but first writes its generation to a record outside the group, after the promises and before anyone begins.
+Every cold start reads the record at its poll and again after the promises. It awaits all machines if the record is newer than every committed membership in the reports.
+
+| 4,000 walks with hung disks, of each size | Three machines | Five |
+|---|---|---|
+| Without `keepers`, and with no record | 2 lose an acknowledged entry | None |
+| With the record | None, in 15,828 plans that needed it | None, in 6,748 |
+| With the record, read only at the poll | None | None |
+
+**So the design did not fail, and a fix may well exist.** But this is no proof. The walks found the known loss only twice, and never with five machines. They did not notice when the second read was taken out, so they say nothing of the race between reading and writing.
+The record was also ideal: it always answered, at once, and never forgot. The witnesses are none of these.
+
+It was not built. That needs a register of generations at the witnesses, for the ledger as well as the aggregators, and a way for `replica` to reach it. Every restart beside a dead machine would then wait for three witnesses.
+The next step is an exhaustive search in `restart`, with four witnesses of which one forgets, and with the reads and writes as separate steps.

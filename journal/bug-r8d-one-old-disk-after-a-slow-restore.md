@@ -27,3 +27,5 @@ Three other tests changed. `p6_late_evidence_of_a_rollback_costs_only_…` now d
 `a_disk_from_before_a_wipe_is_no_new_loss_…` demands both of the odd disk's generations where it demanded the last. The model in `histories.rs` names the generation of a real disk, since an invented one would now always be dismissed.
 
 **Cost.** The formats of a generation's first entry, of a cold start's plan and of the aggregator's checkpoint change.
+
+The bug also showed on real processes, in both rounds of the run `slow-restores-2`. Played again with the fix, it lost no hour to the old disk in either.

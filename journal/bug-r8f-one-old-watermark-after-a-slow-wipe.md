@@ -11,3 +11,5 @@ It always gives them up when the numbers could mislead: a start with no keys dou
 **Test.** `p6_a_late_watermark_costs_nothing_more_although_a_slow_clock_numbered_a_start_on_empty_disks` failed before the fix with the slow clock, and passes with it.
 
 **Cost.** None.
+
+`slow-wipes-3` was played again with the fix, on real processes, and lost no hour to the old disk in either of its rounds.
