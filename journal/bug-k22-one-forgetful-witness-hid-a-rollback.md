@@ -49,3 +49,11 @@ The ledger's half had lost its end. The old test went on to save uploads after t
 `f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them` could fail on a machine that stalled. It told the group that three seconds of silence are an outage, and later moved the clock by an hour in one jump.
 If the machine stalled at that jump, the group rightly did not count the hour as time in service, and the release never came. With every process frozen for four seconds at the jump, the test failed in just that way.
 An outage now begins after 20 seconds in this test. The witnesses stay away for five seconds more than that, as before, and every demand is the same. It passes with the same freeze, and takes 17 seconds longer.
+
+## The test did not see whether the slot waited
+Someone who did not write those two repairs checked them. The first only adds demands. The second is right in itself: the threshold is a setting of the group, 60 s in a real deployment, and the old test demanded a release after an hour that the group was right not to count.
+
+But the test's phones came back within the two seconds for which a group waits before any close. It passed with a threshold of ten minutes, at which the group never noticed the outage.
+The phones now wait four seconds, as in the test's kin, and with that threshold it fails.
+
+The longer threshold also let one stall in the middle hide the whole outage. That was a fault of the system, [V6c](bug-v6c-a-stall-ended-a-spell-of-refusals.md), and the test now has such a stall.

@@ -3,21 +3,29 @@
 
 use std::time::{Duration, Instant};
 
-/// Refusals that are further apart than this are not one spell.
+/// So much service without a refusal ends a spell of them.
 const REFUSAL_LASTS: Duration = Duration::from_secs(2);
+/// The most service that one contact shows. The rest of a silence is none, so a front that stalls ends no spell.
+const CONTACT_SHOWS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Contact {
     /// A shorter silence, such as an election, is no outage. Fronts speak four times a second.
     outage_after: Duration,
     /// Since when the leader's own proposals have been failing. If they cannot be committed, neither can uploads.
     failing_since: Option<Instant>,
-    /// The first and the last moment of the latest spell in which phones were turned away, although there was a quorum.
-    refusals: Option<(Instant, Instant)>,
+    /// The latest spell in which phones were turned away, although there was a quorum. `None` once it has ended.
+    refusals: Option<Spell>,
     last_heard: Instant,
     /// When a front last said that phones cannot reach it.
     heard_shut: Option<Instant>,
     /// When the last outage ended.
     resumed: Option<Instant>,
+}
+
+struct Spell {
+    first: Instant,
+    last: Instant,
+    served_since: Duration,
 }
 
 impl Contact {
@@ -42,6 +50,10 @@ impl Contact {
         if self.is_lost(now) {
             self.resumed = Some(now);
         }
+        if let Some(spell) = &mut self.refusals {
+            spell.served_since += CONTACT_SHOWS.min(now - self.last_heard.max(spell.last));
+        }
+        self.refusals.take_if(|spell| spell.served_since > REFUSAL_LASTS);
         self.last_heard = now;
     }
 
@@ -69,20 +81,16 @@ impl Contact {
     /// Notes that some front's phones can get no receipt at `now`. A long spell of that is an outage, even if other
     /// uploads are committed meanwhile.
     pub fn note_refusal(&mut self, now: Instant) {
-        let since = self.spell_of_refusals(now).map_or(now, |(since, _)| since);
-        self.refusals = Some((since, now));
-        if now - since > self.outage_after {
+        let first = self.refusals.as_ref().map_or(now, |spell| spell.first);
+        self.refusals = Some(Spell { first, last: now, served_since: Duration::ZERO });
+        if now - first > self.outage_after {
             self.resumed = Some(now);
         }
     }
 
     pub fn is_lost(&self, now: Instant) -> bool {
         now - self.last_heard > self.outage_after
-            || self.spell_of_refusals(now).is_some_and(|(since, last)| last - since > self.outage_after)
-    }
-
-    fn spell_of_refusals(&self, now: Instant) -> Option<(Instant, Instant)> {
-        self.refusals.filter(|(_, last)| now - *last <= REFUSAL_LASTS)
+            || self.refusals.as_ref().is_some_and(|spell| spell.last - spell.first > self.outage_after)
     }
 
     /// Whether any moment from `then` until `now` was in an outage.
@@ -105,5 +113,26 @@ mod tests {
         contact.note(at(60));
         assert!(!contact.is_lost(at(60)) && contact.was_lost_since(at(2), at(60)));
         assert!(!contact.was_lost_since(at(61), at(62)));
+    }
+
+    #[test]
+    fn a_spell_of_refusals_is_ended_by_service_and_not_by_silence() {
+        let start = Instant::now();
+        let at = |quarter: u64| start + Duration::from_millis(250 * quarter);
+        for is_served_between in [false, true] {
+            let mut contact = Contact::new(Duration::from_secs(20), start);
+            for quarter in 0..100 {
+                if !(40..56).contains(&quarter) {
+                    contact.note_refusal(at(quarter));
+                    contact.note(at(quarter));
+                } else if is_served_between || quarter == 55 {
+                    // After a stall, a commit may be noticed before a front is heard.
+                    contact.note_commit(at(quarter));
+                }
+            }
+            assert_eq!(contact.is_lost(at(99)), !is_served_between);
+            (100..110).for_each(|quarter| contact.note(at(quarter)));
+            assert!(!contact.is_lost(at(110)));
+        }
     }
 }

@@ -170,14 +170,26 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
     cut_power(stage.all(Role::Witness)[..2].to_vec());
     stage.set_clock(4);
     let began = Instant::now();
-    while began.elapsed() < is_an_outage + Duration::from_secs(5) {
-        assert_eq!(join_all(uploads[..5].iter().map(|upload| stage.send(upload))).await, [None; 5]);
-        assert_not_out(&stage, 1).await;
-    }
+    let refusals = async {
+        while began.elapsed() < is_an_outage + Duration::from_secs(5) {
+            assert_eq!(join_all(uploads[..5].iter().map(|upload| stage.send(upload))).await, [None; 5]);
+            assert_not_out(&stage, 1).await;
+        }
+    };
+    // Neither the refusals before this stall nor those after it last long enough by themselves.
+    let stall = async {
+        let front = stage.all(Role::Front)[0];
+        sleep(is_an_outage / 2).await;
+        front.pause();
+        sleep(OUTAGE).await;
+        front.resume();
+    };
+    tokio::join!(refusals, stall);
 
-    // Half of the phones retry, and the others come for the first time.
+    // Half of the phones retry, and the others come for the first time. A slot that was due would have closed by then.
     stage.recover().await;
     stage.look_again(4).await;
+    sleep(OUTAGE).await;
     for upload in &uploads {
         assert_eq!(stage.deliver(upload).await, Verdict::Saved);
     }
