@@ -13,3 +13,12 @@ Both faults came with the fix of [G6h](bug-g6h-votes-that-outlive-their-entries.
 **Tests.** In `witness`, `a_vote_follows_its_entries_though_the_sync_of_their_new_name_fails` and `a_write_that_fails_frees_the_room_that_a_draft_took` failed without the fix and pass with it. Failed syncs stand in for the full disk.
 
 **Cost.** After a failed write, the ledger sends the draft's pages again.
+
+## The attempt to break it
+
+Nothing was found.
+
+**Run.** 300 random walks sent eight ballots each in pages, with failed syncs of files or of folders, restarts and power cuts. They made 5,810 votes and 2,100 failures.
+After every step the witness held the entries of its vote, and had forgotten no vote that it had shown. No failure left a draft.
+
+**Only read.** A sync of the folder that fails and then succeeds is believed, as it is after a restart. A failed write of the issuer's register does not free the draft, which then stays until the ledger's next write.

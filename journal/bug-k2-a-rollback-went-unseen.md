@@ -51,3 +51,5 @@ Fronts now hold no evidence, because it is [unsafe to believe them](bug-k1-any-w
 Its first replacement tried only hour 27, and did not check that a group waits for its evidence. Two tests now stand beside that one.
 - `f13_a_restored_group_closes_its_slot_only_as_lost_while_the_front_is_cut_off` has the old faults and times. It allows no close but `lost`, and demands that answer with no further move of the clock.
 - `f13_a_restored_group_closes_nothing_before_witnesses_that_were_cut_off_have_spoken` makes the old demand, of no close at all, while the group cannot hear those who now hold the evidence.
+
+Someone who did not write them compared both with the old test, and ran them. The first differs only in allowing a close as `lost`, which the old test demanded in the end, and the second restores the demand for no close. Together they are as strict.

@@ -44,3 +44,9 @@ The first has a case in `a_release_that_is_merely_stuck_is_not_excused_by_a_loss
 For the other two, a new record of `numbers-lost-for-good` was spoiled by hand in each way. `check.py` used to excuse its 43 pending releases either way. It now excuses them only in the true record.
 
 The limit above remains: no judge asks which group drew the numbers.
+
+## A second reading of those edges
+Someone who did not write the change read it against `Catalog::standing_once_due`. It only adds demands. Every scenario of `promises/` that loses a group's disks records the loss after it has killed those processes, so that time is never too early.
+
+One honest run could now fail. A group logs a slot as lost under a key that the release does not sum, so the release is still charged. A second loss of most disks then strikes its coordinator between that charge and the storing of its numbers.
+That needs two such losses, one of them within that short time. The simulator repeats exactly, so it cannot meet this only now and then. The judges err on the strict side there, and were left so.

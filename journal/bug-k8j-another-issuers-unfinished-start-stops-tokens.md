@@ -18,3 +18,14 @@ This is an ordinary start, so the argument against a second token is unchanged, 
 - Tokens pause while the issuer reads its tables again, which takes some seconds for 40 million accounts. That recurs every 10 to 15 s for as long as another issuer keeps calling the replicas without taking over, and that one's start is interrupted each time, though it keeps what it has read.
 - If the other finishes just after the first has checked, the first takes the register back from it. `tally status` then says of the other that it is shut out.
 - A single witness that has a higher term, of which no replica knows any more, still counts as down.
+
+## The attempt to break it
+
+It found no second token.
+
+**Run.** Sixteen clients asked two issuers for different tokens for the same accounts, through six rounds. In three, the second issuer froze when it had reached one witness. In the others it had signed, and one witness lost its register while another was down.
+Each time the first took the register back after about 10 s, and the second was thawed just then. The first signed for 1,225 accounts and the second for 1,028, and none got both. Where the second was still starting, it took over again, as the last to start does.
+
+**Only read.** The desk stops before the term rises, and drops its tables before it judges again. What the keepers hold is forgotten at each start, and a commit carries its term, so nothing is answered across one.
+
+**One more cost.** If most of the replicas, or two witnesses, fail just after the check, the first issuer gives no token until they return, as at any start. Without this start it could have gone on with the other kind of keeper.

@@ -37,3 +37,6 @@ It walked groups of four and of seven, 8,000 walks of each with hung disks, and 
 The test sends that one while the group waits for a dead machine, and gave up on it after ten seconds. It had reached a log, and was committed after the cold start. An upload without a receipt may count, so the test was wrong.
 
 That upload's phone now retries after the recovery, and must be told `saved`. No acknowledged upload is sent again, so the retry can hide no loss. The release must still hold exactly the acknowledged uploads, each once.
+
+Someone who did not write that change read it, and ran the new test. The old one was wrong: it demanded that an upload with no receipt be absent, which nothing promises.
+The new one has the same faults and times, and still demands that the release equal what was acknowledged. No wait lies between a receipt and the line that forgets its upload, so the timeout cannot cause an acknowledged upload to be sent again.

@@ -18,3 +18,6 @@ A second reading found the test as strict about keys. It is weaker in one way: a
 ## The gap that was closed
 Among the 200 callers, a handshake that was dropped by mistake still looked like one that was shed. The server's threads now count the connections that they shed, and the test demands that exactly so many were closed.
 With a server that was made to drop one handshake of the 200 uncounted, the test fails. Without that, it passed 30 times in 30 on one core of a busy machine. The count costs one atomic addition for each connection that is shed.
+
+Someone who did not write that change read it, and ran the test 20 times on a busy machine. It passed each time, and only adds a demand. A connection is counted once, before it is closed, so the count cannot lag behind what the callers saw.
+The server also closes a handshake that has taken 15 s, and the test would now fail on a machine that stalled for so long.

@@ -108,3 +108,11 @@ The replicas scenario always plays four rounds. A deployment played 3.84 on aver
 
 To change the draw would change what every seed means. So `make simulate-rounds` plays each of those kinds by itself, in more seeds than there are rounds missing, or for random rounds in enough to make them up.
 It passes `--any-peers`, so that the rounds strike the ledger as often as drawn ones do. So far only its first eight seeds of each kind have been played for replicas, and its first two for deployments. All passed.
+
+## A second reading of those three gaps
+Someone who did not write the change read it. Each part only withdraws the excuse, and none was found to fail a correct group.
+- A disk with neither a log nor a checkpoint has never caught up, so the cold start counts it as empty too. The converse does not hold: a copy of a disk that was half refilled still counts as a copy, which errs on the lenient side.
+- A barrier needs a quorum, as a note does. Old copies go only to a minority, which must undo nothing once the group has served.
+- A second loss withdraws the excuse only while most disks are empty, and the group must then report a loss.
+
+No test fails without these three changes. The simulator can have no unit tests, since it replaces parts of the C library, and no known seed reaches a gap.

@@ -29,3 +29,6 @@ Each now has a case, and the test fails with each of the three taken out in turn
 That last allowance was too wide. A group that lost most of its disks but kept its key could log the key's later slots as `unused`, turn their phones away, and be excused.
 A key that is gone comes back only if old disks win a cold start, and a minority of old disks must never win. So the excuse now needs a second loss of most of that group's disks, after the first and no later than the answer, as in seed 39.
 The test has three more cases: no second loss, another group's, and one a millisecond after the answer. It failed before the change. The judge of `outside/` never had this excuse.
+
+Someone who did not write that change read it, and found no honest run that it fails. A group logs `unused` only for a key that it does not hold, so the key must come back on old disks.
+The simulator records every disk that it replaces later in the round of a loss as another loss, so the excuse still covers those. It records none in a later round unless most disks are replaced, and a minority must not win.
