@@ -9,3 +9,7 @@
 **Test.** `mishaps::the_status_names_a_ledger_replica_whose_powers_can_no_longer_be_recorded`, in `commands`. It failed without the fix.
 
 **Cost.** None. The bound itself stays, and its count starts again only if the directory is lost. Nobody but the replica and the operator has the key to use it up, and with a handful of endorsers that takes over a hundred changes of `revision`.
+
+## The attempt to break it
+
+Its test was run again, and passed. The rest was by reading, and found nothing. The status and the refusal use the same count, which includes the markers of [O7o](bug-o7o-a-lost-directory-forgot-later-powers.md), so neither can come without the other.

@@ -16,6 +16,8 @@ use crate::Directory;
 
 /// The lowest quorum of endorsers that a deployment may have, so there is nothing below it to revoke.
 const LOWEST_QUORUM: u32 = 2;
+/// How every marker starts, so that the log's readers can tell it from a revocation.
+const MARKER_TAG: &[u8] = b"gained";
 
 /// One power, in words. The ledger knows it by their hash, so they must not be reworded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +84,8 @@ impl Powers {
         let none = BTreeSet::new();
         let recorded = directory.powers.get(node).unwrap_or(&none);
         let markers = self.marker_of(Hash([0; 32]))..=self.marker_of(Hash([u8::MAX; 32]));
-        let gained = recorded.range(markers.clone()).chain(directory.revoked.range(markers)).map(marked_by);
+        let gained =
+            recorded.range(markers.clone()).chain(directory.revoked.range(markers)).filter_map(Self::gained);
         // What the file gives has not been taken out, at whatever revision it was given before.
         let gone =
             first.iter().copied().chain(gained).filter(|&id| !given.contains(&at_revision(id, *revision)));
@@ -150,20 +153,31 @@ impl Powers {
     }
 
     /// What the log and the directory call a power. The key keeps the public from guessing what it is.
-    /// It is 20 bytes of a hash, 8 zeros that leave room for a marker, and the revision.
+    /// It is 16 bytes of a hash, 12 zeros that leave room for a marker, and the revision.
     fn id(&self, revision: u32, power: &Hash) -> Hash {
-        let mut id = Hash::of_parts(&[b"tally power v3\n", &self.config.key.0, &power.0]);
-        id.0[20..28].fill(0);
+        let mut id = Hash::of_parts(&[b"tally power v4\n", &self.config.key.0, &power.0]);
+        id.0[16..28].fill(0);
         at_revision(id, revision)
     }
 
     /// What is logged, as a revocation that names no power, to say that this node has given the power `id`. It is the
-    /// id without its zeros, behind 8 bytes that all this node's markers start with.
+    /// id without its zeros, behind the tag and 6 bytes that all this node's markers share.
     fn marker_of(&self, mut id: Hash) -> Hash {
         let start = Hash::of_parts(&[b"tally power marker v1\n", &self.config.key.0]);
-        id.0[..28].rotate_right(8);
-        id.0[..8].copy_from_slice(&start.0[..8]);
+        id.0[..28].rotate_right(12);
+        id.0[..6].copy_from_slice(MARKER_TAG);
+        id.0[6..12].copy_from_slice(&start.0[..6]);
         id
+    }
+
+    /// The id of the power that a node gained, if what was logged as `revoked` is a marker.
+    pub fn gained(revoked: &Hash) -> Option<Hash> {
+        revoked.0.starts_with(MARKER_TAG).then(|| {
+            let mut id = *revoked;
+            id.0[..12].fill(0);
+            id.0[..28].rotate_left(12);
+            id
+        })
     }
 
     /// What they call all quorums below `quorum`, at `revision`. It ends in the revision and then the quorum.
@@ -173,14 +187,6 @@ impl Powers {
         id.0[28..].copy_from_slice(&quorum.to_be_bytes());
         id
     }
-}
-
-/// The id of the power that `marker` stands for.
-fn marked_by(marker: &Hash) -> Hash {
-    let mut id = *marker;
-    id.0[..8].fill(0);
-    id.0[..28].rotate_left(8);
-    id
 }
 
 /// A power's id ends in the revision, so that its ids at all revisions lie side by side, in order.

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
+use ledger_client::Powers;
 use protocol::{Catalog, Endorsement, Entry, Hash, Slots, Withdrawal, decode};
 use serde_json::{Value, json};
 
@@ -118,7 +119,12 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         }
         Entry::Withdrawal(Withdrawal::Drained(group)) => ("withdrawal", format!("group {group} is drained")),
         Entry::Withdrawal(Withdrawal::Retired(id)) => ("withdrawal", format!("{} is retired", id.short())),
-        Entry::Withdrawal(Withdrawal::Revoked(id)) => ("withdrawal", format!("{} is revoked", id.short())),
+        Entry::Withdrawal(Withdrawal::Revoked(id)) => match Powers::gained(id) {
+            Some(power) => {
+                ("withdrawal", format!("only a marker: a node gained the power {}", power.short()))
+            }
+            None => ("withdrawal", format!("{} is revoked", id.short())),
+        },
         Entry::Nonce(nonce) => ("nonce", nonce.short()),
         Entry::Watermark(watermark) => ("watermark", format!("group {}", watermark.group)),
         Entry::Endorsement(Endorsement { terms, .. }) => {

@@ -318,6 +318,8 @@ fn a_later_grant_that_was_taken_out_while_the_directory_was_lost_stays_out() {
     assert!(is_accepted());
     // Once this is witnessed, so is all that was logged before it.
     eventually(|| site.run("build publish --commit one"));
+    let entries = eventually(|| site.run("audit entries"));
+    assert!(entries.contains("gained the power") && !entries.contains("is revoked"), "{entries}");
 
     stage.lose_the_directory();
     edit(&path, |config| config["grants"].as_array_mut().unwrap().clear());
