@@ -10,3 +10,9 @@ Under load that can happen ten times a second, with 1 MiB each. An issuer whose 
 **Test.** `issuing::a_witness_that_keeps_failing_cannot_fill_the_issuers_log` in `commands` failed without the fix, and passes with it.
 
 **Cost.** A second failure within a minute is not logged.
+
+## The attempt to break it
+
+Its test was run again, and passed. The ledger also logged a witness's whole error. That is [K8k](bug-k8k-a-witness-could-fill-the-ledgers-log.md), which was run and is fixed.
+
+By reading, no other line of the issuer's log quotes a witness. The minute starts again when the issuer takes its register back, but only the ledger's replicas can cause that.

@@ -47,6 +47,8 @@ const SECOND_CHANCE: Duration = Duration::from_secs(1);
 /// The pause after a failure. For a witness that goes on failing, it doubles up to the longest.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How many characters of a witness's error are kept. It chooses the words, and must not fill our disk with them.
+const MAX_QUOTED: usize = 300;
 const KEEPS_NOTHING: &str = "it will not keep our entries, because another ledger has asked it since, or it has cosigned others, is full or is not Tally's witness";
 
 /// What it takes to get a checkpoint witnessed.
@@ -335,7 +337,8 @@ async fn call(node: &Node, key: &LogKey, witness: &Witness, mut rounds: watch::R
                 }
             }
             Err(error) => {
-                round.failures.send_modify(|all| drop(all.insert(name.to_owned(), error.to_string())));
+                let error: String = error.to_string().chars().take(MAX_QUOTED).collect();
+                round.failures.send_modify(|all| drop(all.insert(name.to_owned(), error.clone())));
                 if pause.is_none() {
                     tracing::warn!("{name} is not cosigning: {error}");
                 }

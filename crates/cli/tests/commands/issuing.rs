@@ -985,3 +985,23 @@ async fn a_witness_that_keeps_failing_cannot_fill_the_issuers_log() {
     let log = fs::read_to_string(office.issuer().log_path()).unwrap();
     assert!(log.len() < COMPLAINT_BYTES, "the log has {} bytes", log.len());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_logs_only_the_start_of_a_witnesss_complaint() {
+    let office = Office::open().await;
+    let witness = office.cluster.with_role(Role::Witness).next().unwrap();
+    witness.kill();
+    let refuse = async |_: Bytes| transport::Problem::unavailable("disk", "x".repeat(60_000));
+    let address = witness.node().address(Service::Main);
+    let liar = axum::Router::new().fallback(refuse);
+    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let ledgers = || office.cluster.with_role(Role::Ledger);
+    ledgers().for_each(|replica| replica.restart().unwrap());
+    let log = until(async || {
+        let log: String = ledgers().map(|replica| fs::read_to_string(replica.log_path()).unwrap()).collect();
+        log.lines().any(|line| line.contains("is not cosigning") && line.contains("xxxx")).then_some(log)
+    })
+    .await;
+    let longest = log.lines().map(str::len).max().unwrap();
+    assert!(longest < 2000, "a line has {longest} bytes");
+}
