@@ -13,3 +13,8 @@ of those that were charged in that state. The local console took the marks from 
 **Test.** `answers::a_release_that_comes_out_just_after_it_was_listed_is_not_shown_without_its_marks`, in `attacks`. Its front repeats a list from before the release.
 
 **Cost.** None beyond H1d's.
+
+## The attempt to break it
+
+Its test was run again, and passed. The rest was by reading, and found nothing. A reader takes a release's marks from a copy of the log that holds its charge, and they depend only on the entries before that one.
+An export waits for the charge of every release that it holds before it works out their marks.

@@ -16,3 +16,8 @@ Releases cannot tell why an answer is missing, so the command line and the conso
 **Tests.** `the_margin_of_a_measured_share_allows_for_phones_that_the_other_job_did_not_count` failed without the fix. The console's test of the share now expects its margin.
 
 **Cost.** The margin is wider. If 2% of phones are warned, and the other job misses 0.1% of all phones, it grows by about 5 points.
+
+## The attempt to break it
+
+By reading only, and it found nothing. Leave noise aside, and let the later period have `A` answers, `P` counted phones and `U` uncounted uploads. The true share is then between `1 - A / P` and `1 - A / (P + U)`.
+The estimate is below the first of those by at most the share that was missing at first, and the margin adds both that and the distance between the two. The other job reads `check_ins` and has no `ROLLUP`, so its cohorts count no upload twice.

@@ -12,3 +12,11 @@
 **Cost.** Whoever has added to `public/schema.toml`, and has not applied it, can create no job until it is applied or put back. The error says so, and nothing is logged.
 
 **What it does not cover.** What the engineer's copy lacks is the front's word, as it is [for readers](bug-h12d-a-front-hid-outgrown.md). So are the schema's guesses, which set the noise of a job that asks for `'typical'`. Whatever they are, a job with less noise than the worst case needs has the caveat `may_hold_back`.
+
+## The attempt to break it
+
+Its test was run again, as was the test in `lasting` that applies a wider schema and at once creates a job on it. Both passed.
+
+The rest was by reading, and found no honest flow that is blocked. `tally init` gives the fronts the text that it writes to `public/schema.toml`, and the demo uses it too. The documents edit a copy, and `tally schema apply` writes that file only once the ledger has the schema.
+A front catches up with the ledger before it serves the schema. If every copy of the directory is lost, the fronts go back to the first schema, and jobs are refused until the operator applies the newer one again, as the error says.
+An engineer whose copy is missing or cannot be parsed gets no such check.

@@ -64,11 +64,6 @@ pub fn needs_dating(catalog: &Catalog, offer: &Offer, now: Slot) -> bool {
 ///
 /// Once the release of `slots` is charged, this never changes, and does not depend on the catalog's time.
 pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
-    slots_missed(catalog, job, slots).len() as u32
-}
-
-/// The hours that [`hours_missed`] counts, in order.
-pub fn slots_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> Vec<Slot> {
     let (size, now) = match charged_at(catalog, job, slots) {
         Some(index) => (index, slots.end),
         None => (u64::MAX, Slot::at(catalog.position().time())),
@@ -85,5 +80,5 @@ pub fn slots_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> Vec<Slot> {
                     && !expected_limits(catalog.trust(), &jobs).declined(&jobs, slot).contains(job)
             })
     };
-    slots.iter().take_while(|slot| *slot <= now).filter(|slot| !is_answered(*slot)).collect()
+    slots.iter().take_while(|slot| *slot <= now).filter(|slot| !is_answered(*slot)).count() as u32
 }

@@ -122,6 +122,21 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
         let expected = if job.name == "other-release" { "census, " } else { "FAILED unattested-release" };
         assert!(String::from_utf8_lossy(&audit.stdout).starts_with(expected), "{}: {audit:?}", job.name);
     }
+
+    // Endorsers of his own make one of them pending, as withholding its numbers would. Still none is served.
+    let subjects = [protocol::Subject::Build(own_build.measurement)];
+    let vouch = |seed| endorsing::Signer::new(&[seed; 32]).endorse(&operator.trust, subjects.into(), DAY);
+    operator.append(&[1, 2].map(|seed| Entry::Endorsement(vouch(seed))));
+    let refusal_of = |job: &Job| wait(api.raw_release(id(job), job.slots)).unwrap_err();
+    let is_his_partial = |job: &&Job| job.name == "own-partial";
+    let partial = forged_jobs.iter().find(is_his_partial).unwrap();
+    until("his endorsements", || refusal_of(partial).code() == Some("pending"));
+    for job in forged_jobs.iter().filter(|job| !is_his_partial(job)) {
+        assert_eq!(refusal_of(job).code(), Some("unattested"), "{}", job.name);
+    }
+    let exported = wait(api.export(id(partial), Default::default(), api::Format::Csv)).unwrap();
+    assert_eq!(String::from_utf8_lossy(&exported).lines().count(), 1, "only the heading");
+
     group.gateway.lost_close();
     assert!(group.gateway.numbers() == [genuine.release], "the true numbers of the others never leave");
 }
@@ -523,6 +538,46 @@ fn two_namesakes_that_missed_the_same_hour_do_not_share_another_in_an_export() {
     let (_, text) = liar.run(&["release", "export", "census"]);
     assert!(!text.contains("54321"), "the hour is exported twice: {text}");
     assert!(text.contains("one name and the same hours"), "{text}");
+}
+
+#[test]
+fn a_namesake_that_was_retired_after_phones_answered_both_does_not_share_that_hour_in_an_export() {
+    let jobs = [census(), impostor_named("census")];
+    let operator = Setup { jobs: jobs.to_vec(), ..Setup::default() }.start();
+    operator.group().save(&operator.uploads([1]));
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    let retirement = ledger_client::Directory { retired: [id(&jobs[1])].into(), ..Default::default() };
+    persist("the retirement", || wait(ledger.amend(&retirement)));
+    until("an offer without it", || !operator.offer().jobs.contains(&id(&jobs[1])));
+    operator.end_first_hour();
+    jobs.iter().for_each(|job| drop(operator.release(job, job.slots).ok().unwrap()));
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let listed = jobs.map(|job| wait(api.releases(id(&job))).unwrap()[0]);
+    assert_eq!(listed.map(|it| it.hours_missed), [0, 1]);
+    liar.lie("/api/jobs/census/releases", json!(listed).to_string());
+    let (_, text) = liar.run(&["release", "export", "census"]);
+    assert!(!text.contains("54321"), "the hour is exported twice: {text}");
+    assert!(text.contains("one name and the same hours"), "{text}");
+}
+
+#[test]
+fn a_namesake_that_took_a_retired_jobs_place_is_exported_with_it() {
+    let (operator, jobs) = (Operator::start(), [census(), impostor_named("census")]);
+    operator.group().save(&operator.uploads([1]));
+    let api = operator.cluster.deployment().api(api::Role::Reader).unwrap();
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    let retirement = ledger_client::Directory { retired: [id(&jobs[0])].into(), ..Default::default() };
+    persist("the retirement", || wait(ledger.amend(&retirement)));
+    operator.append(&[Entry::Job(jobs[1].clone())]);
+    until("an offer with it", || operator.offer().jobs.contains(&id(&jobs[1])));
+    operator.end_first_hour();
+    jobs.iter().for_each(|job| drop(operator.release(job, job.slots).ok().unwrap()));
+    let (liar, listed) =
+        (LyingFront::start(&operator), jobs.map(|job| wait(api.releases(id(&job))).unwrap()[0]));
+    liar.lie("/api/jobs/census/releases", json!(listed).to_string());
+    let (is_shown, text) = liar.run(&["release", "export", "census"]);
+    assert!(is_shown && text.contains(&id(&census()).to_string()), "{text}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ const STATES = {
   unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
   no_estimate: ["withheld", "no estimate", "The whole fleet’s count cannot be told from partial or uneven hours."],
   open: ["pending", "pending", "Its window has not closed. It comes out about an hour after the window ends."],
-  pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it."],
+  pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it, or it lacks endorsers that this front demands."],
   lost: [
     "lost",
     "lost",

@@ -354,14 +354,13 @@ fn describes(schema: &Schema, job: &Job) -> bool {
 }
 
 /// A name has one job at a time. Two of its releases share hours only if one job was retired and the other took its
-/// place, and then each of those hours is missed by one of them. `releases` are of one length, and in order.
+/// place, and then no offer asks phones both. `releases` are of one length, and in order.
 fn refuse_overlaps(catalog: &Catalog, releases: &[ReleaseSummary]) -> Result<(), Error> {
     for (at, first) in releases.iter().enumerate() {
         for second in releases[at + 1..].iter().take_while(|it| it.slots.start < first.slots.end) {
-            let missed =
-                [first, second].map(|it| admission::slots_missed(catalog, &it.job, it.slots)).concat();
-            if second.slots.within(first.slots).iter().any(|slot| !missed.contains(&slot)) {
-                let (one, other) = (first.job, second.job);
+            let (one, other) = (first.job, second.job);
+            let mut offers = catalog.offers_during(second.slots.within(first.slots));
+            if offers.any(|it| [one, other].iter().all(|job| it.offer().jobs.contains(job))) {
                 return Err(refused(&format!(
                     "jobs {one} and {other} have one name and the same hours (ask for one by its id)"
                 )));
