@@ -19,4 +19,4 @@ The eight forgeries of A25 are all still `unattested`. The run that first showed
 A25's test now goes on to log two endorsements of the forger's build, by keys of his own. The forgery that summed that build's counts became `pending`, the other seven stayed `unattested`, and none was served. The front's export left the pending one out.
 So a forgery can pass for pending, as the cost above says. That gives the forger nothing new, since a release whose numbers he withholds is `pending` too. `docs/endorsing.md` said that a forgery is always `unattested`, and the console that the aggregators are at work on every pending release. Both are corrected.
 
-By reading, every route that serves numbers takes them from one function, and only a check by the front's own endorsers is remembered. The scenario `forged-releases` in `promises/` has a lying front alter genuine releases, so it never reaches this code.
+By reading, every route that serves numbers takes them from one function, and only a check by the front's own endorsers is remembered. The scenario `forged-releases` in `promises/` has a lying front alter genuine releases, so it never reaches this code. It was played again, and held.
