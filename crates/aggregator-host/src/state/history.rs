@@ -198,11 +198,12 @@ impl State {
             // those that we have noted, whatever its number says. Numbers come from hosts' clocks, which can be wrong.
             self.history.note_later_start(logged.generation);
             // A start with no keys doubts no earlier one, since none can hold the keys that it makes. But a copy of its own disks
-            // can, and may have reached the ledger first. Such a copy has a higher number.
+            // can, and may have reached the ledger first. Such a copy has a higher number. An equal one is doubted too, since
+            // only the ledger can then show that it came first.
             let is_empty = self.history.began_empty || self.keys.is_empty();
             if is_empty
                 && self.awaits_ledger()
-                && logged.generation.number > self.history.now.generation.number
+                && logged.generation.number >= self.history.now.generation.number
             {
                 self.doubt = self.doubt.max(Doubt::GenerationsUpTo(logged.generation.number));
             }

@@ -344,6 +344,28 @@ fn p6_a_late_watermark_costs_nothing_more_although_a_slow_clock_numbered_a_start
     }
 }
 
+/// The start on empty disks gets the very number of a generation that it replaces.
+#[test]
+fn p6_a_late_watermark_costs_nothing_more_although_a_start_on_empty_disks_has_its_number() {
+    let (mut world, [mut old], job) = World::collecting(job(DENSE));
+    let first = old.cold_start_with(None);
+    old.catch_up(&mut world);
+    old.save(&world, 0, &[(0, 1)]);
+    let mut group = Group::start(old.id, &world);
+    group.state.cold_started(replica::Generation { tag: !first.tag, ..first }, Some(Loss::Anything));
+    group.close(&mut world);
+    let key = world.log_key_of(&mut group, &[]);
+    world.log_offer(&[key], &[&job]);
+    world.catalog.witness(slot(1).time());
+    group.follow(&world);
+    group.save(&world, 1, &[(0, 2)]);
+
+    let mut story = SlowRestore { world, group, job, abandoned: [old.state.watermark(); 2] };
+    story.restart(None);
+    story.group.hear(vec![old.state.watermark()]);
+    assert!(!story.loses_the_second_hour(), "one old watermark cost a second hour");
+}
+
 /// The recovery itself is rolled back, or a copy starts after it. Either has a lower number than the history that was abandoned.
 #[test]
 fn f13_a_loss_since_a_recovery_that_a_slow_clock_numbered_is_not_taken_for_the_old_one() {

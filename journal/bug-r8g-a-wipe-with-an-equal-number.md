@@ -1,0 +1,12 @@
+# R8g: after a wipe whose generation had the number of an old one, a late watermark cost the open slots a second time
+
+**How it showed.** In the model, at seed 7456 of `p6_no_evidence_from_before_a_reported_rollback_costs_another_slot`. A start on empty disks got the very number of a generation that it replaced.
+Evidence of that generation later cost the open hour. No number was wrong. On real hosts it takes a wrong clock that gives the same millisecond twice.
+
+**Cause.** [R8f](bug-r8f-one-old-watermark-after-a-slow-wipe.md)'s rule needs such a start to give up slots whenever the numbers could mislead. It did so for a higher number, and the numbers dismiss only a lower one.
+
+**Fix.** It does so for an equal number too.
+
+**Test.** `p6_a_late_watermark_costs_nothing_more_although_a_start_on_empty_disks_has_its_number` failed before the fix, and passes with it.
+
+**Cost.** As with a higher number, a key that is made before that start has taken over loses the slots that have begun.
