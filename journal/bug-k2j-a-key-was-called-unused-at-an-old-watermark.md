@@ -19,3 +19,12 @@ Now the earlier copy reads the key and calls it unused, and they demand the same
 **Cost.** If the earlier of two running copies reads a key of the later one's before that has taken over, the later one now gives up all its slots that have begun, and not only that key's. It already did so if the earlier had been sent one upload. No format changes.
 
 **Runs.** With the planted bug applied by hand, all three tests failed. With this fix and K2k's, the model's 1,000 seeds passed, as did the tests of F13 and of clones in `accidents` and `attacks`, and 60 new seeds of the simulator's deployment, half with `lost-majority`.
+
+## The attempt to break it
+
+It found nothing.
+
+**Run.** With the new step taken out, all three tests above fail. The model's 1,000 seeds do not notice, so those tests are the only guard.
+
+**Read only.** The two tests that changed are as strict about safety. They no longer demand a wait where the earlier copy has not read the key. If it reads the key afterwards, it must have a new watermark confirmed, and the takeover either meets that or refuses it.
+A third start in between changes nothing, since the copy with the key lacks that one's watermark. The leader takes the new step for a sign that a front could commit, so an outage can count as time in service for one `outage_after_ms`.

@@ -29,3 +29,22 @@ Three other tests changed. `p6_late_evidence_of_a_rollback_costs_only_…` now d
 **Cost.** The formats of a generation's first entry, of a cold start's plan and of the aggregator's checkpoint change.
 
 The bug also showed on real processes, in both rounds of the run `slow-restores-2`. Played again with the fix, it lost no hour to the old disk in either.
+
+## The attempt to break it
+
+It found no short release.
+
+**Run.** [The model](what-a-watermark-promises.md) could not test this fix, since its witnesses always showed a loss before a disk had to. It has two more tests now.
+
+- `f13_an_upload_on_any_disk_that_a_cold_start_met_is_counted_or_its_slot_is_given_up` empties every register at each restore, and names what two real disks hold beyond the winner. It passed 3,000 seeds.
+  It fails within 300 if suspects are dismissed, if a second cold start forgets them, or if a loss in the reported generation itself is dismissed.
+- `p6_no_evidence_from_before_a_reported_rollback_costs_another_slot` shows a recovered group every older disk and watermark. It fails at its third seed if suspects are judged by number. It found [R8g](bug-r8g-a-wipe-with-an-equal-number.md).
+  It leaves out a backup from before the group's first key. Such a start reports nothing, so later evidence is a first report, and can cost slots of a key that it has made since.
+
+**Read only.** The ledger's `append` returns only what is witnessed, and a generation counts only after a witnessed checkpoint holds its first watermark. So a ledger that loses unwitnessed entries cannot hide a suspect that had counted.
+The simulator's notebook compares the highest generation, as it did before.
+
+One piece of evidence is weaker. A generation that never reached the ledger is dismissed, although its own cold start may have met a disk that showed a loss. It takes a second restore, and witnesses that have forgotten too, so it lies within [K22c](bug-k22c-no-witness-remembers.md).
+
+**The tests that changed** are as strict, by reading. `p6_late_evidence_…` allows doubt in one case fewer, and was seen to fail both when suspects are dismissed and when they are judged by number. `a_disk_from_before_a_wipe_…` and the other tests of `decide` still demand an exact `Loss`.
+The model's random disk now names a real generation. An invented one only ever added doubt, so no check is weaker.

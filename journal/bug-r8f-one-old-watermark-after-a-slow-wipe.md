@@ -13,3 +13,9 @@ It always gives them up when the numbers could mislead: a start with no keys dou
 **Cost.** None.
 
 `slow-wipes-3` was played again with the fix, on real processes, and lost no hour to the old disk in either of its rounds.
+
+## The attempt to break it
+
+**Run.** `p6_no_evidence_from_before_a_reported_rollback_costs_another_slot` in the model fails at its third seed without this fix. With it, the first failure was at seed 7456, where two numbers were equal. That is [R8g](bug-r8g-a-wipe-with-an-equal-number.md).
+
+**Read only.** `History::report` is reached only once this generation has taken over, so the last start is always its own.

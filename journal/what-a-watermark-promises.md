@@ -26,7 +26,7 @@ It assumes that Raft is safe within a generation, that the ledger loses nothing 
    So does reading a key that the group lacks, before that key is called unused. A later start that covers that watermark can never hold the key, and one that does not logs a further watermark, which fences out a late close (K2e, K2j).
 
 A second reader checked each step against the code, and found no gap once K2j was fixed. Two things are worth adding. In step 5, the state that logs a close may be an heir of the one that made it, and it is the heir that is current and holds the register.
-And the invariant rules out short releases only. It says nothing against a false report of loss, such as [K2k](bug-k2k-a-shut-out-copy-logged-its-watermark.md), and the model does not look for one.
+And the invariant rules out short releases only. It says nothing against a false report of loss, such as [K2k](bug-k2k-a-shut-out-copy-logged-its-watermark.md), and the model looks for one only after a recovery.
 
 ## The model
 
@@ -34,6 +34,8 @@ And the invariant rules out short releases only. It says nothing against a false
 wrong clocks, three copies at once, late messages, and one witness that forgets. It checks step 1, and the three claims in bold. A cold start takes one whole log, so Raft and the choice among disks are not in it. Nor is the encoding of snapshots.
 
 `make test` plays 1,000 seeds, in about three seconds. 15,000 passed, with 135,107 receipts, and 7,848 closes of slots that had some.
+
+Two smaller tests play 300 seeds each. In one, only disks and the ledger remember. The other demands that old evidence cost no second slot. [R8d's page](bug-r8d-one-old-disk-after-a-slow-restore.md#the-attempt-to-break-it) has their results.
 
 Rules were then taken out one at a time, with 10,000 seeds for each.
 

@@ -51,7 +51,74 @@ const ACTS: [(Act, usize); 14] = [
 
 #[test]
 fn f13_no_mix_of_rollbacks_elections_and_copies_leaves_a_slot_short() {
-    let seeds = std::env::var("HISTORIES").map_or(0..1000, |text| {
+    let mut seen = [0; 3];
+    play(1000, |run| {
+        (0..STEPS).try_for_each(|_| run.step())?;
+        let has_receipt = |place| run.acknowledged.iter().any(|it| run.uploads[*it] == place);
+        seen[0] += run.acknowledged.len();
+        seen[1] += run.logged.iter().filter(|(place, _)| has_receipt(*place)).count();
+        seen[2] += run.logged.iter().filter(|(_, closing)| *closing == Closing::Unused).count();
+        run.finish()
+    });
+    println!("receipts, closes of their slots, and unused slots: {seen:?}");
+    assert!(seen.iter().all(|count| *count > 0), "the runs did too little: {seen:?}");
+}
+
+/// Every restore empties all four registers, so that the ledger and the disks which a cold start meets are the only evidence.
+#[test]
+fn f13_an_upload_on_any_disk_that_a_cold_start_met_is_counted_or_its_slot_is_given_up() {
+    play(300, |run| {
+        run.only_disks_remember = true;
+        (0..STEPS).try_for_each(|_| run.step())
+    });
+}
+
+/// After any run, the group is restored and the witnesses show it. An hour later, every disk and watermark from before turns up.
+#[test]
+fn p6_no_evidence_from_before_a_reported_rollback_costs_another_slot() {
+    let mut restores = 0;
+    play(300, |run| {
+        (0..run.pick(STEPS / 2)).try_for_each(|_| run.step())?;
+        (run.lateness, run.late) = (0.0, vec![]);
+        run.cold_start(run.busy, None);
+        run.settle()?;
+        let (old_disks, latest) = (run.disks.len(), run.copies[run.busy].committed.state.watermark());
+        // No witness holds a watermark of a generation that the ledger lacks.
+        let state = &run.copies[run.busy].committed.state;
+        let reached = run.reached.iter().map(|(watermark, ..)| *watermark);
+        let old_watermarks: Vec<_> = reached.filter(|it| state.comes_after(*it)).collect();
+        run.start_from_a_disk();
+        // A backup from before the group's first key has no slot to give up, so it reports nothing.
+        let restored = &run.copies[run.busy].committed;
+        if restored.state.keys.is_empty() && restored.lineage.len() > 1 {
+            return Ok(());
+        }
+        run.settle()?;
+        run.give_a_key(run.busy);
+        for restart in 0..2 {
+            run.pass_an_hour(0);
+            let at = run.busy;
+            let before = closings(&run.copies[at].committed.state);
+            let loss =
+                (0..old_disks).flat_map(|disk| run.copies[at].committed.lacks(&run.disks[disk])).collect();
+            run.cold_start(at, Some(Loss::Of(loss)));
+            run.settle()?;
+            for shown in old_watermarks.iter().chain([&latest]).filter(|_| restart > 0) {
+                run.apply(at, true, Proposal::Other(Command::CheckWatermark(*shown)));
+            }
+            run.settle()?;
+            if closings(&run.copies[at].committed.state) != before {
+                return Err("old evidence cost another slot".into());
+            }
+        }
+        restores += usize::from(run.now() < slot(HOURS));
+        Ok(())
+    });
+    assert!(restores > 0, "no run had an open slot left to lose");
+}
+
+fn play(runs: u64, mut test: impl FnMut(&mut Run) -> Result<(), String>) {
+    let seeds = std::env::var("HISTORIES").map_or(0..runs, |text| {
         let (first, end) = text.split_once("..").expect("HISTORIES is a range");
         first.parse().unwrap()..end.parse().unwrap()
     });
@@ -65,19 +132,12 @@ fn f13_no_mix_of_rollbacks_elections_and_copies_leaves_a_slot_short() {
     };
     let keys: Vec<_> = (0..24).map(draw).collect();
 
-    let mut seen = [0; 3];
     for seed in seeds {
         let mut run = Run::new(seed, &group.context, ledger.clone(), keys.clone());
-        if let Err(why) = (0..STEPS).try_for_each(|_| run.step()).and_then(|()| run.finish()) {
+        if let Err(why) = test(&mut run) {
             panic!("{}\nseed {seed}: {why}", run.story.join("\n"));
         }
-        let has_receipt = |place| run.acknowledged.iter().any(|it| run.uploads[*it] == place);
-        seen[0] += run.acknowledged.len();
-        seen[1] += run.logged.iter().filter(|(place, _)| has_receipt(*place)).count();
-        seen[2] += run.logged.iter().filter(|(_, closing)| *closing == Closing::Unused).count();
     }
-    println!("receipts, closes of their slots, and unused slots: {seen:?}");
-    assert!(seen.iter().all(|count| *count > 0), "the runs did too little: {seen:?}");
 }
 
 type Act = fn(&mut Run, usize);
@@ -92,6 +152,8 @@ struct Run {
     lateness: f64,
     wrong_clocks: f64,
     turns: f64,
+    /// One copy runs at a time, and every witness forgets whenever it is restored.
+    only_disks_remember: bool,
     /// The copy to which things happen for the moment.
     busy: usize,
     context: Context,
@@ -121,6 +183,10 @@ struct Run {
 struct Log {
     state: State,
     counted: Uploads,
+    /// Where each of its earlier generations ended.
+    lineage: Vec<Watermark>,
+    /// The uploads on the other disks that its cold starts met.
+    met: Uploads,
 }
 
 struct Running {
@@ -157,6 +223,7 @@ impl Run {
             wrong_clocks: [0.0, 0.2, 0.8][rng.random_range(0..3)],
             turns: [0.03, 0.15, 0.5][rng.random_range(0..3)],
             rng,
+            only_disks_remember: false,
             busy: 0,
             context: context.clone(),
             ledger,
@@ -217,10 +284,12 @@ impl Run {
             self.disks.len().checked_sub([1, 1, 1, 1, 2, 2, 3, 5, 8, 13, 34, usize::MAX][self.pick(12)]);
         let committed = match number {
             Some(number) => self.disks[number].copy(&self.context),
-            None => Log { state: State::new(&self.context), counted: Uploads::new() },
+            None => Log::of(State::new(&self.context)),
         };
         let (cut_off, mut retries, heard, receipts, closes) = Default::default();
-        if self.copies.len() == 3 {
+        if self.only_disks_remember {
+            (self.copies, self.registers) = (vec![], [None; 4]);
+        } else if self.copies.len() == 3 {
             // One of its processes may live on, and join the new copy.
             let stopped = self.pick(3);
             retries = self.copies.remove(stopped).retries;
@@ -239,7 +308,7 @@ impl Run {
         let named = self.disks.get(old_disk).map(|disk| disk.state.watermark().generation);
         let old_disk =
             Loss::Of(named.map(|it| Generation { number: it.number, tag: it.nonce }).into_iter().collect());
-        let loss = loss.or(self.rng.random_bool(0.1).then_some(old_disk));
+        let loss = loss.or_else(|| self.meet_disks(at)).or(self.rng.random_bool(0.1).then_some(old_disk));
         self.copies[at].cut_off = None;
         let state = &mut self.copies[at].committed.state;
         let before = state.watermark();
@@ -249,6 +318,31 @@ impl Run {
         state.cold_started(generation, loss.clone());
         state.leader_changed();
         self.story.push(format!("{} starts from {} with {loss:?}", name(state.watermark()), name(before)));
+        self.copies[at].committed.lineage.push(before);
+    }
+
+    /// What a cold start makes of one of the newest disks, and of any other.
+    fn meet_disks(&mut self, at: usize) -> Option<Loss> {
+        let last = self.disks.len().checked_sub(1).filter(|_| self.only_disks_remember)?;
+        let disks = [last.saturating_sub(self.pick(3)), self.pick(last + 1)].map(|disk| &self.disks[disk]);
+        let log = &mut self.copies[at].committed;
+        log.met.extend(disks.iter().flat_map(|disk| &disk.counted));
+        Some(Loss::Of(disks.iter().flat_map(|disk| log.lacks(disk)).collect()))
+    }
+
+    /// Lets the busy copy become current, while nothing else happens.
+    fn settle(&mut self) -> Result<(), String> {
+        let at = self.busy;
+        for _ in 0..100 {
+            self.log_the_watermark(at);
+            self.follow(at);
+            self.call_the_witnesses(at);
+            self.apply(at, true, Proposal::Other(Command::GiveUpDoubtfulSlots));
+            if self.copies[at].committed.state.is_current() {
+                return Ok(());
+            }
+        }
+        Err("the latest start never becomes current".into())
     }
 
     fn elect(&mut self, at: usize) {
@@ -258,7 +352,8 @@ impl Run {
     }
 
     fn back_up(&mut self, at: usize) {
-        let commits = self.commits(at);
+        // A disk is evidence only of what it knows to be committed.
+        let commits = self.only_disks_remember || self.commits(at);
         let disk = self.copies[at].log(commits).copy(&self.context);
         self.story.push(format!("disk {} is {}", self.disks.len(), name(disk.state.watermark())));
         self.disks.push(disk);
@@ -476,7 +571,7 @@ impl Run {
     }
 
     fn check_open_slots(&self, copy: &Running) -> Result<(), String> {
-        let Log { state, counted } = &copy.committed;
+        let Log { state, counted, met, .. } = &copy.committed;
         let is_ours = |held: &&Watermark| held.generation == state.watermark().generation;
         if !state.is_current() || self.registers.iter().flatten().filter(is_ours).count() < QUORUM {
             return Ok(());
@@ -485,7 +580,8 @@ impl Run {
             let (key, slot) = self.uploads[**upload];
             state.keys.get(&key).is_some_and(|key| !key.closings.contains_key(&slot))
         };
-        match self.acknowledged.difference(counted).find(is_open) {
+        let known = if self.only_disks_remember { met } else { &self.acknowledged };
+        match known.difference(counted).find(is_open) {
             Some(upload) => Err(format!("an open slot of {} lacks upload {upload}", name(state.watermark()))),
             None => Ok(()),
         }
@@ -518,12 +614,24 @@ impl Running {
 }
 
 impl Log {
+    fn of(state: State) -> Self {
+        Self { state, counted: Uploads::new(), lineage: vec![], met: Uploads::new() }
+    }
+
+    /// The generations of which `other` holds more than this log does.
+    fn lacks(&self, other: &Self) -> Vec<Generation> {
+        let ends = |log: &Self| [&log.lineage[..], &[log.state.watermark()]].concat();
+        let ours = ends(self);
+        let lacking = ends(other).into_iter().filter(|theirs| !ours.iter().any(|end| end.covers(*theirs)));
+        lacking.map(|end| Generation { number: end.generation.number, tag: end.generation.nonce }).collect()
+    }
+
     fn copy(&self, context: &Context) -> Self {
         let mut state = State::new(context);
         (state.catalog, state.keys) = (self.state.catalog.clone(), self.state.keys.clone());
         (state.history, state.grace) = (self.state.history.clone(), self.state.grace.clone());
         state.doubt = self.state.doubt;
-        Self { state, counted: self.counted.clone() }
+        Self { state, counted: self.counted.clone(), lineage: self.lineage.clone(), met: self.met.clone() }
     }
 
     /// Returns the upload that is saved, if any.
