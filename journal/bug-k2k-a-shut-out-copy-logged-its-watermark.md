@@ -15,5 +15,13 @@ Since [K2j's fix](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md), K2d's
 
 **Cost.** Each such entry waits for one round of calls to the witnesses. A group that reaches fewer than three logs none, and gives no receipt either.
 
-**What remains, by reading.** While two copies run, the earlier can still move its watermark at a witness that the later has not reached yet. The later copy then reports lost the slots that had begun at its start, as the threat model says that it may.
+**What remains.** While two copies run, the earlier can still move its watermark at a witness that the later has not reached yet. The later copy then reports lost the slots that had begun at its start, as the threat model says that it may.
 It cannot safely do otherwise, since that is just what the one witness that remembers would show after two others had gone back to old disks.
+
+## The attempt to break it
+
+**Run.** What remains was shown on real processes, and is [K2l](bug-k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md). In the model, a start that nothing disturbs always became current, after any history, so the new wait caused no hang there.
+
+**Read only.** While a group reaches fewer than three witnesses, its service does not resume and a takeover does not end, but it could give no receipt then anyway. An enclave's nonce can wait four seconds longer.
+K22c's window holds no more uploads than it did. It can stay open for longer: a group that reaches the ledger and not the witnesses no longer logs the watermark of its last receipts.
+The test of K2d has the same demands, with its first half moved to `shut_out_unawares`.

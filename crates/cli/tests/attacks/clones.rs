@@ -1,6 +1,13 @@
 //! Getting two answers for the price of one, from a group that was rolled back or cloned.
 
-use std::{thread, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
 
 use deployment::{Link, Service, Shape};
 use front::api::ReleaseStanding;
@@ -250,6 +257,74 @@ fn f13_a_group_that_is_shut_out_logs_no_watermark_that_the_later_copy_would_take
         group.replicas[0].wait_for("its status", |_| true)["open_ids"] == 2
     });
     assert_the_earlier_copy_costs_nothing(&operator);
+}
+
+/// The later copy takes over at three witnesses. The earlier commits an upload, for which it can give no receipt, and tells the fourth.
+#[test]
+#[should_panic(expected = "an hour that is whole was given up")]
+fn known_issue_k2l_a_group_that_is_shut_out_costs_nothing_through_a_witness_that_it_still_holds() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
+    group.kill();
+    let (copy, host) = (group.duplicate(), group.replicas[0].host());
+    let (name, fourth) = host.witnesses.last_key_value().unwrap();
+    // A way to the fourth witness, which can be shut, and which counts the answers.
+    let link = |is_open: bool| {
+        let state = Arc::new((AtomicBool::new(is_open), AtomicUsize::new(0)));
+        let (client, fourth, shared) = (Client::plain(), fourth.clone(), state.clone());
+        let server = impostor(move |method, path, body| {
+            let (client, fourth, state) = (client.clone(), fourth.clone(), shared.clone());
+            async move {
+                if state.0.load(SeqCst)
+                    && let Ok(answer) = client.call(method, &fourth, &path, body, TIMEOUT).await
+                {
+                    state.1.fetch_add(1, SeqCst);
+                    return (answer.status, answer.body);
+                }
+                (StatusCode::BAD_GATEWAY, Bytes::new())
+            }
+        });
+        (server, state)
+    };
+    let ((earlier, told), (later, asked), (shut, _)) = (link(true), link(false), link(false));
+    let dial = |replica: &Replica, address: &String| {
+        replica.edit_host(|its| {
+            its.watermark_key = host.watermark_key.clone();
+            its.witnesses.insert(name.clone(), address.clone());
+        })
+    };
+    // One replica's calls follow one another, so the last of these began after it had dealt with all that came before.
+    let await_calls = |calls: &AtomicUsize| {
+        let enough = calls.load(SeqCst) + 3;
+        until("the fourth witness to answer", || calls.load(SeqCst) >= enough);
+    };
+    dial(&group.replicas[0], &earlier.address);
+    group.start();
+    group.save(&sealed[..1]);
+    group.holds(1);
+
+    group.replicas.iter().for_each(|replica| replica.process.pause());
+    for (to, from) in copy.replicas.iter().zip(&group.replicas) {
+        to.set_disk(&from.disk());
+        dial(to, &shut.address);
+    }
+    dial(&copy.replicas[0], &later.address);
+    copy.start();
+    copy.save(&sealed[1..2]);
+
+    group.replicas.iter().for_each(|replica| replica.process.resume());
+    until("the earlier copy to commit an upload", || {
+        assert!(group.replicas[0].try_deliver(&sealed[2..]).is_err());
+        group.replicas[0].wait_for("its status", |_| true)["open_ids"] == 2
+    });
+    await_calls(&told.1);
+    group.kill();
+    asked.0.store(true, SeqCst);
+    await_calls(&asked.1);
+    // No grace lasts as long as this.
+    operator.advance_to(26);
+    let census = operator.census().map(|release| uploads(&release));
+    assert_eq!(census, Ok(once_each([1, 2])), "an hour that is whole was given up");
 }
 
 /// Pauses the group when it has saved upload 1, and returns a copy that has taken over and saved upload 2. The witnesses last told
