@@ -36,7 +36,7 @@ It found no short release.
 
 **Run.** [The model](what-a-watermark-promises.md) could not test this fix, since its witnesses always showed a loss before a disk had to. It has two more tests now.
 
-- `f13_an_upload_on_any_disk_that_a_cold_start_met_is_counted_or_its_slot_is_given_up` empties every register at each restore, and names what two real disks hold beyond the winner. It passed 3,000 seeds.
+- `f13_an_upload_on_any_disk_that_a_cold_start_met_is_counted_or_its_slot_is_given_up` empties every register at each restore, and names what two real disks hold beyond the winner. It passed 8,000 seeds.
   It fails within 300 if suspects are dismissed, if a second cold start forgets them, or if a loss in the reported generation itself is dismissed.
 - `p6_no_evidence_from_before_a_reported_rollback_costs_another_slot` shows a recovered group every older disk and watermark. It fails at its third seed if suspects are judged by number. It found [R8g](bug-r8g-a-wipe-with-an-equal-number.md).
   It leaves out a backup from before the group's first key. Such a start reports nothing, so later evidence is a first report, and can cost slots of a key that it has made since.

@@ -7,6 +7,6 @@ Evidence of that generation later cost the open hour. No number was wrong. On re
 
 **Fix.** It does so for an equal number too.
 
-**Test.** `p6_a_late_watermark_costs_nothing_more_although_a_start_on_empty_disks_has_its_number` failed before the fix, and passes with it.
+**Test.** `p6_a_late_watermark_costs_nothing_more_although_a_start_on_empty_disks_has_its_number` failed before the fix, and passes with it. So do 8,000 seeds of each of the model's tests, and 60 of the simulator.
 
 **Cost.** As with a higher number, a key that is made before that start has taken over loses the slots that have begun.
