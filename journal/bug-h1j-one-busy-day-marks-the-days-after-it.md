@@ -23,3 +23,10 @@ Any log that is marked for lacking phones has such a second fleet. So to end any
 **What to do.** After a single busy day, a job can give `fleet_since`. That is no remedy for a weekly peak, since the next peak marks the job again. `docs/jobs.md` did not say so, and now does.
 
 **Test.** `known_issue_h1j_the_days_between_a_fleets_ordinary_peaks_are_not_marked` is expected to fail. It has the same uploads as the added test above, and the opposite demand.
+
+## The second reading
+
+An independent review agrees that no fix is safe. The two tests are given the same uploads and the same job, and `hours_uneven` is a function of nothing else, so any rule gives both the same marks. In one of them the count is wrong.
+
+It also looked for evidence outside the log. A phone could say in its upload that it had been shut out. But that would come only with its next upload, after the release and its mark are final, and a phone that never gets through again says nothing.
+A front's own count of refusals misses phones that never reach it, and no reader could check it. What remains is for an engineer to declare that the peaks are harmless, as `fleet_since` does for one day. That would be the engineer's word, and not evidence.

@@ -11,3 +11,8 @@ Since [H1i](bug-h1i-a-pile-was-no-evidence.md) the day of the launch does not co
 **Test.** `a_lasting_outage_is_marked_also_in_hours_that_had_few_uploads_on_the_full_days` failed without the fix, on its first case.
 
 **Cost.** After a day that lacked over 5% of the fleet, marks can last up to 24 hours beyond the outage, also for jobs that only count check-ins.
+
+## The attempt to break it
+
+An independent review ran the model that [H1l's page](bug-h1l-a-pile-in-a-quiet-hour.md) describes. With 10,000 or more uploads an hour, a flat fleet that was steady or shrank by 0.4% a day had no mark after its first day.
+By reading, the new rule only adds marks, and only where two spans of 24 hours each lacked over 5% of the fleet. It reads no hour beyond the release's own. The judges of the fleet, of `outside/` and of `promises/` do not read these marks, so no false mark can change a verdict. Nothing was found.

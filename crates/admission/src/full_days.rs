@@ -90,7 +90,8 @@ impl FullDays {
     }
 
     /// Whether `slots` had far fewer uploads than the whole fleet makes in them, or far more, by the log's first `size`
-    /// entries. `uploads` gives a slot's number by those. None has too many until each hour's share is known.
+    /// entries. `uploads` gives a slot's number by those. Until each hour's share is known, they have too many if they have far
+    /// more than the same hours had on each of the last few days.
     pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Ordering {
         let (mut whole_fleet, mut has_shares) = (0.0, true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
@@ -114,11 +115,20 @@ impl FullDays {
             let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
             whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
         }
-        let own = sum(slots.iter().map(uploads));
+        let own = sum(slots.iter().map(&uploads));
+        let (most, chance) = if has_shares {
+            (whole_fleet, by_chance(whole_fleet as u64))
+        } else {
+            let days_ago = |days: u32| {
+                sum(slots.iter().filter_map(|it| it.0.checked_sub(24 * days)).map(|it| uploads(Slot(it))))
+            };
+            let most = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).map(days_ago).fold(0, u64::max);
+            // Chance moves both numbers.
+            (most as f64, by_chance(sum([most; 2])))
+        };
         if is_short(own, whole_fleet as u64) {
             Ordering::Less
-        } else if has_shares && own as f64 > (1.0 + EVEN_WITHIN) * whole_fleet + by_chance(whole_fleet as u64)
-        {
+        } else if (has_shares || most > 0.0) && own as f64 > (1.0 + EVEN_WITHIN) * most + chance {
             Ordering::Greater
         } else {
             Ordering::Equal

@@ -368,6 +368,21 @@ mod tests {
     }
 
     #[test]
+    fn a_pile_in_a_quiet_hour_is_marked_before_the_hours_shares_are_known() {
+        let steady: Vec<u64> =
+            (0..24 * 6).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
+        for pile in (1..5).map(|day| 24 * day + 3) {
+            // An outage takes so much of an hour that the next is like the median one.
+            let mut earlier = steady[pile.max(72) - 72..pile].to_vec();
+            earlier.sort_unstable();
+            let (mut uploads, moved) = (steady.clone(), earlier[earlier.len() / 2] - steady[pile]);
+            (uploads[pile - 1], uploads[pile]) = (steady[pile - 1] - moved, steady[pile] + moved);
+            let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+            assert_eq!(mark(Slots::starting(Slot(pile as u32), 1)), 1, "hour {pile}");
+        }
+    }
+
+    #[test]
     fn time_that_stands_still_over_midnight_does_not_enlarge_the_fleet() {
         for (first, hours, trickle) in
             [(23, 2, 0), (20, 14, 0), (24, 50, 0), (47, 30, 0), (245, 40, 0), (260, 14, 900)]
