@@ -11,8 +11,13 @@ Once the state had its old inode number, the phone believed its old meter. So it
 
 **Cost.** One more rename in each write of the state, where there is a stamp.
 
-## What is left: K4i
+## What was left: K4i
 
 GNU tar's incremental backups follow a directory through a change of its name. If one catches the draft while it is full, and the next has the finished stamp, then their restore repeats just what the SDK did.
 That attempt at a fix therefore fails here, and `known_issue_k4i_incremental_backups_that_replay_the_making_of_a_stamp_are_noticed` shows it, with backups that are made by hand. The first backup must fall within a few milliseconds, and the state must get its old inode number.
 Only the stamp's time of last change would tell that copy from the original, and to go by it would bring back [K4f](bug-k4f-a-relabel-looked-like-a-restore.md). Systems that tell a time of creation have no stamp, and are not affected.
+
+## The attempt to break it
+
+An independent review ran this fix's test with a stricter demand, and caught a full stamp under its draft's name, on which K4i rests. The claim that only the time of last change can tell a copy was mistaken: reserved space can too.
+[The fix of K4i](bug-k4i-incremental-backups-remade-a-stamp.md) replaces this stamp, and its tests.

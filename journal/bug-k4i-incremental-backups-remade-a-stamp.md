@@ -1,0 +1,21 @@
+# K4i: incremental backups could make a stamp again
+
+**How it showed.** With times of creation withheld, on ext4, one of GNU tar's incremental backups held a stamp while it was being filled, and the next held it finished. Their restore filled the directory and emptied it, as the SDK had done.
+Once the state had its old inode number, the phone believed its old meter. The backups were made by hand.
+
+**Cause.** This is the third fault of one kind, after [K4g](bug-k4g-a-backup-could-catch-a-full-stamp.md) and [K4h](bug-k4h-a-later-backup-emptied-a-full-stamp.md). A stamp got its size from files, which a backup can see and a restore can put back.
+
+**Fix.** A stamp is now an empty file, for which the SDK reserves 32 KiB with `fallocate` and `FALLOC_FL_KEEP_SIZE`. Its length is 0 at every moment, so a backup has nothing to copy, whenever it looks. The state is believed if its stamp is empty and has that space.
+A change of owner, mode or label leaves the space alone, so [K4f](bug-k4f-a-relabel-looked-like-a-restore.md) stays fixed. Where no space can be reserved, the stamp's time of last change counts, as before. The filling, the draft's name and the check for a full stamp are gone.
+
+A backup that is made of hard links can hold a file itself, which it could not do with a directory. So an old stamp's space is freed before it is removed, just as the old state is emptied.
+
+**Tests**, in `sdk`. `no_backup_can_find_anything_in_a_stamp_under_any_name` watches the folder while states are written, and failed without the fix. It replaces K4h's test, which allowed a full stamp under a draft's name, and K4g's, which filled the copy of a directory by hand.
+The known issue's test showed the bug once more before the fix. It is now `incremental_backups_that_replay_the_making_of_a_stamp_are_noticed`, with the same restore, and backups of the new stamp's two stages. `a_stamp_that_a_hard_link_has_kept_does_not_vouch_for_a_copy` is new.
+
+Such a file was also made by hand on ext4 (with blocks of 4 KiB, of 1 KiB and with inline data), XFS, btrfs and tmpfs. It was copied with `cp`, `rsync` and `tar`, also with reflinks where there are any, with `--preallocate`, as a sparse file and incrementally. No copy took more than one block.
+The original kept its space through `chmod`, `chown`, `touch` and a large extended attribute. On the disks it also did through a remount with `e2fsck -D`, `xfs_repair` or `btrfs check`.
+
+**Not run.** Nothing has been run on Android, on f2fs or under SELinux. That f2fs reserves space without changing a file's length, also in an encrypted folder, is from reading `f2fs_fallocate` in Linux.
+
+**Cost.** A stamp takes 32 KiB, where it took 12. A tool that restored reserved space beyond a file's end would not be noticed, but none of those above does. Like a snapshot of the disk, that would be K4c.
