@@ -20,3 +20,5 @@ A job that tests the column already had the caveat `older_apps`. One that groups
 An independent review tried another of the phone's columns than `model_version`, through the phones' own code. A job that grouped by it lacked the old apps and had no caveat, which is [H12h](bug-h12h-a-cohort-lacked-old-apps.md).
 
 The changed tests were read. The export's still compares the same bytes. The SDK's still refuses a row with the old version, and the new test beside it demands that the row is kept.
+
+A later review had a row's own column hold a value that only a newer model gives. The row was dropped, which is [H8c](bug-h8c-a-new-models-score-dropped-the-warning.md).

@@ -9,7 +9,7 @@ use crate::{Action, Columns, Config, Event, WARNINGS, WarningId, state::State};
 pub enum Change {
     /// Sets the columns that describe the phone.
     Describe(Columns),
-    /// Adds an event, which takes from the phone's description any column that it lacks.
+    /// Adds an event as it is. It must have the phone's columns already.
     Record(WarningId, Event),
     /// Sets what the user did about a warning. It has no effect once that warning has been sealed or dropped.
     Act(WarningId, Action),
@@ -25,9 +25,7 @@ impl Change {
     pub(crate) fn apply_to(self, state: &mut State) {
         match self {
             Self::Describe(columns) => state.columns = columns,
-            Self::Record(id, event) => {
-                state.events.push((id, Event { columns: event.columns.or(&state.columns), ..event }));
-            }
+            Self::Record(id, event) => state.events.push((id, event)),
             Self::Act(warning, action) => {
                 let named = state.events.iter_mut().rfind(|(id, it)| *id == warning && it.table == WARNINGS);
                 if let Some((_, event)) = named {

@@ -97,7 +97,9 @@ impl<S: Storage> Phone<S> {
     /// Keeps `events`, in order, with one write.
     pub fn record_events(&mut self, events: Vec<Event>) -> Result<Vec<WarningId>, StorageError> {
         let ids: Vec<_> = events.iter().map(|_| WarningId::random()).collect();
-        self.apply(ids.iter().zip(events).map(|(id, event)| Change::Record(*id, event)).collect())?;
+        let described =
+            events.into_iter().map(|event| Event { columns: event.columns.or(&self.state.columns), ..event });
+        self.apply(ids.iter().zip(described).map(|(id, event)| Change::Record(*id, event)).collect())?;
         Ok(ids)
     }
 

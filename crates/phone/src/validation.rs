@@ -54,23 +54,24 @@ impl Schema {
         check(self.columns(table).filter(|column| !column.is_built_in()), given, Some(description))
     }
 
-    /// As [`check_event`](Self::check_event), but the row goes without those of the phone's columns for which neither
-    /// `given` nor `description` has a value that is allowed. The phone's row in `check_ins` lacks them too.
+    /// As [`check_event`](Self::check_event), but the row goes without whatever the schema does not allow, since a count of
+    /// rows is right only if it has them all. `None` if there is no such table.
     pub fn allowed_event(
         &self,
         table: &str,
         given: &[(String, Value)],
         description: &Columns,
-    ) -> Result<Columns, ColumnError> {
-        self.table(table).ok_or_else(|| ColumnError::Table(table.into()))?;
-        let own = self.allowed_description(given);
-        let is_unknown = |column: &&Column| {
-            column.of == Subject::Phone && own.get(&column.name).or(description.get(&column.name)).is_none()
-        };
-        let mut given = given.to_vec();
-        given.retain(|(name, _)| !self.columns(table).filter(is_unknown).any(|column| column.name == *name));
-        let declared = self.columns(table).filter(|column| !column.is_built_in() && !is_unknown(column));
-        check(declared, &given, Some(description))
+    ) -> Option<Columns> {
+        self.table(table)?;
+        let declared = self.columns(table).filter(|column| !column.is_built_in());
+        Some(declared.fold(Columns::default(), |row, column| {
+            let own = given.iter().find_map(|(name, value)| (*name == column.name).then_some(value));
+            match (&column.values, own.or(description.get(&column.name))) {
+                (Values::Domains, Some(Value::Name(link))) => row.domain(&column.name, link),
+                (values, Some(value)) if allows(values, value) => row.with(&column.name, value.clone()),
+                _ => row,
+            }
+        }))
     }
 }
 

@@ -24,8 +24,8 @@ pub struct RecordingError {
 /// What became of a row that could not be recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, uniffi::Enum)]
 pub enum RecordingErrorKind {
-    /// The schema does not allow the row, so it was dropped, or else kept without the columns that the phone's description
-    /// lacks. This is a mistake in the app, or the app is too old for its model.
+    /// The schema does not allow the row, so it was kept without its wrong columns, or dropped if there is no such
+    /// table. This is a mistake in the app, or the app is too old for its model.
     Refused,
     /// Too many rows were waiting for the disk, so it was dropped.
     QueueFull,

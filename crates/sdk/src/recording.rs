@@ -62,8 +62,7 @@ impl Tally {
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
-    /// A row that the schema does not allow is counted among the recording errors. It is dropped, unless all that it lacks
-    /// is what the phone's description lacks.
+    /// A row that the schema does not allow is counted among the recording errors. It is kept without its wrong columns.
     pub fn record_warning(&self, columns: HashMap<String, Value>) -> u64 {
         self.record(WARNINGS, columns).0
     }
@@ -137,9 +136,8 @@ impl Tally {
         };
         self.enqueue(&format!("a row of {table}"), |description| {
             let checked = self.schema.check_event(table, &given, description).map(change);
-            // A phone that is not fully described still checks in, and must not pass for one that saw nothing.
-            checked
-                .map_err(|why| (why, self.schema.allowed_event(table, &given, description).ok().map(change)))
+            // The phone still checks in, and must not pass for one that saw nothing.
+            checked.map_err(|why| (why, self.schema.allowed_event(table, &given, description).map(change)))
         });
         id
     }

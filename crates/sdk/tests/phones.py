@@ -169,10 +169,19 @@ class Phones(unittest.TestCase):
             (tally.record_warning, WARNING, {"sender": 0}, "one of the names stranger, group"),
             (tally.record_warning, WARNING, {"link_category": None}, "link_category is missing"),
         ]:
-            tally.describe(columns(PHONE))
+            tally.describe(columns(PHONE | {"region": "BR"}))
             refuses(call, row | mistake, words)
+        # Each row is kept without its wrong column, and the errors go with the process.
+        del tally, call
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        whole = PHONE | WARNING | {"region": "BR"}
+        lacking = [{}, {"model_version": None}, {"model_version": None}, {"sender": None}, {"link_category": None}]
+        rows = tally.test_rows("warnings")
+        self.assertEqual([row.columns for row in rows], [columns(WARNING)] + [columns(whole | it) for it in lacking])
+        self.assertEqual({row.action for row in rows}, {None})
         self.assertEqual(check_in(tally).code, "saved")
-        self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
+        counts = {job.name: job.counts for job in tally.history()[0].jobs}
+        self.assertEqual(counts, {"modest": ["model_version 2, region BR: warnings 2, reported 0"], "greedy": []})
 
         lenient = SCHEMA.replace('name = "sender"', 'name = "sender"\noptional = true')
         tally = Tally(tempfile.mkdtemp(), DEPLOYMENT, lenient, Meddler())

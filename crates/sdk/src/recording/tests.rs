@@ -17,6 +17,8 @@ use super::*;
 use crate::{Deployment, Https, HttpsError, Request, Response, deployment_files, queue::MAX_QUEUED};
 
 const SCANS: &str = "links_scanned";
+/// What [`scores`] gives for a warning that has none.
+const NO_SCORE: i64 = -1;
 
 /// Calls a function for each request, and never answers.
 struct Unreachable(Box<dyn Fn() + Send + Sync>);
@@ -107,8 +109,11 @@ fn warn(tally: &Tally, score: i64) -> u64 {
 }
 
 fn scores(tally: &Tally) -> Vec<i64> {
-    let score =
-        |row: Row| if let Value::Integer { integer } = row.columns["score"] { integer } else { panic!() };
+    let score = |row: Row| match row.columns.get("score") {
+        Some(Value::Integer { integer }) => *integer,
+        Some(other) => panic!("{other:?}"),
+        None => NO_SCORE,
+    };
     tally.test_rows(WARNINGS.into()).unwrap().into_iter().map(score).collect()
 }
 
@@ -268,7 +273,7 @@ fn a_refused_row_is_counted_and_fails_the_apps_test() {
     (0..500).for_each(|number| tally.record_event(format!("table_{number}"), HashMap::new()));
     assert!(errors(&tally).len() < 200 && errors(&tally).iter().map(|(_, count)| count).sum::<u64>() == 502);
     drop(tally);
-    assert_eq!(scores(&handset.open()), [5]);
+    assert_eq!(scores(&handset.open()), [NO_SCORE, NO_SCORE, 5]);
 }
 
 #[test]
@@ -479,17 +484,45 @@ fn a_phone_that_the_schema_cannot_describe_keeps_its_rows_without_the_unknown_co
     tally.record_warning(columns("model_version=17 link_category=download sender=group score=7"));
     // The row's own column is wrong.
     warn(&tally, 99);
-    // This one would be given the description's version.
+    // This one must not be given the description's version.
     describe(&tally, "PT");
     tally.record_warning(columns("model_version=17 link_category=download sender=group score=8"));
     assert_eq!(errors(&tally).iter().map(|it| it.1).sum::<u64>(), 6);
     drop(tally);
 
     let tally = handset.open();
-    assert_eq!(scores(&tally), [5, 6, 7]);
+    assert_eq!(scores(&tally), [5, 6, 7, NO_SCORE, 8]);
     let rows = tally.test_rows(WARNINGS.into()).unwrap();
     assert!(rows.iter().all(|row| !row.columns.contains_key("model_version")));
     assert_eq!(rows[2].columns["region"], Value::Name { name: "BR".into() });
+}
+
+/// A newer model may give a score that an old app's schema lacks. A plain count has no caveat, so it must have the row.
+#[test]
+fn a_row_is_kept_without_the_columns_that_the_schema_does_not_allow() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    let phone = "app_version=6 platform=ios language=pt region=PT link_category=download";
+    let cases = [
+        ("sender=group score=10", "model_version=2 sender=group"),
+        ("sender=robot score=7", "model_version=2 score=7"),
+        ("sender=group", "model_version=2 sender=group"),
+        ("sender=group score=7 colour=red action=blocked", "model_version=2 sender=group score=7"),
+        // It must not be given the description's version.
+        ("sender=group score=7 model_version=17", "sender=group score=7"),
+    ];
+    let record = |given| tally.record_warning(columns(&format!("link_category=download {given}")));
+    tally.record_action(cases.map(|(given, _)| record(given))[0], Action::Trusted);
+    assert_eq!(errors(&tally), [(RecordingErrorKind::Refused, 1); 5]);
+    drop(tally);
+
+    let rows = handset.open().test_rows(WARNINGS.into()).unwrap();
+    assert_eq!(rows.len(), cases.len(), "a count of warnings would be short");
+    for (row, (given, kept)) in rows.iter().zip(cases) {
+        assert_eq!(row.columns, columns(&format!("{phone} {kept}")), "{given}");
+    }
+    assert_eq!((rows[0].action, rows[3].action), (Some(Action::Trusted), None));
 }
 
 #[test]
