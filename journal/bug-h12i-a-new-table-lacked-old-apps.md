@@ -11,3 +11,10 @@ But as in [H12h](bug-h12h-a-cohort-lacked-old-apps.md), the thing happens whethe
 `an_engineer_reads_rates_subtotals_percentiles_and_domains` demanded no caveat of its job on `scam_reports`. It now demands the caveat there, and none of a new job that only counts check-ins.
 
 **Cost.** Every job on a declared table has the caveat, even if the schema has never grown.
+
+## The attempt to break it
+
+An independent review asked what else keeps rows from a job that has no caveat. An old app dropped a warning whose score its schema lacked, which is [H8c](bug-h8c-a-new-models-score-dropped-the-warning.md).
+By reading, a phone has no other reason in its schema to skip such a job, since every schema has `warnings`, `check_ins`, `hours_ago` and `warnings_seen`.
+
+The changed test is as strict. It still demands that one export lack the caveat, and now also that this export has rows. That `hours_ago` alone brings no caveat is still demanded by `a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count`.
