@@ -18,3 +18,4 @@ An independent review asked what else keeps rows from a job that has no caveat. 
 By reading, a phone has no other reason in its schema to skip such a job, since every schema has `warnings`, `check_ins`, `hours_ago` and `warnings_seen`.
 
 The changed test is as strict. It still demands that one export lack the caveat, and now also that this export has rows. That `hours_ago` alone brings no caveat is still demanded by `a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count`.
+That test, the browser's tests of the demo's console, the test of exports in pandas and the Python phones were run, and passed.

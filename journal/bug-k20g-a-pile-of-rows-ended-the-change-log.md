@@ -12,3 +12,9 @@ Separately, a write that failed because the app had used up its quota ended the 
 The planted bug is `piled-rows-skip-the-change-log`. On a real tmpfs that was full, 300 rows that had piled up were all kept. With 5,000 the log filled up, and `flush` threw.
 
 **Cost.** On a full disk, each such block costs one failed write of the state, which is counted among the recording errors.
+
+## The attempt to break it
+
+An independent review applied the planted bug, and the test that it names failed for lack of room, as it should. Without the patch that test passes.
+
+By reading, the rows that do not fit go back ahead of later ones, and a row is never written twice, since a failed write makes none of its changes. Each round uses up a block, so the loop ends. The writer and `flush` look for a pause before each block. Nothing was found.

@@ -11,7 +11,7 @@ A change of owner, mode or label leaves the space alone, so [K4f](bug-k4f-a-rela
 A backup that is made of hard links can hold a file itself, which it could not do with a directory. So an old stamp's space is freed before it is removed, just as the old state is emptied.
 
 **Tests**, in `sdk`. `no_backup_can_find_anything_in_a_stamp_under_any_name` watches the folder while states are written, and failed without the fix. It replaces K4h's test, which allowed a full stamp under a draft's name, and K4g's, which filled the copy of a directory by hand.
-The known issue's test showed the bug once more before the fix. It is now `incremental_backups_that_replay_the_making_of_a_stamp_are_noticed`, with the same restore, and backups of the new stamp's two stages. `a_stamp_that_a_hard_link_has_kept_does_not_vouch_for_a_copy` is new.
+The known issue's test showed the bug once more before the fix. It is now `incremental_backups_that_replay_the_making_of_a_stamp_are_noticed`, with the same restore, and backups of the new stamp's two stages. `a_stamp_that_a_hard_link_has_kept_does_not_vouch_for_a_copy` is new, and fails if the space is not freed.
 
 Such a file was also made by hand on ext4 (with blocks of 4 KiB, of 1 KiB and with inline data), XFS, btrfs and tmpfs. It was copied with `cp`, `rsync` and `tar`, also with reflinks where there are any, with `--preallocate`, as a sparse file and incrementally. No copy took more than one block.
 The original kept its space through `chmod`, `chown`, `touch` and a large extended attribute. On the disks it also did through a remount with `e2fsck -D`, `xfs_repair` or `btrfs check`.
