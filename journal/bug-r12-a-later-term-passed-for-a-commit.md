@@ -19,5 +19,15 @@ It decides whether a loss is reported, whether a disk is set aside, and whether 
 - `a_report_names_exactly_the_entries_of_its_log_whether_or_not_they_are_applied` uses a real store.
 - `every_log_can_tell_which_of_the_commits_it_holds` compares every log of 1,000 walks with every commit. It demands that the case arises, which it did 121 times.
 
-**Cost.** The lineage grows by some 30 bytes with each election, where it grew only with each cold start. It is never shortened, and is in every checkpoint and every answer to a poll.
+**Cost.** The lineage grows by some 30 bytes with each election, where it grew only with each cold start. Until [R12b](bug-r12b-reports-grew-with-every-election.md) it was never shortened. It is in every checkpoint and every answer to a poll.
 A message holds 34 MB, which is about a million elections. The format of a generation's first entry changes.
+
+## The attempt to break it
+It found no false loss, and one way to stop a cold start for good, which is [R12b](bug-r12b-reports-grew-with-every-election.md).
+
+**Read.** A lineage changes together with the last applied entry, and a checkpoint carries both. So a purge, a crash or a checkpoint from the leader cannot part them. The unapplied entries are added afresh for each report, so a truncation leaves nothing behind.
+A poll can fall between the purge for a leader's checkpoint and its installation, and then lacks some leaders. But a plan is made only from the reports after the promises, and a promise first installs that checkpoint.
+A leader answers a join after it has applied the admission, and so with the ends of all earlier generations.
+
+**The tests and models that changed** are as strict, by reading. Both models now build the lineage with the replica's own `note`, and their properties are the same. The walks' new test checks `holds` against the true chain of entries.
+R8d's changes compare the highest named generation where they compared the only one, or demand the whole set. R8f only removes an excuse from the walks.

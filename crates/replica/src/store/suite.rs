@@ -9,8 +9,8 @@ use tempfile::TempDir;
 
 use super::{RaftLog, RaftMachine, Site, Store};
 use crate::disk::folder::Folder;
-use crate::ids::NodeId;
-use crate::raft::{Entry, LeaderId, LogId, Term, Types, Vote, position};
+use crate::ids::{Generation, NodeId};
+use crate::raft::{Action, Entry, LeaderId, LogId, Term, Types, Vote, position};
 use crate::{Part, StateMachine};
 
 impl From<u64> for NodeId {
@@ -90,4 +90,34 @@ async fn a_report_names_exactly_the_entries_of_its_log_whether_or_not_they_are_a
         assert!(log.iter().all(|id| history.holds(position(*id))));
         assert!(!others.iter().any(|id| history.holds(position(*id))));
     }
+}
+
+/// Generation 1 has 5,000 leaders that each take a command, and then 100 that commit nothing. Generation 2 inherits them all.
+#[tokio::test]
+async fn a_report_does_not_grow_with_elections_and_still_tells_which_commits_its_log_holds() {
+    let (_root, _, RaftMachine { store, me }) = Fresh.build().await.unwrap();
+    let id = |generation, number, index| {
+        let term = Term { generation: Generation { number: generation, tag: 0 }, number };
+        LogId::new(LeaderId { term, node_id: me }, index)
+    };
+    let mut log = Vec::new();
+    for (generation, terms, has_commands) in [(1, 0..5000, true), (1, 5000..5100, false), (2, 0..5000, true)]
+    {
+        for term in terms {
+            let command = has_commands.then_some(EntryPayload::Normal(Action::Command(Bytes::new())));
+            for payload in [EntryPayload::Blank].into_iter().chain(command) {
+                log.push(Entry { log_id: id(generation, term, log.len() as u64), payload });
+            }
+        }
+    }
+    store.log.append(me, log.clone()).await.unwrap();
+    log.iter().for_each(|entry| _ = store.apply(Some(me), entry.clone()).unwrap());
+
+    let history = store.report().history();
+    assert!(history.0.len() < 150, "it names {} leaders", history.0.len());
+    assert!(log.iter().all(|entry| history.holds(position(entry.log_id))));
+    // The last to take a command, or any later leader, may have written more, which a leader that this log lacks then committed.
+    assert!(!(4999..5101).any(|term| history.holds(position(id(1, term, 20_000)))));
+    assert!(![id(0, 1, 1), id(3, 0, 1)].iter().any(|id| history.holds(position(*id))));
+    assert_eq!(store.progress.borrow().ordinal(), 2);
 }
