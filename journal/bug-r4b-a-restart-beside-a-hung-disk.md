@@ -102,3 +102,5 @@ The record was also ideal: it always answered, at once, and never forgot. The wi
 
 It was not built. That needs a register of generations at the witnesses, for the ledger as well as the aggregators, and a way for `replica` to reach it. Every restart beside a dead machine would then wait for three witnesses.
 The next step is an exhaustive search in `restart`, with four witnesses of which one forgets, and with the reads and writes as separate steps.
+
+A second reading found that this section claims no more than its table shows. The copy of the walks was not kept, so the figures were not reproduced.

@@ -353,3 +353,35 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         }
     }
 }
+
+/// The one disk that is left alone is the most advanced, and is passed over because it lacks what the other two have committed.
+#[tokio::test]
+#[ignore = "known issue R8g"]
+#[should_panic(expected = "its loss was not reported")]
+async fn known_issue_r8g_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits() {
+    let group = Group::running(3, RARELY).await;
+    let run = async || {
+        group.start_all().await;
+        // A disk records what is committed only with a later write.
+        for machine in [0, 1, 2, 0, 1, 2] {
+            group.write(0, 1).await;
+            group.read(machine, |_| ()).await;
+        }
+        group.until_voters(&[0, 1, 2]).await;
+        let (generation, _) = group.read(2, |it| it.cold_starts.last().unwrap().clone()).await;
+        group.kill_all().await;
+        generation
+    };
+    group.kill_all().await;
+    let early = [0, 1, 2].map(|machine| group.back_up(machine));
+    run().await;
+    let abandoned = [0, 1].map(|machine| group.back_up(machine));
+    early.iter().enumerate().for_each(|(machine, backup)| group.restore(machine, backup));
+    let recovery = run().await;
+
+    abandoned.iter().enumerate().for_each(|(machine, backup)| group.restore(machine, backup));
+    group.start_all().await;
+    let losses = group.read(0, |it| it.losses()).await;
+    let names_it = |loss: &Loss| matches!(loss, Loss::Of(lost) if lost.contains(&recovery));
+    assert!(losses.iter().flatten().any(names_it), "its loss was not reported: {losses:?}");
+}
