@@ -14,7 +14,7 @@ use rustls::ServerConfig;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
-    task::JoinHandle,
+    task::{JoinHandle, yield_now},
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -171,6 +171,11 @@ fn watch<S: Handler>(
         let (answer, activity) = (service.call(request), activity.clone());
         async move {
             let answer = answer.await.map_err(Into::into);
+            // Hyper ends a connection on which an unwanted body is still to come. If it finds that out before it has the
+            // answer, it says so there, and the client sends its next request on another.
+            if activity.was_left_unread() {
+                yield_now().await;
+            }
             activity.input().clear();
             activity.begin(Turn::Idle);
             answer

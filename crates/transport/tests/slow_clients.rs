@@ -153,3 +153,19 @@ async fn a_flood_sheds_its_own_connections_and_spares_newcomers_and_calls_in_han
         tokio::join!(client.call(Method::GET, &address, "/hold", Bytes::new(), PATIENT), flood);
     assert!(oldest.unwrap().ok().is_ok());
 }
+
+/// A client that was not told would send its next request on a connection that is closing.
+#[tokio::test]
+async fn an_answer_that_comes_before_the_body_says_that_the_connection_ends() {
+    let address = start(Router::new().route("/echo", post(async || ())), LAX).await;
+    let mut answer = String::new();
+    timeout(PATIENT, say(&address, NO_BODY).await.read_to_string(&mut answer)).await.unwrap().unwrap();
+    assert!(answer.contains("connection: close"), "{answer}");
+
+    // An unread body that has all come costs nobody their connection.
+    let whole = "POST /echo HTTP/1.1\r\ncontent-length: 1\r\n\r\nx";
+    let mut socket = say(&address, &format!("{whole}POST /echo HTTP/1.1\r\nconnection: close\r\n\r\n")).await;
+    let mut answers = String::new();
+    timeout(PATIENT, socket.read_to_string(&mut answers)).await.unwrap().unwrap();
+    assert_eq!(answers.matches("HTTP/1.1 200").count(), 2, "{answers}");
+}
