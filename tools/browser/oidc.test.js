@@ -3,6 +3,9 @@
 
 import assert from "node:assert/strict";
 import { createPublicKey } from "node:crypto";
+import { once } from "node:events";
+import { Agent, request } from "node:https";
+import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 
 import { SignJWT, UnsecuredJWT, importJWK } from "jose";
@@ -33,6 +36,24 @@ const call = (token, path, body) =>
 async function outcome(token, path = "jobs", body = undefined) {
   const answer = await call(token, path, body);
   return answer.ok ? "ok" : (await answer.json()).code;
+}
+
+/**
+ * Sends `body` 20 times on one connection, and gives the code of each answer. With `fetch`, 100 callers would open 200
+ * connections, and a thread that falls behind with 192 closes new ones unanswered.
+ */
+async function stranger(path, body) {
+  const [agent, codes] = [new Agent({ keepAlive: true, maxSockets: 1 }), []];
+  const options = { method: "POST", headers: { Authorization: "Bearer none" }, agent };
+  try {
+    while (codes.length < 20) {
+      const [answer] = await once(request(`${origin}/api/${path}`, options).end(JSON.stringify(body)), "response");
+      codes.push((await json(answer)).code);
+    }
+    return codes;
+  } finally {
+    agent.destroy();
+  }
 }
 
 /** An access token for a script, which the provider makes for `resource`. */
@@ -74,14 +95,11 @@ withProvider("an engineer signs in, and owns the job that she creates", async (p
 withProvider("strangers with thousands of made-up codes get no place ahead of a person", async (page) => {
   const before = provider.tokenRequests();
   const madeUp = { code: "made-up", code_verifier: "v".repeat(43), redirect_uri: `${origin}/` };
-  async function stranger() {
-    for (let sent = 0; sent < 20; sent += 1) await outcome("none", "sign-in/token", madeUp);
-  }
-  const strangers = Promise.all(Array.from({ length: 100 }, stranger));
-  await signInAs(page, "ravi");
-  await see(page, "Sign out ravi@example.com");
-  await strangers;
+  const strangers = Promise.all(Array.from({ length: 100 }, () => stranger("sign-in/token", madeUp)));
+  const person = signInAs(page, "ravi").then(() => see(page, "Sign out ravi@example.com"));
+  const [codes] = await Promise.all([strangers, person]);
   assert.equal(provider.tokenRequests() - before, 1, "the provider was asked about the strangers' codes");
+  assert.deepEqual(codes.flat(), Array(2000).fill("no_such_path"));
 });
 
 withProvider("someone in no group with a role is told so", async (page) => {
