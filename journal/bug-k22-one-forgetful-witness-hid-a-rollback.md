@@ -57,3 +57,7 @@ But the test's phones came back within the two seconds for which a group waits b
 The phones now wait four seconds, as in the test's kin, and with that threshold it fails.
 
 The longer threshold also let one stall in the middle hide the whole outage. That was a fault of the system, [V6c](bug-v6c-a-stall-ended-a-spell-of-refusals.md), and the test now has such a stall.
+
+A second reader checked that change, by reading alone. It keeps every demand, the threshold and the length of the outage, and adds a stall and a wait that both make the test harder to pass.
+A slow machine only lengthens that wait, and the front's pause is far shorter than the timeouts of an upload. Two narrow ways to fail on a busy machine remain, and neither was seen.
+The group must note its first refusal within about five seconds of the witnesses' end, as before. And if the leader sees late commits at two looks during the pause and a third just after it, they can add up to two seconds of service and end the spell.

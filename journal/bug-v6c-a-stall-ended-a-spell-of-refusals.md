@@ -12,3 +12,19 @@ So a group whose fronts stalled once a minute could refuse every phone for hours
 The second could not have seen this until [it was mended](bug-k22-one-forgetful-witness-hid-a-rollback.md#the-test-did-not-see-whether-the-slot-waited).
 
 **Cost.** Two short spells with only silence between them are now one, which can lengthen a slot's grace. A leader that learns of service only from its followers' commits needs three looks at them to end a spell.
+
+## The attempt to break it
+Someone who did not write the fix attacked it, found no fault, and changed no code.
+
+**Run.** The front was kept from the leader, two witnesses were down for 20 s at a group to which 10 s are an outage, and the clock moved on three hours. Such a leader hears no refusal, and could take its followers' commits for service.
+A late upload was still saved, in one run without a restart of the front and in one with it. The likely reason is that a leader which cannot reach the witnesses passes the lead on, but the logs were not read to confirm that.
+
+**Only read.** Whether a spell can fail to end:
+- Fronts remind four times a second, with or without uploads. So in a healthy or idle group a spell ends about two seconds after its last refusal, as before, and rare refusals do not join up.
+- Followers hear the reminders too, so a new leader brings no old spell. One that no front reaches needs three looks at commits, as the cost says.
+- A front that keeps naming an unknown offer keeps a spell going beside a healthy front. That is [V6](bug-v6-grace-ran-while-uploads-were-refused.md)'s cost, and is no worse now. A slot is due after 24 hours in any case.
+
+Whether an outage can still count as grace. These limits are older than the fix:
+- A silence before the first refusal or after the last is not added to the spell. So a silence, a spell and a silence, each just under the threshold, go unnoticed: nearly three minutes in a real deployment.
+- A replica that restarts forgets its spell. If it then leads, up to one threshold of refusals counts as service.
+- A healthy front's reminders end a spell while the only front that names an unknown offer stalls.
