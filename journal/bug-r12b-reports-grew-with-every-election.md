@@ -15,7 +15,7 @@ So a log with a command holds all that its generation had committed before that 
 Shortening can only turn an answer of `holds` from no to yes, so it cannot cause a false loss or set a good disk aside. It does not change `reaches` or the first start, so who wins and who is awaited are the same.
 
 **Test.** `a_report_does_not_grow_with_elections_and_still_tells_which_commits_its_log_holds` gives a real store 10,100 leaders. It failed without the shortening, and passes with it. The models have no commands, and so never shorten a lineage.
-The tests of `replica` and `model`, and 64 seeds of the simulator, passed in a build that also had [the attempt at R8g](bug-r8g-a-passed-over-disk-showed-no-loss.md).
+The tests of `replica` and `model`, and 64 seeds of the simulator, passed in a build that also had [the attempt at R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md).
 
 **Cost.** No format changes. The lineage still grows with each cold start, as it did before R12, now by up to 17 positions and one for each leader after the generation's last command.
 

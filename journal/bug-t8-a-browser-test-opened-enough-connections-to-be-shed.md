@@ -29,3 +29,6 @@ A client that believes such an answer loses its next request. We never saw this 
 **Test.** `an_answer_that_comes_before_the_body_says_that_the_connection_ends`, in `crates/transport/tests/slow_clients.rs`, failed without the fix and passes with it. It also checks that an unread body which has all come keeps its connection.
 
 **Cost.** One more turn of the task for each answer, on an HTTP/1.1 connection that has had a body left unread. We did not measure it.
+
+## A second reading
+Someone who did not write the new test read it. It demands all that the old one did, and also that every one of the 2,000 requests is answered. Neither version forces the strangers to overlap the sign-in, and the count of the provider's requests does not depend on that.

@@ -1,4 +1,4 @@
-# R8g: a disk that a cold start passes over gives no evidence of a loss
+# R8h: a disk that a cold start passes over gives no evidence of a loss
 
 This bug is open.
 
@@ -16,4 +16,4 @@ A disk with another first start gives no evidence either ([R8c](bug-r8c-a-wipe-w
 But `a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count` failed, because the group reported the loss and no longer held its two uploads. It demands that just such a disk cost nothing, for the reason that [R8b](bug-r8b-the-test-of-two-clones-raced.md) gives.
 So the change was undone. It may well be right, since that clone did acknowledge an upload which the release lacks. That test would then have to demand a reported loss, as its sibling does.
 
-**Test.** `known_issue_r8g_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits`, in `replica`'s `group`, is expected to fail.
+**Test.** `known_issue_r8h_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits`, in `replica`'s `group`, is expected to fail.
