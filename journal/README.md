@@ -188,12 +188,14 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1j: one busy day marks the ordinary days after it](bug-h1j-one-busy-day-marks-the-days-after-it.md)
 - [H1k: a lasting outage was not marked in hours whose share was too low](bug-h1k-an-outage-lowered-its-own-hours-shares.md)
 - [H1l: a pile in a quiet hour had no mark](bug-h1l-a-pile-in-a-quiet-hour.md)
+- [H1m: in a deployment's first days, a pile in a quiet hour had no mark](bug-h1m-a-pile-in-a-young-deployment.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
 - [H6: a weekly rate's interval was too narrow](bug-h6-weekly-intervals-too-narrow.md)
 - [H8: a new model's warnings were counted under the old model's version](bug-h8-a-new-model-under-the-old-version.md)
 - [H8b: a phone that could not name its model passed for one that saw nothing](bug-h8b-a-phone-that-recorded-nothing.md)
+- [H8c: a value that an old app's schema lacked dropped the whole warning](bug-h8c-a-new-models-score-dropped-the-warning.md)
 - [H9, K12: a stale view fitted two budgets into 26 days](bug-h9-a-stale-view-ages-charges-early.md)
 - [H10: a damaged file stopped the SDK, and a missing one reset its protection](bug-h10-a-damaged-or-missing-file.md)
 - [H11: a slow server held a check-in without end](bug-h11-a-slow-server-held-a-check-in.md)
@@ -234,6 +236,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K2i: a group could hold a key without the uploads that another history had saved under it](bug-k2i-a-key-came-back-without-its-counts.md)
 - [K2j: a key could be called unused without the watermark moving](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md)
 - [K2k: a copy that was shut out logged a watermark, and the later copy took it for a rollback](bug-k2k-a-shut-out-copy-logged-its-watermark.md)
+- [K2l: a copy that is shut out can cost the later copy an hour, through the fourth witness](bug-k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md)
 - [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
 - [K3b: a host that swapped two states had today's counts given to a retired chip](bug-k3b-a-swapped-state-gave-a-partial.md)
 - [K3c: after 45 days, a restart needed the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md)
@@ -246,6 +249,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K4f: without times of creation, a change of owner, mode or label looked like a restore](bug-k4f-a-relabel-looked-like-a-restore.md)
 - [K4g: a backup that caught a stamp while it was full was believed](bug-k4g-a-backup-could-catch-a-full-stamp.md)
 - [K4h: a later backup emptied the copy of a full stamp](bug-k4h-a-later-backup-emptied-a-full-stamp.md)
+- [K4i: incremental backups could make a stamp again](bug-k4i-incremental-backups-remade-a-stamp.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
@@ -260,6 +264,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8h: two issuers that ran at once gave an account two tokens](bug-k8h-two-issuers-give-two-tokens.md)
 - [K8i: a start that was cut short could outrank the next, and stop tokens](bug-k8i-a-start-that-was-cut-short-outranks-the-next.md)
 - [K8j: an issuer that died while it started left keepers refusing the one that served](bug-k8j-another-issuers-unfinished-start-stops-tokens.md)
+- [K8k: a witness's whole error went into the ledger's log file](bug-k8k-a-witness-could-fill-the-ledgers-log.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
@@ -339,6 +344,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O7n: a ledger replica that had used up its 1,024 powers said nothing of it](bug-o7n-a-replica-at-its-bound-said-nothing.md)
 - [O7o: a lost directory forgot the powers that a node had gained](bug-o7o-a-lost-directory-forgot-later-powers.md)
 - [O7p: a front with stricter endorsers called a genuine release gone for good](bug-o7p-a-genuine-release-was-called-gone.md)
+- [O7q: a power that a node gained was shown as revoked](bug-o7q-a-gained-power-was-shown-as-revoked.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -376,14 +382,20 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R8c: after a wipe and a slow clock, one old disk made the loss be reported again](bug-r8c-a-wipe-was-reported-twice.md)
 - [R8d: after a restore on a slow clock, one abandoned disk cost the open slots a second time](bug-r8d-one-old-disk-after-a-slow-restore.md)
 - [R8e: after a restore on a slow clock, one late watermark cost the open slots a second time](bug-r8e-one-old-watermark-after-a-slow-restore.md)
+- [R8f: after a wipe on a slow clock, one late watermark cost the open slots a second time](bug-r8f-one-old-watermark-after-a-slow-wipe.md)
+- [R8g: after a wipe whose generation had the number of an old one, a late watermark cost the open slots a second time](bug-r8g-a-wipe-with-an-equal-number.md)
+- [R8h: a disk that a cold start passes over gives no evidence of a loss](bug-r8h-a-passed-over-disk-showed-no-loss.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
+- [R12: a later leader's uncommitted entry passed for an earlier commit, so a loss went unreported](bug-r12-a-later-term-passed-for-a-commit.md)
+- [R12b: every report grew with each election, until no cold start could finish](bug-r12b-reports-grew-with-every-election.md)
 - [T1: after a long stall the keyring was too large to pass on](bug-t1-keyring-grew-during-a-stall.md)
 - [T3: one closed port on the leader stopped the whole group at midnight](bug-t3-one-closed-port-stopped-the-group.md)
 - [T4: a group that waited for its chips' endorsers filled its leader's disk](bug-t4-a-waiting-group-filled-its-disk.md)
 - [T5, R9: the simulator did not always repeat](bug-t5-the-simulator-did-not-repeat.md)
 - [T6: a test's backup raced the replica that it copied](bug-t6-a-tests-backup-raced-the-replica.md)
 - [T7: a test of handshakes failed whenever the server shed load](bug-t7-a-test-took-shedding-for-a-fault.md)
+- [T8: a browser test opened enough connections to be shed](bug-t8-a-browser-test-opened-enough-connections-to-be-shed.md)
 - [U1: an endorser built and signed another commit than the one that it reviewed](bug-u1-another-commit-endorsed.md)
 - [U3: the issuer's next key tied uploads to accounts](bug-u3-an-issuer-key-as-a-cookie.md)
 - [U4: a front could cut short the relay's hold on an offer](bug-u4-the-hold-on-an-offer.md)
@@ -393,6 +405,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U5c: a front could log another job than an engineer wrote](bug-u5c-a-front-logged-another-job.md)
 - [U5d: a front could change an engineer's job by serving a narrower schema](bug-u5d-a-narrower-schema-changed-a-job.md)
 - [U5e: two namesakes that missed the same hours got into one export](bug-u5e-namesakes-that-missed-the-same-hours.md)
+- [U5f: a namesake that was retired in mid-hour shared that hour in an export](bug-u5f-a-retired-namesake-shared-an-hour.md)
 - [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
 - [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
 - [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)
@@ -408,6 +421,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
 - [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)
+- [V6c: a front's stall made a long spell of refusals count as service](bug-v6c-a-stall-ended-a-spell-of-refusals.md)
 - [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)
