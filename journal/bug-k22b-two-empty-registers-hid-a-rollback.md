@@ -24,7 +24,7 @@ A test of two clones had hung in some runs with this fix. It did so without it t
 Two older tests stop a witness as soon as the deployment has started, and later empty another. If the first had not yet been written to, the group would now rightly wait, and the test would hang.
 So both first wait until every witness has a register. Their faults and assertions are unchanged.
 
-**By reading.** A first start never waits, even if it is interrupted, since the group has not yet held its register. With at most one register empty, any three witnesses include two that are not. Three narrow cases kept the old behaviour,
+**By reading.** A first start did not wait, even if it was interrupted, since the group had not yet held its register. With at most one register empty, any three witnesses include two that are not. Three narrow cases kept the old behaviour,
 and have since been fixed as [K22d](bug-k22d-a-backup-from-the-first-start.md), [K22e](bug-k22e-a-stranger-passed-for-a-witness.md) and [K22f](bug-k22f-an-old-watermark-refilled-a-register.md):
 
 - The backup is from the moments before the group first took over its register.

@@ -14,7 +14,13 @@ The parts have `an_empty_register_refuses_a_write_that_names_a_watermark_to_repl
 
 **Cost.** The witnesses' protocol gains one refusal. A process's first write to each witness waits for one round trip to its leader, and a group without a quorum refills no witness.
 
-**What remains, by reading.** A second running copy of the group has a quorum of its own, and a write can be held up after the replica has caught up. Either can still put an old watermark in an empty register.
-That witness then counts as one with an old disk, so it takes two such faults, which is [K22c](bug-k22c-no-witness-remembers.md).
+**What it left.** A second running copy of the group has a quorum of its own, and a write can be held up after the replica has caught up. Either could still put an old watermark in an empty register, which is [K22g](bug-k22g-a-late-write-refilled-a-register.md).
 
-**Other runs.** With this fix, K22d's and K22e's, the tests of F13 in `accidents` and `attacks` passed, as did 60 new seeds of the simulator's deployment, half with `lost-majority`. This page's planted bug has not been run.
+**Other runs.** With this fix, K22d's and K22e's, the tests of F13 in `accidents` and `attacks` passed, as did 60 new seeds of the simulator's deployment, half with `lost-majority`.
+
+## The attempt to break it
+
+**By running.** Both cases that it left were reproduced on real processes, and are fixed as K22g. This page's test now starts the first witness too before the replica wakes, since K22g's rule alone would otherwise stop that replica. Its assertions are unchanged. The planted bug has not been run.
+
+**By reading.** The 409 is not signed, but it only makes a replica forget what it had heard and ask again. `docs/protocol.md`, `outside/` and `promises/` neither describe nor speak the witnesses' `POST /watermark`, so they need no change.
+The comment on the client's `write_watermark` still said that an empty register takes any write, and is corrected. No existing test's expectation was changed.

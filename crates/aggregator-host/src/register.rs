@@ -8,15 +8,14 @@
 //! - if a receipt's watermark got there first, the new generation has seen it, and knows whether it lacks that upload;
 //! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
 //!
-//! An empty register shows nothing, so it counts towards a takeover only once two others have been taken over, or all four have
-//! been heard. Until then the group writes [`BLANK`] there, which asks what a witness holds and hides no loss.
-//!
 //! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
 //! take the register from the other, which can then neither give a receipt nor log a close.
 //!
 //! Every replica keeps all four up to date as far as it can, which refills one that has lost its disk. But an old watermark there
-//! would pass for knowledge. So each write names what it replaces, an empty register refuses one that names anything, and a replica
-//! catches up with its group before it fills one.
+//! would pass for knowledge. So each real watermark names what it replaces, and an empty register takes only a [`blank`], which asks
+//! what a witness holds and hides no loss. Once a replica has seen a blank, it replaces that very one only after it has caught up
+//! with its group, and has heard afresh that two other witnesses hold its generation, or has heard all four. So what it writes is no
+//! older than what the witness lost, however late the write arrives.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -47,8 +46,7 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 /// In place of an address, the operator's word that this witness is not Tally's own program. Its refusals are not signed.
 const KEEPS_NONE: &str = "none";
 const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
-/// It acknowledges nothing and replaces nothing, so only an empty register takes it.
-const BLANK: Watermark = Watermark { generation: Generation { number: 0, nonce: 0 }, batches: 0 };
+const EMPTY: &str = "its register is empty, and too few of the others answer to refill it";
 
 pub(crate) struct Register {
     writer: WatermarkWriter,
@@ -66,6 +64,8 @@ pub(crate) struct Register {
 struct Heard {
     /// What it held when it last answered.
     held: Option<Watermark>,
+    /// When it first gave that answer.
+    held_since: Option<Instant>,
     /// When the call began that it last answered.
     asked_at: Option<Instant>,
     /// The generation that made that call.
@@ -140,12 +140,14 @@ impl Register {
         self.heard.borrow().iter().filter(is_ours).count() >= self.quorum
     }
 
-    /// Whether `generation` has judged what a witness of every quorum held, or else all that any witness can tell.
-    fn has_heard_enough(&self, generation: Generation) -> bool {
+    /// Whether `generation` has judged what a witness of every quorum held, or else all that any witness can tell. Only calls that
+    /// began at `since` or later count, since another copy may have taken over before then.
+    fn has_heard_enough(&self, generation: Generation, since: Option<Instant>) -> bool {
         let heard = self.heard.borrow();
-        let is_ours = |heard: &Heard| heard.held.is_some_and(|held| held.generation == generation);
+        let held = |heard: &Heard| heard.held.filter(|_| heard.asked_at >= since);
+        let is_ours = |heard: &Heard| held(heard).is_some_and(|held| held.generation == generation);
         // One that was blank for an earlier generation may have stored its receipts since.
-        let is_blank = |heard: &Heard| heard.held == Some(BLANK) && heard.asked_by == generation;
+        let is_blank = |heard: &Heard| held(heard).is_some_and(is_blank) && heard.asked_by == generation;
         heard.iter().filter(|it| is_ours(it)).count() + self.quorum > heard.len()
             || heard.iter().all(|it| is_ours(it) || is_blank(it) || it.keeps_no_register)
     }
@@ -187,21 +189,21 @@ async fn keep_at(node: &Node, witness: usize) {
 /// Returns whether the witness now holds a watermark of our generation.
 async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Result<bool, Setback> {
     let register = &node.register;
-    let held = register.heard.borrow()[witness].held;
-    let may_be_empty = held.is_none_or(|held| held == BLANK);
+    let Heard { held, held_since, .. } = register.heard.borrow()[witness];
+    let is_empty = held.is_some_and(is_blank);
     let (ours, replaces) = match wanted.zip(held) {
         Some((wanted, held)) if wanted.generation == held.generation && !held.covers(wanted) => {
             (wanted, Some(held))
         }
         _ => {
             let is_ready = node.replica.read(State::awaits_ledger) == Ok(false);
-            if is_ready && may_be_empty {
+            if is_ready && is_empty {
                 node.replica.barrier().await?;
             }
             // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
             let reading = node.replica.read(|state| {
                 let is_ours = |held: &Watermark| held.generation == state.watermark().generation;
-                let replaces = held.filter(|held| is_ours(held) || state.may_replace(*held));
+                let replaces = held.filter(|held| is_empty || is_ours(held) || state.may_replace(*held));
                 (state.awaits_ledger(), state.watermark(), replaces)
             });
             // A generation writes only once the ledger has its first watermark, which says what it came after.
@@ -214,12 +216,11 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         }
     };
     // Once our watermark is in a register that was empty, nobody can tell that the witness knew nothing.
-    let only_asks = if may_be_empty {
-        !register.has_heard_enough(ours.generation) && node.replica.read(State::must_hear_the_witnesses)?
-    } else {
-        replaces.is_none()
-    };
-    let (written, replaces) = if only_asks { (BLANK, None) } else { (ours, replaces) };
+    let must_wait = is_empty
+        && !register.has_heard_enough(ours.generation, held_since)
+        && node.replica.read(State::must_hear_the_witnesses)?;
+    let only_asks = must_wait || replaces.is_none();
+    let (written, replaces) = if only_asks { (blank(), None) } else { (ours, replaces) };
     let asked_at = Instant::now();
     let write =
         register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
@@ -230,18 +231,30 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         register.heard.send_modify(|heard| heard[witness].held = None);
         return Ok(false);
     }
-    let foreign = answer.as_ref().ok().copied().filter(|held| held.generation != ours.generation);
+    let found = answer.as_ref().ok().copied();
+    let foreign = found.filter(|held| held.generation != ours.generation && !is_blank(*held));
     let is_later =
         foreign.is_some_and(|held| node.replica.read(|state| state.comes_after(held)) == Ok(false));
+    let is_news = found != held;
+    let stays_empty =
+        must_wait && !is_news && held_since.is_some_and(|since| since.elapsed() > REFRESH_EVERY);
+    let trouble = is_later.then_some(TAKEN_OVER).or(stays_empty.then_some(EMPTY));
     register.heard.send_modify(|heard| {
         let heard = &mut heard[witness];
-        heard.trouble =
-            answer.as_ref().err().map(ToString::to_string).or(is_later.then(|| TAKEN_OVER.into()));
+        heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
+            heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }
     });
     let held = answer?;
+    if is_blank(held) {
+        if is_news {
+            // Has the others asked again at once.
+            register.wanted.send_modify(|_| {});
+        }
+        return Ok(false);
+    }
     if is_later {
         return Err(TAKEN_OVER.into());
     }
@@ -250,6 +263,18 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         node.replica.propose(Command::CheckWatermark(held)).await?;
     }
     Ok(held.generation == ours.generation && !only_asks)
+}
+
+/// It acknowledges nothing and replaces nothing, so only an empty register takes it. No two are alike, so a write that replaces
+/// one is refused by a witness that has lost its disk again.
+fn blank() -> Watermark {
+    let nonce = u64::from_le_bytes(*host::Seed::generate().bytes().first_chunk().expect("a seed is longer"));
+    Watermark { generation: Generation { number: 0, nonce }, batches: 0 }
+}
+
+/// Real generations are numbered from 1.
+fn is_blank(watermark: Watermark) -> bool {
+    watermark.generation.number == 0
 }
 
 fn sent(Watermark { generation, batches }: Watermark) -> witness::Watermark {
@@ -267,7 +292,7 @@ mod tests {
     #[test]
     fn a_witness_that_was_blank_for_an_earlier_generation_has_not_been_heard() {
         let [earlier, ours] = [1, 2].map(|number| Generation { number, nonce: 0 });
-        let blank = |asked_by| Heard { held: Some(BLANK), asked_by, ..Heard::default() };
+        let blank = |asked_by| Heard { held: Some(blank()), asked_by, ..Heard::default() };
         let register = |fourth| Register {
             writer: WatermarkKey::generate(&host::Seed::generate()).writer(0),
             witnesses: Vec::new(),
@@ -275,7 +300,8 @@ mod tests {
             wanted: watch::Sender::new(None),
             heard: watch::Sender::new(vec![blank(ours), blank(ours), blank(ours), blank(fourth)]),
         };
-        assert!(register(ours).has_heard_enough(ours));
-        assert!(!register(earlier).has_heard_enough(ours));
+        assert!(register(ours).has_heard_enough(ours, None));
+        assert!(!register(earlier).has_heard_enough(ours, None));
+        assert!(!register(ours).has_heard_enough(ours, Some(Instant::now())), "older answers do not count");
     }
 }

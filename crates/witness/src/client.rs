@@ -154,8 +154,8 @@ impl Witness {
         postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
     }
 
-    /// Asks the witness to keep `watermark`. It does so if it holds nothing, a lower one of the same generation, or exactly
-    /// `replaces`. Returns what it then holds, which is on its disk.
+    /// Asks the witness to keep `watermark`. It does so if it holds a lower one of the same generation, or exactly `replaces`.
+    /// Returns what it then holds, which is on its disk. One that holds nothing refuses with 409, unless `replaces` is `None`.
     pub async fn write_watermark(
         &self,
         writer: &WatermarkWriter,

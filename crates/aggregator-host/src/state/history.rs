@@ -117,9 +117,9 @@ impl State {
         (!self.awaits_ledger() && !self.history.has_register).then_some(self.history.now)
     }
 
-    /// Whether a witness may know of receipts that this generation has yet to judge.
+    /// Whether a witness may know of receipts that this generation lacks: those of an earlier one, or of a copy that started later.
     pub fn must_hear_the_witnesses(&self) -> bool {
-        self.history.may_have_used_register && !self.history.has_register
+        self.history.may_have_used_register
     }
 
     /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.

@@ -1,6 +1,10 @@
 //! Every disk of a group goes back to an earlier time, and only the witnesses and the ledger can tell.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use deployment::{Process, Role, Service, Survey};
@@ -8,10 +12,11 @@ use futures_util::future::join_all;
 use phone::Verdict;
 use protocol::{Closing, Entry, GroupId, Weight, decode};
 use tokio::time::{Instant, sleep};
+use transport::{Bytes, Client, Method, Problem};
 
 use crate::{
     disks::{back_up, copy, restore},
-    stage::{Stage, cut_power, eventually, hours, slot},
+    stage::{PATIENCE, Stage, cut_power, eventually, hours, slot},
     tap::Link,
 };
 
@@ -402,7 +407,8 @@ async fn f13_a_replica_that_is_behind_does_not_refill_empty_registers_with_an_ol
     stage.save_some().await;
     cut_power([leader, second]);
     forget_watermarks(&witnesses[1..3]);
-    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+    // All four answer, so nothing but its own group can tell it that it is behind.
+    witnesses[..3].iter().for_each(|witness| witness.start().unwrap());
     behind.resume();
     sleep(WATCH_FOR).await;
     behind.kill();
@@ -411,10 +417,128 @@ async fn f13_a_replica_that_is_behind_does_not_refill_empty_registers_with_an_ol
     assert_a_restore_waits_for_the_fourth_witness(&stage).await;
 }
 
+/// The same, but the writes with which the group had once refilled the two arrive again, the latest first. One gets them while its
+/// register is empty, and the other when the restored group has asked what it holds.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_late_write_does_not_refill_an_empty_register_with_an_old_watermark() {
+    let stage = Stage::start().await;
+    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
+    stage.save_some().await;
+    until_each_has_a_register(&witnesses).await;
+    let (mut moves, mut recordings) = (String::new(), Vec::new());
+    for witness in &witnesses[1..3] {
+        let (address, writes) = (witness.node().address(Service::Main), Arc::new(Mutex::new(Vec::new())));
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        moves += &format!("{address} {}\n", listener.local_addr().unwrap());
+        recordings.push(writes.clone());
+        let relay = async move |body: Bytes| {
+            writes.lock().unwrap().push(body.clone());
+            let answer = Client::plain().call(Method::POST, &address, "/watermark", body, PATIENCE).await;
+            let answer = answer.map_err(|error| Problem::unavailable("no_witness", error))?;
+            Ok::<_, Problem>((answer.status, answer.body))
+        };
+        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(relay)));
+    }
+    for process in &aggregators {
+        let folder = stage.cluster.deployment().machine(&process.node().machine);
+        fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
+    }
+    forget_watermarks(&witnesses[1..3]);
+    stage.recover().await;
+    stage.save_some().await;
+    cut_power(witnesses[..1].to_vec());
+    stage.save_some().await;
+    let late: Vec<Vec<Bytes>> = recordings.iter().map(|writes| writes.lock().unwrap().clone()).collect();
+    snapshot(&stage, "earlier");
+    save_some_unseen_by_the_ledger(&stage).await;
+    forget_watermarks(&witnesses[1..3]);
+    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+
+    let deliver = async |witness: &Process, writes: &[Bytes]| {
+        let (client, address) = (Client::plain(), witness.node().address(Service::Main));
+        for write in writes.iter().rev() {
+            eventually("the witness to answer", async || {
+                let answer =
+                    client.call(Method::POST, &address, "/watermark", write.clone(), PATIENCE).await?;
+                ensure!(!answer.status.is_server_error(), "it is starting");
+                Ok(())
+            })
+            .await;
+        }
+    };
+    deliver(witnesses[1], &late[0]).await;
+    stage.block(&aggregators, Some(witnesses[3].node().address(Service::Main)));
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Aggregator, "earlier");
+    until_each_has_a_register(&witnesses).await;
+    deliver(witnesses[2], &late[1]).await;
+    assert_it_waits_for_the_fourth_witness(&stage).await;
+}
+
+/// Two witnesses lose their disks while the group runs, and the fourth cannot say whether another copy has taken over.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_running_group_refills_two_empty_registers_only_when_it_has_heard_the_fourth_witness() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    stage.save_some().await;
+    let upload = stage.seal().await;
+    cut_power(witnesses[3..].to_vec());
+    forget_watermarks(&witnesses[1..3]);
+    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+    stage.until_waiting_for(stage.all(Role::Aggregator), "its register is empty").await;
+    assert_eq!(stage.send(&upload).await, None);
+
+    stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    // One that is emptied while another is down stops nothing.
+    cut_power(witnesses[3..].to_vec());
+    stage.save_some().await;
+    forget_watermarks(&witnesses[..1]);
+    witnesses[0].start().unwrap();
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+/// To the group, the fourth witness answers as one that is not Tally's own program. Two others have lost their disks.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_group_does_not_wait_for_a_witness_whose_address_is_none() {
+    let stage = Stage::start().await;
+    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
+    stage.save_some().await;
+    cut_power(aggregators.clone());
+    forget_watermarks(&witnesses[1..3]);
+    let stranger = transport::listen("127.0.0.1:0").await.unwrap();
+    let set_address = |address: &str| {
+        for process in &aggregators {
+            let folder = stage.cluster.deployment().machine(&process.node().machine);
+            let path = folder.path().join("aggregator-host.json");
+            let mut host: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            host["witnesses"][&witnesses[3].node().machine] = address.into();
+            fs::write(path, host.to_string()).unwrap();
+        }
+    };
+    set_address(&stranger.local_addr().unwrap().to_string());
+    tokio::spawn(transport::serve(stranger, axum::Router::new()));
+    stage.cluster.start_all().unwrap();
+    stage.until_waiting_for(aggregators.clone(), &witnesses[3].node().machine).await;
+
+    set_address("none");
+    cut_power(aggregators.clone());
+    stage.recover().await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
 /// Restores the aggregators to "earlier". They cannot reach the one witness that knows better, until their way is opened again.
 async fn assert_a_restore_waits_for_the_fourth_witness(stage: &Stage) {
     cut_power(stage.all(Role::Front));
     restore(stage, Role::Aggregator, "earlier");
+    assert_it_waits_for_the_fourth_witness(stage).await;
+}
+
+async fn assert_it_waits_for_the_fourth_witness(stage: &Stage) {
     let upload = stage.seal().await;
     eventually("the group to wait for the witnesses", async || {
         assert_eq!(stage.send(&upload).await, None, "a receipt was given");

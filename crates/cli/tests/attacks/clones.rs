@@ -1,15 +1,16 @@
 //! Getting two answers for the price of one, from a group that was rolled back or cloned.
 
 use std::{
+    fs,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use deployment::{Link, Service, Shape};
+use deployment::{Link, Role, Service, Shape};
 use front::api::ReleaseStanding;
 use protocol::{
     Entry, Hash, Verdict, encode,
@@ -325,6 +326,113 @@ fn known_issue_k2l_a_group_that_is_shut_out_costs_nothing_through_a_witness_that
     operator.advance_to(26);
     let census = operator.census().map(|release| uploads(&release));
     assert_eq!(census, Ok(once_each([1, 2])), "an hour that is whole was given up");
+}
+
+/// An accident too. The earlier copy wakes when two witnesses have lost their disks, and the later one is then restored.
+#[test]
+fn f13_a_group_that_is_shut_out_does_not_refill_empty_registers_with_its_old_watermark() {
+    let operator = Operator::start();
+    let group = operator.group();
+    group.save(&operator.uploads([1]));
+    group.holds(1);
+    group.replicas.iter().for_each(|replica| replica.process.pause());
+    let (copy, key) = (group.duplicate(), group.replicas[0].host().watermark_key);
+    copy.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
+    copy.start();
+    assert_the_earlier_copy_hides_no_rollback(&operator, group, &copy);
+}
+
+/// The earlier copy is a group's very first start, which had yet to reach any witness, and now cannot read the ledger. It sees just
+/// what a new group does while one witness is down.
+#[test]
+#[should_panic(expected = "a receipt was given")]
+fn known_issue_k22c_a_first_start_that_was_held_up_does_not_refill_empty_registers() {
+    let operator = Setup::default().prepare();
+    let others = operator.cluster.processes().iter().filter(|it| it.node().role != Role::Aggregator);
+    others.for_each(|process| process.start().unwrap());
+    let (group, is_open) = (operator.group(), Arc::new(OnceLock::new()));
+    let (first, host) = (group.duplicate(), group.replicas[0].host());
+    let link = |witness: String| {
+        let (client, is_open) = (Client::plain(), is_open.clone());
+        impostor(move |method, path, body| {
+            let (client, witness, is_open) = (client.clone(), witness.clone(), is_open.get().is_some());
+            async move {
+                let answer = if is_open {
+                    client.call(method, &witness, &path, body, TIMEOUT).await.ok()
+                } else {
+                    None
+                };
+                answer.map_or((StatusCode::BAD_GATEWAY, Bytes::new()), |answer| (answer.status, answer.body))
+            }
+        })
+    };
+    let links: Vec<_> = host.witnesses.values().cloned().map(link).collect();
+    for replica in &first.replicas {
+        replica.edit_host(|its| {
+            its.watermark_key = host.watermark_key.clone();
+            its.witnesses.values_mut().zip(&links).for_each(|(to, link)| *to = link.address.clone())
+        });
+    }
+    first.start_voting();
+    for replica in &first.replicas {
+        replica.wait_for("it to wait for the witnesses", |status| {
+            status["lacks"].as_str().is_some_and(|lacks| lacks.contains("the witnesses"))
+        });
+    }
+    first.gateway.show(Some(operator.log()));
+    first.replicas.iter().for_each(|replica| replica.process.pause());
+    group.replicas.iter().zip(&first.replicas).for_each(|(to, from)| to.set_disk(&from.disk()));
+    operator.open();
+    is_open.set(()).unwrap();
+    assert_the_earlier_copy_hides_no_rollback(&operator, &first, group);
+}
+
+/// `earlier` is paused. Three witnesses learn of an upload that `later` saves. Two of them lose their disks, and `earlier` runs for
+/// a while. Then `later` is restored to before that upload, while the third is silent.
+fn assert_the_earlier_copy_hides_no_rollback(operator: &Operator, earlier: &Group, later: &Group) {
+    const WATCH_FOR: Duration = Duration::from_secs(3);
+    let (sealed, witnesses) =
+        (operator.uploads([2, 3, 4]), operator.cluster.with_role(Role::Witness).collect::<Vec<_>>());
+    let registers = |witness: usize| witnesses[witness].data_folder().join("watermarks");
+    let has_register = |witness| {
+        let mut files = fs::read_dir(registers(witness)).into_iter().flatten().flatten();
+        files.any(|file| file.file_name().to_string_lossy().ends_with("-0"))
+    };
+    later.save(&sealed[..1]);
+    until("a register at the first witness", || has_register(0));
+    let backup = later.back_up();
+    witnesses[0].kill();
+    later.start();
+    later.save(&sealed[1..2]);
+    later.kill();
+    for witness in [1, 2] {
+        witnesses[witness].kill();
+        fs::remove_dir_all(registers(witness)).unwrap();
+    }
+    witnesses[..3].iter().for_each(|witness| witness.start().unwrap());
+    earlier.replicas.iter().for_each(|replica| replica.process.resume());
+    until("the earlier copy to reach both", || has_register(1) && has_register(2));
+    thread::sleep(WATCH_FOR);
+    earlier.kill();
+
+    later.replicas.iter().zip(&backup).for_each(|(replica, disk)| replica.set_disk(disk));
+    witnesses[3].pause();
+    later.start_voting();
+    let is_refused = || assert!(later.replicas[0].try_deliver(&sealed[2..]).is_err(), "a receipt was given");
+    until("the restored copy to wait for the witnesses", || {
+        is_refused();
+        let status = later.replicas[0].wait_for("its status", |_| true);
+        status["lacks"].as_str().is_some_and(|lacks| lacks.contains("the witnesses"))
+    });
+    let began = Instant::now();
+    while began.elapsed() < WATCH_FOR {
+        is_refused();
+        thread::sleep(Duration::from_millis(100));
+    }
+    witnesses[3].resume();
+    later.says("acknowledged uploads may have been lost");
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Err(ReleaseStanding::Lost));
 }
 
 /// Pauses the group when it has saved upload 1, and returns a copy that has taken over and saved upload 2. The witnesses last told

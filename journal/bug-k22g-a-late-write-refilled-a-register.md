@@ -1,0 +1,22 @@
+# K22g: a late write, or a copy that was shut out, refilled empty registers with an old watermark
+
+**How it showed.** On real processes, with the faults of [K22b](bug-k22b-two-empty-registers-hid-a-rollback.md), in the two ways that [K22f](bug-k22f-an-old-watermark-refilled-a-register.md) left.
+In one, writes that the group had made earlier reached the emptied witnesses late. In the other, an earlier copy of the group woke and refilled them. Each time the restored group did not wait for the fourth witness, and gave a receipt in the hour that it had left short.
+
+**Cause.** A write to an empty register was good for any empty register, at any later time. And a group that had once taken over its register refilled it without asking whether it still held it.
+
+**Fix.** There is now one rule for filling a register, at a cold start or later. A replica first writes a blank with a random nonce, and its real watermark must replace that very blank. After it has seen the blank, it catches up with its group,
+and must hear afresh that two other witnesses hold its generation, or hear all four. So the watermark covers all that the witness lost, and a copy that is shut out hears of the later one. If the disk is lost again, the write is refused. The witnesses are unchanged.
+
+**Tests.** `f13_a_late_write_does_not_refill_an_empty_register_with_an_old_watermark` in `accidents` and `f13_a_group_that_is_shut_out_does_not_refill_empty_registers_with_its_old_watermark` in `attacks` failed without the fix, and pass with it.
+The planted bugs are `late-write-refills-a-register` and `shut-out-copy-refills-a-register`, which have not been run.
+
+**Cost.** A running group that finds two registers empty gives no receipt until the fourth witness answers, as a starting one already did. It says so in `tally status`. One witness down and another emptied stop nothing, and nor do two emptied while all are up.
+`f13_a_running_group_refills_two_empty_registers_only_when_it_has_heard_the_fourth_witness` shows these. Filling a register takes one more synced write.
+
+**What remains** is part of [K22c](bug-k22c-no-witness-remembers.md), and needs two emptied witnesses, a silent one and a restored group as well.
+
+- A start that has no keys and has never held the register fills empty ones without hearing the rest, so that a new group can start while a witness is down. If it is held up at that moment while a copy of its disks runs, it can fill them late.
+  `known_issue_k22c_a_first_start_that_was_held_up_does_not_refill_empty_registers` in `attacks` shows it. It sees just what a new group does with one witness down, so no rule on those answers can help, short of letting one witness stop every new group.
+  Another design could: a start that saw its blanks before it logged its first watermark would know from the ledger that no later copy had written there. That reorders every cold start, and was not built.
+- By reading, a blank and the write that replaced it can both be recorded, and sent again in order to a witness that has lost its disk since. A delay cannot do that, since each is sent once. It takes a replay, which is no accident.
