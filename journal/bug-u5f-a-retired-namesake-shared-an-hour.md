@@ -10,3 +10,10 @@
 `a_namesake_that_took_a_retired_jobs_place_is_exported_with_it` shows that an honest replacement is still exported. The tests of U5b and U5e are unchanged.
 
 **Cost.** Two namesakes that were offered together are refused even if one was retired before those hours began. Each can still be exported by its id.
+
+## The attempt to break it
+
+A renewal that raced a replacement was logged beside it, which would have an honest export refused. That is [U5g](bug-u5g-a-renewal-raced-a-successor.md), which was run and is fixed. The tests of this page, U5b and U5e were run again.
+
+The rest was by reading. In the other order the front's job is refused, since the count of jobs has changed. Terms of one job share no hour, so they are never compared, even if one day's offer names both.
+A front admits a namesake for the same hours only once the other is retired, and a term is resumed only after its successor is, so no offer names both. The new rule refuses all that the old one did, since an hour that neither job missed has an offer with both.

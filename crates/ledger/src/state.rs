@@ -86,8 +86,8 @@ pub(crate) enum Command {
         read: u64,
         entries: Vec<Bytes>,
     },
-    /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile, or another offer
-    /// has got ahead of theirs.
+    /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile, another offer
+    /// has got ahead of theirs, or a renewal among them is no longer due.
     AppendPlanned {
         now: Slot,
         entries: Vec<Bytes>,
@@ -241,6 +241,15 @@ impl State {
         entries.iter().find_map(serial).is_some_and(|first| first != self.catalog.offer_entries())
     }
 
+    /// Whether a job among `entries` is no longer due in the slot `now`, as when a successor has been logged for its hours.
+    fn has_stale_renewal(&self, now: Slot, entries: &[Bytes]) -> bool {
+        let mut due = None;
+        let renewals_due = || admission::renewals_due(&self.catalog, &self.directory.retired, now.day());
+        entries.iter().any(|entry| {
+            matches!(decode(entry), Ok(Entry::Job(job)) if !due.get_or_insert_with(renewals_due).contains(&job))
+        })
+    }
+
     /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.
     fn has_watermark_since(&self, group: GroupId, read: u64) -> bool {
         let mut later = self.catalog.entries().iter().skip(read as usize);
@@ -291,6 +300,7 @@ impl State {
             Command::AppendFenced { entries, .. } => self.append(entries),
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
             Command::AppendPlanned { entries, .. } if self.is_overtaken(&entries) => return false,
+            Command::AppendPlanned { now, entries } if self.has_stale_renewal(now, &entries) => return false,
             Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),
             Command::AppendWithin(all) => self.append(all.into_iter().map(|(_, entry)| entry).collect()),
             Command::Reserve(_) => {}
