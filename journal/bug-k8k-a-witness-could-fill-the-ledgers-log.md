@@ -9,3 +9,8 @@
 **Test.** `issuing::a_ledger_logs_only_the_start_of_a_witnesss_complaint`, in `commands`. Without the fix, it found a line of 60,115 bytes.
 
 **Cost.** The rest of a long error is not shown.
+
+## The attempt to break it
+
+The errors of a ballot were still logged whole. That is [K8l](bug-k8l-a-lost-ballot-logged-whole-errors.md), which was run and is fixed. This page's test was run again.
+By reading, the ledger quotes a witness in only one more place, at the level `debug`.

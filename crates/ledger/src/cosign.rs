@@ -281,7 +281,8 @@ impl Cosigning {
     fn no_quorum(&self, failures: &BTreeMap<String, String>, done: Vec<&String>) -> Stall {
         let names = self.witnesses.iter().map(|witness| witness.key().name());
         let silent = names.filter(|name| done.iter().all(|done| done != name));
-        let why = |name| format!("; {name}: {}", failures.get(name).map_or("no answer", |why| why));
+        let why =
+            |name| format!("; {name}: {:.MAX_QUOTED$}", failures.get(name).map_or("no answer", |why| why));
         Stall::NoQuorum { have: done.len(), need: self.policy.quorum, silent: silent.map(why).collect() }
     }
 }

@@ -1005,3 +1005,26 @@ async fn a_ledger_logs_only_the_start_of_a_witnesss_complaint() {
     let longest = log.lines().map(str::len).max().unwrap();
     assert!(longest < 2000, "a line has {longest} bytes");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_wins_no_ballot_logs_only_the_start_of_each_witnesss_complaint() {
+    let office = Office::open().await;
+    office.keys().await;
+    for witness in office.cluster.with_role(Role::Witness).take(2) {
+        witness.kill();
+        let refuse = async |_: Bytes| transport::Problem::bad_request("disk", "x".repeat(60_000));
+        let listener = transport::listen(&witness.node().address(Service::Main)).await.unwrap();
+        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(refuse)));
+    }
+    // A new entry needs a new ballot.
+    let (ledger, nonce) = (office.cluster.deployment().ledger().unwrap(), protocol::Hash([7; 32]));
+    let log = until(async || {
+        _ = timeout(Duration::from_secs(1), ledger.append(&[protocol::Entry::Nonce(nonce)])).await;
+        let ledgers = office.cluster.with_role(Role::Ledger);
+        let log: String = ledgers.map(|replica| fs::read_to_string(replica.log_path()).unwrap()).collect();
+        log.lines().any(|line| line.contains("witnesses cosign") && line.contains("xxxx")).then_some(log)
+    })
+    .await;
+    let longest = log.lines().map(str::len).max().unwrap();
+    assert!(longest < 2000, "a line has {longest} bytes");
+}
