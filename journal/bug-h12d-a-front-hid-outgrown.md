@@ -17,4 +17,4 @@
 ## The attempt to break it
 
 An independent review ran the test again, and then the case of the last paragraph, in which the export had no mark. That is fixed as [H12g](bug-h12g-an-old-schema-on-both-sides.md).
-By reading, a reader's copy that is missing or cannot be parsed is the same case, and so is one that changes while `tally console` runs.
+By reading, a reader's copy that is missing is the same case, and so is one that changes while `tally console` runs. One that cannot be parsed is [now an error](bug-u5h-an-unusable-schema-was-passed-over.md).

@@ -19,4 +19,4 @@ Its test was run again, as was the test in `lasting` that applies a wider schema
 
 The rest was by reading, and found no honest flow that is blocked. `tally init` gives the fronts the text that it writes to `public/schema.toml`, and the demo uses it too. The documents edit a copy, and `tally schema apply` writes that file only once the ledger has the schema.
 A front catches up with the ledger before it serves the schema. If every copy of the directory is lost, the fronts go back to the first schema, and jobs are refused until the operator applies the newer one again, as the error says.
-An engineer whose copy is missing or cannot be parsed gets no such check.
+An engineer whose copy was missing or could not be parsed got no such check, and was not told. That is [U5h](bug-u5h-an-unusable-schema-was-passed-over.md), which was run and is fixed.

@@ -84,6 +84,9 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     let door = Door::start(&deployment, args.port, token, None).await?;
+    if !deployment.schema_path().exists() {
+        eprintln!("{}", crate::job_file::NO_OWN_SCHEMA);
+    }
     say!("The console is at\n\n  {}\n\n{advice} Ctrl-C closes it.", door.link);
     told_to_stop.await;
     Ok(())

@@ -114,7 +114,11 @@ pub async fn find(client: &Client, wanted: &str) -> Result<String> {
 
 async fn create(path: &Path, target: &Target) -> Result<()> {
     let (client, deployment) = (target.client(Role::Engineer)?, target.folder.open()?);
-    let file = JobFile::with_schema(path, client.schema_for_jobs(deployment.schema().as_ref()).await?)?;
+    let own = deployment.schema()?;
+    if own.is_none() {
+        eprintln!("{}", crate::job_file::NO_OWN_SCHEMA);
+    }
+    let file = JobFile::with_schema(path, client.schema_for_jobs(own.as_ref()).await?)?;
     // The front compiles it too, but only here can a mistake be shown in its file.
     let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time))?;
     let before = client.jobs().await?;

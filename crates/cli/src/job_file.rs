@@ -43,6 +43,10 @@ pub fn read_schema(path: &Path) -> Result<(String, Schema)> {
     Ok((text, schema))
 }
 
+/// For an engineer who has no copy of the schema to check the front's against.
+pub const NO_OWN_SCHEMA: &str =
+    "There is no public/schema.toml, so nothing checks that the front's schema has all of the app's values.";
+
 /// The schema that the deployment compiles jobs against.
 pub async fn current_schema(client: &Client) -> Result<Schema> {
     client

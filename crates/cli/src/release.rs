@@ -198,7 +198,8 @@ async fn held_back(
     job: &VerifiedJob,
     end: Slot,
 ) -> Option<query::HeldBack> {
-    let schema = target.folder.open().ok().and_then(|deployment| deployment.schema());
+    // Making `verifying` has already failed on a schema that cannot be used.
+    let schema = target.folder.open().ok().and_then(|deployment| deployment.schema().ok()?);
     let held_back = verifying.held_back(job, end, schema.as_ref()).await;
     if let Err(why) = held_back
         && !words::is_on_check_ins(&job.job)

@@ -66,6 +66,6 @@ impl Target {
         )
         .await?
         .distrusting(deployment.distrusted()?)
-        .knowing(deployment.schema()))
+        .knowing(deployment.schema()?))
     }
 }

@@ -107,9 +107,19 @@ impl Deployment {
         self.path.join(SCHEMA)
     }
 
-    /// The schema in that file, if there is a sound one.
-    pub fn schema(&self) -> Option<query::Schema> {
-        std::fs::read_to_string(self.schema_path()).ok()?.parse().ok()
+    /// The schema in that file, if there is such a file.
+    pub fn schema(&self) -> Result<Option<query::Schema>> {
+        Self::schema_beside(&self.path.join(TRUST))
+    }
+
+    /// The same for the `schema.toml` beside a `trust.toml`. One that cannot be used is an error, since checks rest on it.
+    pub fn schema_beside(trust: &Path) -> Result<Option<query::Schema>> {
+        let path = trust.with_file_name("schema.toml");
+        let schema = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+            text => text.map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?)),
+        };
+        schema.map(Some).with_context(|| format!("{} is not a usable schema", path.display()))
     }
 
     /// Its log, for a reader who does not trust its fronts.

@@ -19,7 +19,7 @@ use host::Clock;
 use indicatif::ProgressBar;
 use phone::Evidence;
 use protocol::{Domain, EndorserKey, Slot, Trust, decode};
-use query::{Caveat, Schema};
+use query::Caveat;
 use rustls::ClientConfig;
 use serde_json::json;
 use tlog::{Ed25519, Signed};
@@ -178,7 +178,8 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
     let missed = api::hours_missed(auditor.catalog(), &job.id(), release.slots);
     let uneven = api::hours_uneven(auditor.catalog(), &job.id(), release.slots);
     let report = api::label(&job, &domains, release, checked.hash(), missed, uneven);
-    let outgrown = args.schema().map(|schema| Caveat::outgrown(&job, &schema)).unwrap_or_default();
+    let schema = deployment::Deployment::schema_beside(&args.policy())?;
+    let outgrown = schema.map(|schema| Caveat::outgrown(&job, &schema)).unwrap_or_default();
     let caveats = api::shared_limit(auditor.catalog(), &job, release.slots).into_iter().chain(outgrown);
     let Some(report) = report.map(|report| report.raised_by(checked.raised_by()).with_caveats(caveats))
     else {
@@ -246,11 +247,6 @@ fn former_endorsers(path: &Path) -> Result<Vec<FormerEndorser>> {
 impl Args {
     fn policy(&self) -> PathBuf {
         self.policy.clone().unwrap_or_else(|| self.dir.join("public/trust.toml"))
-    }
-
-    /// The one beside the policy, if there is a sound one.
-    fn schema(&self) -> Option<Schema> {
-        fs::read_to_string(self.policy().with_file_name("schema.toml")).ok()?.parse().ok()
     }
 
     fn trust(&self) -> Result<Trust> {

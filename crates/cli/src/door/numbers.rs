@@ -36,7 +36,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         client: Client::new(deployment.fronts()?, deployment.tls()?, token).with_timeout(TIMEOUT),
         trust: deployment.trust()?,
         log: deployment.verified_log()?,
-        schema: deployment.schema(),
+        schema: deployment.schema()?,
         endorsers: deployment.endorsers()?,
         distrusted: deployment.distrusted()?,
     };

@@ -442,6 +442,33 @@ fn a_front_cannot_change_an_engineers_job_by_serving_a_narrower_schema() {
 }
 
 #[test]
+fn an_engineers_schema_that_is_unusable_or_missing_is_not_passed_over_in_silence() {
+    let operator = released(&[census()]);
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let (folder, schema) = (liar.engineers_folder.path(), liar.engineers_folder.schema_path());
+    fs::copy(folder.join("admin/reader.token"), folder.join("admin/engineer.token")).unwrap();
+    let (job, release) = (folder.join("job.sql"), folder.join("release"));
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1) COUNT(*) AS n FROM warnings";
+    fs::write(&job, sql).unwrap();
+    fs::write(&release, wait(api.raw_release(id(&census()), census().slots)).unwrap()).unwrap();
+    let create = ["job", "create", job.to_str().unwrap()];
+    let (_, when_missing) = liar.run(&create);
+
+    // The first cannot be parsed, and the second cannot be read as text.
+    for contents in [&b"[[column"[..], b"\xff"] {
+        fs::write(&schema, contents).unwrap();
+        for command in [create, ["release", "get", "census"], ["audit", "release", release.to_str().unwrap()]]
+        {
+            let (is_done, text) = liar.run(&command);
+            assert!(!is_done && text.contains("schema.toml is not a usable schema"), "{command:?}: {text}");
+        }
+        assert!(wait(Door::open(&liar.engineers_folder, 0)).is_err());
+    }
+    assert!(when_missing.contains("There is no public/schema.toml"), "{when_missing}");
+}
+
+#[test]
 fn neither_a_front_nor_a_jobs_names_can_draw_on_a_terminal_or_put_a_formula_in_a_spreadsheet() {
     const DRAWING: &str = "\r\x1b[2K\u{9b}2J\nforged line";
     let drawing = edited(|job| (job.name, job.counters[0].name) = (DRAWING.into(), DRAWING.into()));
