@@ -12,3 +12,7 @@
 to 0.7% with 30, and to none with 10,000 or more.
 
 An hour that has never had uploads before has only the median to go by. Its log is the same as that of a fleet which is always so busy in that hour, so to mark it would be to mark every deployment's whole first day.
+
+## The attempt to break it
+
+An independent review put a pile in the same hour of two days. The first hid the second, which is [H1n](bug-h1n-one-pile-hid-the-next.md).

@@ -91,7 +91,7 @@ impl FullDays {
 
     /// Whether `slots` had far fewer uploads than the whole fleet makes in them, or far more, by the log's first `size`
     /// entries. `uploads` gives a slot's number by those. Until each hour's share is known, they have too many if they have far
-    /// more than the same hours had on each of the last few days.
+    /// more than the same hours had on any of the last few days.
     pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Ordering {
         let (mut whole_fleet, mut has_shares) = (0.0, true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
@@ -122,9 +122,11 @@ impl FullDays {
             let days_ago = |days: u32| {
                 sum(slots.iter().filter_map(|it| it.0.checked_sub(24 * days)).map(|it| uploads(Slot(it))))
             };
-            let most = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).map(days_ago).fold(0, u64::max);
+            // The least of them, since any of the others may have had a pile too.
+            let earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).map(days_ago);
+            let least = earlier.filter(|uploads| *uploads > 0).min().unwrap_or(0);
             // Chance moves both numbers.
-            (most as f64, by_chance(sum([most; 2])))
+            (least as f64, by_chance(sum([least; 2])))
         };
         if is_short(own, whole_fleet as u64) {
             Ordering::Less

@@ -383,6 +383,26 @@ mod tests {
     }
 
     #[test]
+    fn a_pile_is_marked_although_that_hour_had_one_before_the_hours_shares_were_known() {
+        let steady: Vec<u64> =
+            (0..24 * 6).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
+        for days in [[1, 2], [0, 2], [1, 3], [0, 4]] {
+            let (mut uploads, piles) = (steady.clone(), days.iter().map(|day| 24 * day + 3));
+            for pile in piles.clone() {
+                (uploads[pile - 1], uploads[pile]) = (600_000, 1_000_000);
+            }
+            let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+            for pile in piles.skip(1) {
+                assert_eq!(
+                    mark(Slots::starting(Slot(pile as u32), 1)),
+                    1,
+                    "hour {pile}, piles on days {days:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
     fn time_that_stands_still_over_midnight_does_not_enlarge_the_fleet() {
         for (first, hours, trickle) in
             [(23, 2, 0), (20, 14, 0), (24, 50, 0), (47, 30, 0), (245, 40, 0), (260, 14, 900)]
