@@ -16,3 +16,12 @@ Three tests expected such rows to be dropped. Each still demands the same errors
 `a_refused_row_is_counted_and_fails_the_apps_test`, `a_phone_that_the_schema_cannot_describe_keeps_its_rows_without_the_unknown_columns`, and `test_what_the_schema_does_not_allow_is_refused_and_not_kept` in Python.
 
 **Cost.** A row may lack a column that is not optional. `AVG` leaves such a row out, but a rate over `COUNT(*)` has it in its denominator, as the caveat says.
+
+## The attempt to break it
+
+An independent review ran the tests of the Kotlin and Python phones, the typed calls, the demo and the README, and all passed. Swift was not run. The rest is by reading, and found no fault.
+
+Every job that reads a declared column has `older_apps`. `AVG` and a percentile's buckets leave NULL out, whether or not the column is optional. The `ELSE` of a `CASE` takes the row, so a score of 10 can be counted as "low", under that caveat.
+A kept row has only values that the schema allows, and its domain is wiped as any other row's is. A typed `testRows()` throws for such a row even after the folder is opened again, if it lacks a required column of its table.
+
+The three changed tests demand the same errors as before, and now say which rows are kept. The Python test's counts are still compared exactly.

@@ -19,3 +19,16 @@ The original kept its space through `chmod`, `chown`, `touch` and a large extend
 **Not run.** Nothing has been run on Android, on f2fs or under SELinux. That f2fs reserves space without changing a file's length, also in an encrypted folder, is from reading `f2fs_fallocate` in Linux.
 
 **Cost.** A stamp takes 32 KiB, where it took 12. A tool that restored reserved space beyond a file's end would not be noticed, but none of those above does. Like a snapshot of the disk, that would be K4c.
+
+## The attempt to break it
+
+An independent review ran the folder's tests on ext4, XFS, btrfs and tmpfs, and on ext2, ext3 and ramfs, which reserve no space. No write of a state failed, and no copy was believed.
+On ext2 and ext3 a change of mode is now taken for a restore, as the SDK's guide says of such file systems. Their number is ext4's, so the test of relabelling is not skipped there, and fails. On ramfs the test of spare room fails, since it reports none.
+A stamp that was made by hand kept its space on ext4 and XFS through a forced shutdown, a remount and `fstrim`.
+
+By reading, a full disk fails the write before the rename, and the new stamp is removed. A file system that frees the space, or never reports it, leaves the time of last change to go by.
+One that refused `fallocate` with an error other than `EOPNOTSUPP` or `ENOSYS` would fail every write of the state. None of those above does.
+Nothing was built for Android or iOS. In the source of `rustix` the call and its flag exist for Android, and the SDK leaves the call out on Apple's systems.
+
+The replaced tests were read. The watching test is stricter than K4h's, and covers the full stamp that K4g's made by hand. The incremental test has the same restore and the same demand.
+The review found that an empty state left the old one and its stamp as they were, which is [K4j](bug-k4j-an-emptied-state-lived-on-in-a-hard-link.md).
