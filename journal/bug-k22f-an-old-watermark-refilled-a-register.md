@@ -20,7 +20,7 @@ The parts have `an_empty_register_refuses_a_write_that_names_a_watermark_to_repl
 
 ## The attempt to break it
 
-**By running.** Both cases that it left were reproduced on real processes, and are fixed as K22g. This page's test now starts the first witness too before the replica wakes, since K22g's rule alone would otherwise stop that replica. Its assertions are unchanged. The planted bug has not been run.
+**By running.** Both cases that it left were reproduced on real processes, and are fixed as K22g. This page's test now starts the first witness too before the replica wakes, since K22g's rule alone would otherwise stop that replica. Its assertions are unchanged. A second reader agreed, and [saw the test catch the planted bug](bug-k22g-a-late-write-refilled-a-register.md#the-attempt-to-break-it).
 
 **By reading.** The 409 is not signed, but it only makes a replica forget what it had heard and ask again. `docs/protocol.md`, `outside/` and `promises/` neither describe nor speak the witnesses' `POST /watermark`, so they need no change.
 The comment on the client's `write_watermark` still said that an empty register takes any write, and is corrected. No existing test's expectation was changed.

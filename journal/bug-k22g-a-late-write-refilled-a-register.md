@@ -9,7 +9,7 @@ In one, writes that the group had made earlier reached the emptied witnesses lat
 and must hear afresh that two other witnesses hold its generation, or hear all four. So the watermark covers all that the witness lost, and a copy that is shut out hears of the later one. If the disk is lost again, the write is refused. The witnesses are unchanged.
 
 **Tests.** `f13_a_late_write_does_not_refill_an_empty_register_with_an_old_watermark` in `accidents` and `f13_a_group_that_is_shut_out_does_not_refill_empty_registers_with_its_old_watermark` in `attacks` failed without the fix, and pass with it.
-The planted bugs are `late-write-refills-a-register` and `shut-out-copy-refills-a-register`, which have not been run.
+The planted bugs are `late-write-refills-a-register` and `shut-out-copy-refills-a-register`.
 
 **Cost.** A running group that finds two registers empty gives no receipt until the fourth witness answers, as a starting one already did. It says so in `tally status`. One witness down and another emptied stop nothing, and nor do two emptied while all are up.
 `f13_a_running_group_refills_two_empty_registers_only_when_it_has_heard_the_fourth_witness` shows these. Filling a register takes one more synced write.
@@ -20,3 +20,15 @@ The planted bugs are `late-write-refills-a-register` and `shut-out-copy-refills-
   `known_issue_k22c_a_first_start_that_was_held_up_does_not_refill_empty_registers` in `attacks` shows it. It sees just what a new group does with one witness down, so no rule on those answers can help, short of letting one witness stop every new group.
   Another design could: a start that saw its blanks before it logged its first watermark would know from the ledger that no later copy had written there. That reorders every cold start, and was not built.
 - By reading, a blank and the write that replaced it can both be recorded, and sent again in order to a witness that has lost its disk since. A delay cannot do that, since each is sent once. It takes a replay, which is no accident.
+
+## The attempt to break it
+
+Nothing was found.
+
+**By running,** at `b08d489a`. Forty seeds of the simulator's deployment passed: 22701 to 22720 with the usual rounds, and 22721 to 22740 with `--round lost-majority --any-peers`. Each begins with a first start, in which three replicas race to write blanks.
+The planted bugs `stale-replica-refills-a-register`, `late-write-refills-a-register` and `shut-out-copy-refills-a-register` were applied by hand, one at a time. Each made the test in its header fail with "a receipt was given".
+
+**K22f's test** had a second reader, and is as strict as before. It now starts the first witness before the stale replica wakes, and its assertions are the same. With all four answering, only the barrier stops that replica, and the test does fail without the barrier.
+
+**By reading.** A blank never replaces anything, so the first to arrive is the one that all three replicas see, and any of them can replace it. A blank left by a replica that died is no different. A write that only raises the watermark names a real one,
+so an empty register and a blank both refuse it. With one witness down and another emptied or replaced, the two that remain are enough to refill it. A first start does not wait for a witness that is down.
