@@ -15,9 +15,22 @@ So a log with a command holds all that its generation had committed before that 
 Shortening can only turn an answer of `holds` from no to yes, so it cannot cause a false loss or set a good disk aside. It does not change `reaches` or the first start, so who wins and who is awaited are the same.
 
 **Test.** `a_report_does_not_grow_with_elections_and_still_tells_which_commits_its_log_holds` gives a real store 10,100 leaders. It failed without the shortening, and passes with it. The models have no commands, and so never shorten a lineage.
-The tests of `replica` and `model`, and 64 seeds of the simulator, passed in a build that also had [the attempt at R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md).
+The tests of `replica` and `model`, and 64 seeds of the simulator, passed in a build that also had [the fix of R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md).
 
 **Cost.** No format changes. The lineage still grows with each cold start, as it did before R12, now by up to 17 positions and one for each leader after the generation's last command.
 
 One answer is no longer exact. An entry that its own generation never committed can be inherited by a copy of the group that runs beside it. If a disk of that copy stops after applying the entry and before the copy's first, and returns over 16 elections later, it is not set aside.
 No such entry was acknowledged. This was so before R12 too, after any number of elections.
+
+## The attempt to break it
+
+It found no lost commit that goes unreported.
+
+**Run.** A throwaway copy of `note`, `shorten` and `holds`, in Python, met 400 random trees of logs. Each had three generations, deposed leaders and restores to any earlier log, and kept 1, 2 or 16 leaders.
+`holds` was exact in all 181,344 comparisons of a log with a commit, and 1,553 of the 3,200 logs had been shortened. When any entry could shorten a lineage, and not only a command, 11 answers were wrong. This checks the rule, and not the Rust code.
+
+**Read only.** `Member::commit` is the only writer of commands. It demands an applied entry of its own leader, and writes under that same leader. A shortened disk still names the same generations in a loss, since each keeps its last positions.
+
+- The inexact case does not need two copies that run side by side. Two restores of most disks will do: first to a backup that holds the uncommitted entry, and then to a later backup of the same generation.
+  The odd disk must still have stopped between applying that entry and the first of the generation that inherited it. Once it has applied that one, it is named and set aside.
+- A generation whose leaders never apply a command still gains a position with each election, and keeps them for good if a cold start comes before its next command. The first command after the elections removes them otherwise.
