@@ -12,6 +12,7 @@ In `model`, `a_group_that_has_lost_every_disk_loses_nothing_more_to_disks_from_b
 Those walks also found that a replaced process could take part in a plan until its last step, and make a good disk be set aside. Every promise is now checked before any machine begins.
 
 **Cost.** The same disks can also mean that a majority was put back to an abandoned history, and that the odd one is right. That one used to win, and is now set aside. Only the watermarks and the witnesses then show the loss, as after any rollback of most disks.
+Since [R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md), that disk shows it too.
 
 ## The attempt to break it
 

@@ -11,6 +11,8 @@ The system is right, and R8 records this cost. To report a loss there would let 
 **Fix.** The test starts the clone first and the group after it, and keeps every assertion. The other order is now a test of its own, `a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count`:
 the disk is set aside, and the release holds each upload that the group was given exactly once. The threat model's row for A22 named only the first outcome, and now names both.
 
+That conclusion was wrong, since the release lacked an upload that the clone had acknowledged. Since [R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md) the loss is reported in both orders, and the second test demands it.
+
 **Runs.** Both tests passed 12 times of 12 on the same loaded machine, in a build that also had the fix of K22b.
 
 ## The attempt to break it

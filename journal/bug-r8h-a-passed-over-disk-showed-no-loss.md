@@ -1,19 +1,27 @@
 # R8h: a disk that a cold start passes over gives no evidence of a loss
 
-This bug is open.
-
 **How it showed.** A group is restored from backups, and acknowledges more. Then two disks of three are put back to the history that the first restore abandoned. The third is the most advanced and lacks their commits,
 so [R8](bug-r8-an-abandoned-history-won.md)'s rule passes it over. On real replicas **no loss was reported**, although that disk proves one.
 
-By reading, an aggregator would then release the hour short only if no witness showed a watermark at either restore. Otherwise a witness shows the second, or the ledger holds the watermark that the recovery logged.
-That is within [K22c](bug-k22c-no-witness-remembers.md), except that here the group does have the evidence. The short release itself was not played.
+An aggregator then released the hour short if no witness showed the loss. A test of A22 played just that, and demanded a release without an upload that a clone had acknowledged.
 
-A disk with another first start gives no evidence either ([R8c](bug-r8c-a-wipe-was-reported-twice.md)). But its history has keys of its own, which the ledger names and the winner lacks, so its slots are reported lost anyway.
+**Cause.** R8 counted such a disk as empty for every purpose. That was needed while clocks judged a loss, since the disk has the higher number. Since [R8d](bug-r8d-one-old-disk-after-a-slow-restore.md) the ledger's order judges it.
 
-**Cause.** R8 counts such a disk as empty for every purpose. That was needed while clocks judged a loss, since the disk has the higher number. Since [R8d](bug-r8d-one-old-disk-after-a-slow-restore.md) the ledger's order judges it.
+**Fix.** `Loss::Of` also names the generations of a disk that was passed over, if it has the winner's first start. The aggregator dismisses each that came before a start which gave up its slots, or that never reached the ledger.
+Who wins, who is awaited and which disks are set aside have not changed.
 
-**The attempt.** `decide` also named the lacking commits of every disk that has the winner's first start, passed over or not. That is three lines, and the replicas then reported the loss.
-But `a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count` failed, because the group reported the loss and no longer held its two uploads. It demands that just such a disk cost nothing, for the reason that [R8b](bug-r8b-the-test-of-two-clones-raced.md) gives.
-So the change was undone. It may well be right, since that clone did acknowledge an upload which the release lacks. That test would then have to demand a reported loss, as its sibling does.
+A disk with another first start still gives no evidence against a majority of whole disks ([R8c](bug-r8c-a-wipe-was-reported-twice.md)). Its history has keys of its own, which the ledger names and the winner lacks, so its slots are reported lost anyway.
 
-**Test.** `known_issue_r8h_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits`, in `replica`'s `group`, is expected to fail.
+**Tests.** `f13_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits`, in `replica`'s `group`, was the known issue's test. It passes with the fix, and fails with the planted bug `passed-over-disk-shows-no-loss`, which takes the fix out.
+
+Two new tests show that R8's own case still costs no second loss. In each, a restore abandons a history, and one disk of it returns with the highest generation and is set aside.
+
+- `p6_a_disk_that_is_passed_over_costs_nothing_more_once_its_loss_has_been_reported` has real aggregators. The cold start names the disk, and the open hour is released whole.
+- `p6_one_disk_of_an_abandoned_history_is_passed_over_and_costs_no_entry` has the ledger, which ignores `Loss`.
+
+**One test changed.** At `998b8ca` the test of A22 started two clones at once, and demanded a reported loss whichever came first. [R8b](bug-r8b-the-test-of-two-clones-raced.md) split it, and had the half with the later clone demand a release.
+That half is now `a22_a_disk_of_a_clone_that_started_later_is_passed_over_and_its_loss_is_reported`. It demands a reported loss again, and that no numbers leave. The tests of A12 and A13 pass unchanged in both orders.
+
+**Runs.** The simulator's round `abandoned-disk` passed seeds 1 to 8, with no planted bug, both before and after the fix. With the fix, the tests of `clones`, of the replica's `restarts` and the `f13_` accidents passed, as did 200 seeds of `replicas` and 20 of `lost-majority`.
+
+**Cost.** If a rollback on slow clocks went unreported, a disk that shows it later now costs the open slots even while it is the most advanced, as it already did otherwise. The replica's log has one more error for such a disk.

@@ -159,9 +159,9 @@ fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
     assert!(group.gateway.numbers().is_empty());
 }
 
-/// The clone's disk then looks like one from an abandoned history, which must cost two good disks nothing. So it is passed over.
+/// The clone's disk is passed over, like one from an abandoned history. It still shows uploads that the group lacks.
 #[test]
-fn a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count() {
+fn a22_a_disk_of_a_clone_that_started_later_is_passed_over_and_its_loss_is_reported() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3, 4]));
     let clone = split(group, Later::Group);
@@ -177,10 +177,46 @@ fn a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count() {
     operator.roll_back(&spliced);
     group.start();
     assert_eq!(group.replicas[0].disks_refused(), 1);
-    group.holds(2);
+    group.says("acknowledged uploads may have been lost");
     group.deliver(&sealed[..3]);
     operator.end_first_hour();
-    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2, 3])));
+    assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+    assert!(group.gateway.numbers().is_empty());
+}
+
+/// An accident. The abandoned disks start once more, out of the ledger's reach, and so are numbered above the recovery, as a
+/// slow clock would have left them.
+#[test]
+fn p6_a_disk_that_is_passed_over_costs_nothing_more_once_its_loss_has_been_reported() {
+    let later = edited(|job| (job.name, job.slots) = ("later".into(), hours(2, 3)));
+    let operator = Setup { jobs: vec![census(), later.clone()], ..Setup::default() }.start();
+    let group = operator.group();
+    let early = group.back_up();
+    group.start();
+    group.save(&operator.uploads([1]));
+    group.holds(1);
+    group.kill();
+    let abandoned = group.duplicate();
+
+    group.replicas.iter().zip(&early).for_each(|(replica, disk)| replica.set_disk(disk));
+    group.start();
+    group.says("acknowledged uploads may have been lost");
+    group.follow(&operator.end_first_hour());
+    assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+    group.save(&operator.uploads([2]));
+    group.holds(1);
+
+    let nowhere = impostor(|_, _, _| async { (StatusCode::BAD_GATEWAY, Bytes::new()) });
+    abandoned.replicas.iter().for_each(|it| it.edit_host(|host| host.ledger = vec![nowhere.address.clone()]));
+    abandoned.start_voting();
+    group.kill();
+    group.replicas[0].set_disk(&abandoned.back_up()[0]);
+    group.start();
+    assert_eq!(group.replicas[0].disks_refused(), 1);
+    group.says("acknowledged commands may be lost");
+    // No grace lasts as long as this.
+    operator.advance_to(28);
+    assert_eq!(operator.release(&later, later.slots).map(|release| uploads(&release)), Ok(once_each([2])));
 }
 
 /// This is an accident: the copy uses the group's own register at the witnesses, and lacks none of its uploads.

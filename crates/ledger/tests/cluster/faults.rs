@@ -240,6 +240,41 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     assert!(after.entries().starts_with(before.entries()));
 }
 
+/// The abandoned disks start once more, out of the witnesses' reach, and so are numbered above the recovery, as a slow clock
+/// would have left them.
+#[tokio::test]
+async fn p6_one_disk_of_an_abandoned_history_is_passed_over_and_costs_no_entry() {
+    let (mut cluster, backup) = backed_up().await;
+    let (abandoned, recovered) = (cluster.path("abandoned"), cluster.path("recovered"));
+    cluster.append(&entries([1])).await;
+    cluster.leader().await;
+    cluster.power_cut(|disks| {
+        copy_folder(disks, &abandoned);
+        copy_folder(&backup, disks);
+    });
+    cluster.leader().await;
+    for entry in [2, 3] {
+        cluster.append(&entries([entry])).await;
+        join_all((0..3).map(async |n| cluster.assert_serves(n, &entries(0..=entry)).await)).await;
+    }
+
+    cluster.witnesses = Default::default();
+    cluster.power_cut(|disks| {
+        copy_folder(disks, &recovered);
+        copy_folder(&abandoned, disks);
+    });
+    cluster.leader().await;
+    cluster.power_cut(|disks| {
+        copy_folder(&disks.join("0"), &recovered.join("0"));
+        copy_folder(&recovered, disks);
+    });
+    (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([4])).await;
+    join_all((0..3).map(async |n| cluster.assert_serves(n, &entries(0..5)).await)).await;
+    let is_set_aside = |n| cluster.path(&format!("disks/{n}/set-aside-first")).exists();
+    assert_eq!([0, 1, 2].map(is_set_aside), [true, false, false]);
+}
+
 /// A ledger of one entry that has been backed up, and whose leader is past asking the witnesses what they hold.
 async fn backed_up() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::new().started();

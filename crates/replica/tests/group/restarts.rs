@@ -356,9 +356,7 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
 
 /// The one disk that is left alone is the most advanced, and is passed over because it lacks what the other two have committed.
 #[tokio::test]
-#[ignore = "known issue R8h"]
-#[should_panic(expected = "its loss was not reported")]
-async fn known_issue_r8h_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits() {
+async fn f13_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits() {
     let group = Group::running(3, RARELY).await;
     let run = async || {
         group.start_all().await;
