@@ -9,3 +9,7 @@
 **Test.** `issuing::a_ledger_that_wins_no_ballot_logs_only_the_start_of_each_witnesss_complaint`, in `commands`. Without the fix, it found a line of 120,165 bytes.
 
 **Cost.** The rest of a long error is not shown. By reading, a witness that keeps changing its words while there is no quorum still adds a short line at each try, up to five a second.
+
+## The attempt to break it
+
+It found no fault. Its test and K8k's were run again. By reading, the cut counts characters, so it cannot split one, and a quotation has at most 1,200 bytes. The names come from the ledger's own list of witnesses, so a liar cannot add quotations.

@@ -30,5 +30,9 @@ A client that believes such an answer loses its next request. We never saw this 
 
 **Cost.** One more turn of the task for each answer, on an HTTP/1.1 connection that has had a body left unread. We did not measure it.
 
+**The attempt to break it** found no fault. Thirteen kinds of request were each sent 200 times to a server with one thread, and 200 times to one with two. They had bodies that were held back, half sent or whole, with a length or in chunks,
+with `Expect: 100-continue`, behind 20 pipelined requests, or with a request inside the unread body. Each kind always had the same outcome, and every connection that ended said so once. The hidden request was never answered, and `100 Continue` came only from a handler that read the body.
+An unread body of three chunks ends its connection even if it has all come, and the answer says so. The test passed 300 times in a row on a loaded machine. It writes each case in one piece, and runs on one thread. These probes were not kept, and did not use TLS.
+
 ## A second reading
 Someone who did not write the new test read it. It demands all that the old one did, and also that every one of the 2,000 requests is answered. Neither version forces the strangers to overlap the sign-in, and the count of the provider's requests does not depend on that.

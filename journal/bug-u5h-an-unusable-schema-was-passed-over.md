@@ -12,3 +12,8 @@ A reader is already told when a forecast needs the file, and sees `may_be_outgro
 **Test.** `answers::an_engineers_schema_that_is_unusable_or_missing_is_not_passed_over_in_silence`, in `attacks`. Without the fix, the job was sent. The console's note about a missing file has no test.
 
 **Cost.** Whoever has a damaged copy can read no release until it is mended or removed.
+
+## The attempt to break it
+
+It found no fault. Its test and U5d's were run again. A file that is empty, or holds only a comment, was given to the same parser and is refused, so a copy that was cut to nothing does not pass for a schema without columns.
+By reading, the one caller that still drops the error, the forecast of `tally release get`, runs only after the same file has been read without one.
