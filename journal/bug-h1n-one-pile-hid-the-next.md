@@ -7,6 +7,6 @@
 **Fix.** It is now compared with the fewest, leaving out days on which that hour had no uploads.
 
 **Test.** `a_pile_is_marked_although_that_hour_had_one_before_the_hours_shares_were_known` failed without the fix, on its first case.
-A further case, with a pile on each of the third to the fifth days, was tried, and its last pile has no mark even with the fix. By reading, another rule decides that: an hour that is like the median of the three days before counts as usual, as `docs/jobs.md` says. That case is not in the test.
+A further case, with a pile on each of the third to the fifth days, was tried, and its last pile has no mark even with the fix. By reading, another rule decides that: an hour that is like the median of the three days before counts as usual, as `docs/jobs.md` says. That case is [H1o](bug-h1o-a-daily-pile-became-usual.md).
 
 **Cost.** Until the shares are known, an ordinary hour can be marked if that hour had a partial outage on any earlier day, or if the fleet has grown by 5% since. Small fleets get more marks by chance than H1m's page says. That was not measured.

@@ -402,6 +402,23 @@ mod tests {
         }
     }
 
+    /// Each pile is 25% too high. The third is like the median of the three days before it.
+    #[test]
+    #[should_panic(expected = "the piles of days [4, 11] have no mark")]
+    fn known_issue_h1o_a_pile_is_marked_although_it_comes_on_three_days_running() {
+        let mut unmarked = Vec::new();
+        for days in [2..5, 9..12] {
+            let mut uploads: Vec<u64> =
+                (0..24 * 13).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
+            for day in days.clone() {
+                (uploads[24 * day + 2], uploads[24 * day + 3]) = (600_000, 1_000_000);
+            }
+            let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+            unmarked.extend(days.filter(|day| mark(Slots::starting(Slot(24 * *day as u32 + 3), 1)) == 0));
+        }
+        assert!(unmarked.is_empty(), "the piles of days {unmarked:?} have no mark");
+    }
+
     #[test]
     fn time_that_stands_still_over_midnight_does_not_enlarge_the_fleet() {
         for (first, hours, trickle) in
