@@ -26,7 +26,10 @@ The planted bugs are `late-write-refills-a-register` and `shut-out-copy-refills-
 Nothing was found.
 
 **By running,** at `b08d489a`. Forty seeds of the simulator's deployment passed: 22701 to 22720 with the usual rounds, and 22721 to 22740 with `--round lost-majority --any-peers`. Each begins with a first start, in which three replicas race to write blanks.
-The planted bugs `stale-replica-refills-a-register`, `late-write-refills-a-register` and `shut-out-copy-refills-a-register` were applied by hand, one at a time. Each made the test in its header fail with "a receipt was given".
+The planted bugs `stale-replica-refills-a-register`, `late-write-refills-a-register` and `shut-out-copy-refills-a-register` were applied by hand, one at a time. Each made the test in its header fail with "a receipt was given". Without them, all three tests passed.
+
+On real processes, a new group that could never reach the fourth witness started and gave receipts. The other three were then emptied in turn, twelve times. As soon as the register's file was back, one replica was killed in three of those rounds, and all of them in six.
+A receipt came within 0.6 s each time, and the hour was released whole. That test was not kept.
 
 **K22f's test** had a second reader, and is as strict as before. It now starts the first witness before the stale replica wakes, and its assertions are the same. With all four answering, only the barrier stops that replica, and the test does fail without the barrier.
 
