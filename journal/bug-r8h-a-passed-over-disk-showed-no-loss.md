@@ -25,3 +25,20 @@ That half is now `a22_a_disk_of_a_clone_that_started_later_is_passed_over_and_it
 **Runs.** The simulator's round `abandoned-disk` passed seeds 1 to 8, with no planted bug, both before and after the fix. With the fix, the tests of `clones`, of the replica's `restarts` and the `f13_` accidents passed, as did 200 seeds of `replicas` and 20 of `lost-majority`.
 
 **Cost.** If a rollback on slow clocks went unreported, a disk that shows it later now costs the open slots even while it is the most advanced, as it already did otherwise. The replica's log has one more error for such a disk.
+
+## The attempt to break it
+
+It found no short release, and one cost that the paragraph above leaves out.
+
+**Run.** All 19 tests of `clones` passed at `4cf20e74`, which has the fix of K22g. Two of them are known issues, and failed as expected. Three more stories were played once each on real processes, and not kept as tests.
+
+- A clone starts after the group, logs its first watermark, and **takes no upload**. One of its disks then replaces one of the group's. The disk is set aside and the open hour is reported lost, although the two good disks hold every upload.
+  By reading, that hour was released before the fix. A disk shows which generations committed something, and not whether that was an upload, so this looks just like the story of A22.
+- The same with a clone that started before the group also lost the hour. That disk is not passed over, so the fix plays no part: it has made the two orders alike.
+- A copy starts twice out of the ledger's reach, and one of its disks replaces one of the group's. The hour was released whole. But the cold start named no loss, so this story did not test the aggregator's judgement.
+
+**Read only.** The new evidence differs from the old only if a disk with the winner's first start is passed over. That takes a history which has branched, through a second copy or a restore of most disks.
+So an old, empty or damaged disk of a group that never branched costs nothing more. The fix only adds generations to `Loss::Of`, and the aggregator judges each by itself, so none can hide another.
+
+**The test that changed** is stricter, by reading. Its faults and uploads are the same, and it still demands that the disk be set aside. It used to accept a release without upload 4, which the clone had acknowledged.
+It now demands a reported loss and that no numbers leave, as the test at `998b8ca` did, so nothing can count twice. It no longer shows that a passed-over disk can cost nothing. The two new `p6_` tests show that, for a loss that was already reported.
