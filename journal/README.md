@@ -189,6 +189,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1k: a lasting outage was not marked in hours whose share was too low](bug-h1k-an-outage-lowered-its-own-hours-shares.md)
 - [H1l: a pile in a quiet hour had no mark](bug-h1l-a-pile-in-a-quiet-hour.md)
 - [H1m: in a deployment's first days, a pile in a quiet hour had no mark](bug-h1m-a-pile-in-a-young-deployment.md)
+- [H1n: in a deployment's first days, one pile hid the next](bug-h1n-one-pile-hid-the-next.md)
+- [H1o: a pile that came every day became usual](bug-h1o-a-daily-pile-became-usual.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
@@ -250,6 +252,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K4g: a backup that caught a stamp while it was full was believed](bug-k4g-a-backup-could-catch-a-full-stamp.md)
 - [K4h: a later backup emptied the copy of a full stamp](bug-k4h-a-later-backup-emptied-a-full-stamp.md)
 - [K4i: incremental backups could make a stamp again](bug-k4i-incremental-backups-remade-a-stamp.md)
+- [K4j: a state that was replaced by an empty one lived on in a hard link](bug-k4j-an-emptied-state-lived-on-in-a-hard-link.md)
+- [K4k: a killed write leaves the old state whole in a hard link](bug-k4k-a-killed-write-left-a-hard-link-whole.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
@@ -265,6 +269,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8i: a start that was cut short could outrank the next, and stop tokens](bug-k8i-a-start-that-was-cut-short-outranks-the-next.md)
 - [K8j: an issuer that died while it started left keepers refusing the one that served](bug-k8j-another-issuers-unfinished-start-stops-tokens.md)
 - [K8k: a witness's whole error went into the ledger's log file](bug-k8k-a-witness-could-fill-the-ledgers-log.md)
+- [K8l: a ballot that found no quorum logged the witnesses' whole errors](bug-k8l-a-lost-ballot-logged-whole-errors.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
@@ -286,6 +291,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K22d: a backup from before the first takeover trusted empty registers](bug-k22d-a-backup-from-the-first-start.md)
 - [K22e: anything that answered 404 passed for a witness that had been heard](bug-k22e-a-stranger-passed-for-a-witness.md)
 - [K22f: a replica that was behind refilled empty registers with an old watermark](bug-k22f-an-old-watermark-refilled-a-register.md)
+- [K22g: a late write, or a copy that was shut out, refilled empty registers with an old watermark](bug-k22g-a-late-write-refilled-a-register.md)
 - [K23: a release was called lost, and then came](bug-k23-lost-and-then-served.md)
 - [K23b: the judges excused a release that was merely stuck](bug-k23b-the-judges-excused-a-stuck-release.md)
 - [K23c: a front that started did not always give the ledger its releases back](bug-k23c-a-front-kept-its-copies-to-itself.md)
@@ -385,6 +391,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R8f: after a wipe on a slow clock, one late watermark cost the open slots a second time](bug-r8f-one-old-watermark-after-a-slow-wipe.md)
 - [R8g: after a wipe whose generation had the number of an old one, a late watermark cost the open slots a second time](bug-r8g-a-wipe-with-an-equal-number.md)
 - [R8h: a disk that a cold start passes over gives no evidence of a loss](bug-r8h-a-passed-over-disk-showed-no-loss.md)
+- [R8i: one disk of a copy that took no upload costs the open slots](bug-r8i-an-idle-copys-disk-costs-the-open-slots.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [R12: a later leader's uncommitted entry passed for an earlier commit, so a loss went unreported](bug-r12-a-later-term-passed-for-a-commit.md)
@@ -406,6 +413,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U5d: a front could change an engineer's job by serving a narrower schema](bug-u5d-a-narrower-schema-changed-a-job.md)
 - [U5e: two namesakes that missed the same hours got into one export](bug-u5e-namesakes-that-missed-the-same-hours.md)
 - [U5f: a namesake that was retired in mid-hour shared that hour in an export](bug-u5f-a-retired-namesake-shared-an-hour.md)
+- [U5g: a renewal was logged beside the job that replaced it](bug-u5g-a-renewal-raced-a-successor.md)
+- [U5h: a schema that could not be used turned off a check in silence](bug-u5h-an-unusable-schema-was-passed-over.md)
 - [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
 - [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
 - [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)

@@ -184,6 +184,32 @@ fn a22_a_disk_of_a_clone_that_started_later_is_passed_over_and_its_loss_is_repor
     assert!(group.gateway.numbers().is_empty());
 }
 
+/// The clone takes no upload, so the group's two good disks hold all that was ever acknowledged.
+#[test]
+#[should_panic(expected = "an hour that is whole was given up")]
+fn known_issue_r8i_a_disk_of_a_clone_that_took_no_upload_costs_nothing() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
+    let clone = split(group, Later::Group);
+    clone.kill();
+    clone.start();
+    for replica in &clone.replicas {
+        replica.wait_for("it to read the ledger", |status| status["lacks"].is_null());
+    }
+    group.save(&sealed);
+    group.holds(2);
+
+    let mut spliced = group.back_up();
+    spliced[0] = clone.back_up().remove(0);
+    operator.roll_back(&spliced);
+    group.start();
+    group.deliver(&sealed);
+    operator.end_first_hour();
+    let census = operator.census().map(|release| uploads(&release));
+    assert_ne!(census, Err(ReleaseStanding::Lost), "an hour that is whole was given up");
+    assert_eq!(census, Ok(once_each([1, 2])));
+}
+
 /// An accident. The abandoned disks start once more, out of the ledger's reach, and so are numbered above the recovery, as a
 /// slow clock would have left them.
 #[test]
