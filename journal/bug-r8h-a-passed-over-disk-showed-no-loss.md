@@ -33,7 +33,7 @@ It found no short release, and one cost that the paragraph above leaves out.
 **Run.** All 19 tests of `clones` passed at `4cf20e74`, which has the fix of K22g. Two of them are known issues, and failed as expected. Three more stories were played once each on real processes, and not kept as tests.
 
 - A clone starts after the group, logs its first watermark, and **takes no upload**. One of its disks then replaces one of the group's. The disk is set aside and the open hour is reported lost, although the two good disks hold every upload.
-  By reading, that hour was released before the fix. A disk shows which generations committed something, and not whether that was an upload, so this looks just like the story of A22.
+  By reading, that hour was released before the fix. A disk shows which generations committed something, and not whether that was an upload, so this looks just like the story of A22. That became [R8i](bug-r8i-an-idle-copys-disk-costs-the-open-slots.md).
 - The same with a clone that started before the group also lost the hour. That disk is not passed over, so the fix plays no part: it has made the two orders alike.
 - A copy starts twice out of the ledger's reach, and one of its disks replaces one of the group's. The hour was released whole. But the cold start named no loss, so this story did not test the aggregator's judgement.
 

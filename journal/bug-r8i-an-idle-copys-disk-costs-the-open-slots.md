@@ -1,11 +1,34 @@
 # R8i: one disk of a copy that took no upload costs the open slots
 
-This bug is open. It was found in the attempt to break [R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md).
+It was found in the attempt to break [R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md).
 
-**How it shows.** A copy of a group is started, and takes no upload. One of its disks then replaces one of the group's. The group reports its open hour lost, although its two good disks hold every upload that was acknowledged.
-That is against P1. No number is wrong. `known_issue_r8i_a_disk_of_a_clone_that_took_no_upload_costs_nothing` in `attacks` shows it.
+**How it showed.** A copy of a group is started, and takes no upload. One of its disks then replaces one of the group's. The group reported its open hour lost, although its two good disks held every upload that was acknowledged.
+That is against P1. No number was wrong.
 
-**Cause.** A cold start learns which generations committed something that the winner lacks, and not whether any of that was an upload. A copy that started before the group always had this effect.
-Since R8h one that started later has it too. That fix is kept, because without it the same disk, from a copy that did take uploads, leaves a release short.
+**Cause.** A cold start learned which generations committed something that the winner lacks, and not whether any of that was an upload. A copy that started before the group always had this effect, and since R8h one that started later had it too.
 
-**What is left to try.** No fix has been tried yet. A disk could also report its state's watermark, which moves with every batch of uploads, so that a generation that counted nothing is no cause for doubt.
+**Fix.** A disk now reports its last *vital* entry, which is a command that `StateMachine::is_vital` picks out, or a cold start that reported a loss. The aggregator picks out `Count`, and other state machines every command.
+The entry is looked for in the whole log, whether or not it is applied or known to be committed, and a checkpoint remembers it. A cold start leaves a disk out of `Loss::Of` only if both of these hold.
+
+1. The winner's history has the disk's last vital entry, and so all its earlier ones. A disk with any upload that the winner lacks therefore names exactly the generations that it named before.
+2. A majority of the group's machines have whole disks, all of whose commits the winner has. So an empty disk in its place would have shown no loss either. Without this, an idle copy's disk beside an empty one would hide what two empty disks report.
+
+Who wins, who is awaited and which disks are set aside have not changed. The state's watermark was not used, because it knows nothing of entries that are not applied, and also moves without uploads.
+
+**Tests.**
+
+- `p1_a_disk_of_a_clone_that_took_no_upload_costs_nothing`, in `attacks`, was the known issue's test, and has only lost its mark.
+- `a_disk_that_adds_nothing_vital_is_no_loss_unless_an_empty_disk_in_its_place_would_be` checks both conditions. The planted bug `idle-disk-shows-a-loss` takes the fix out.
+- `a_report_names_its_last_vital_entry_whether_it_is_unapplied_applied_or_only_in_a_checkpoint` checks what a disk reports.
+- The aggregator's tests of its state check `is_vital` against every command that they apply.
+
+**Cost.** A report and a checkpoint's manifest each hold one more position, so both formats have changed.
+
+A disk that stops short of a lost generation's first upload used to raise the alarm by luck, and now says no more than an empty disk. If most disks are rolled back and the other is such a disk, it is for the witnesses and the ledger to show the loss.
+If they have forgotten it too, that is [K22c](bug-k22c-no-witness-remembers.md), as it is without the disk.
+
+**What still counts as evidence.** The rule errs towards reporting. A disk is judged as before if it has a `Count` that the winner lacks, even one that was refused, repeated or never committed, or whose loss was reported long ago. So is one whose own cold start reported a loss.
+The models in `crates/model` report no vital entry, and so do not exercise the new rule.
+
+**Runs.** With the fix, all 20 tests of `clones` passed, two of them as known issues. So did the two `p6_` tests of `rollbacks`, the replica's `restarts`, and the unit tests of `cold_start` and of a store's reports.
+The new test of `cold_start` fails with the planted bug. The test on real processes was not run again without the fix; it was expected to fail until now.

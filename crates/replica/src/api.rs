@@ -59,6 +59,12 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     /// `loss` says which acknowledged commands the state may lack.
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>);
 
+    /// Whether the loss of this encoded command must be reported, as by default. A disk that holds nothing of the kind besides
+    /// what the kept history has is no cause for a [`Loss`], so long as a majority of whole disks vouch for that history.
+    fn is_vital(_encoded: &[u8]) -> bool {
+        true
+    }
+
     /// Applied in log order before the first entry of each leader. A leader takes no command until that entry is committed.
     ///
     /// So if an old disk holds commands that were never committed, every command that took their place follows more of these

@@ -85,7 +85,7 @@ pub(crate) struct Context {
 pub(crate) enum Command {
     /// Begins to use a key. It comes first, so that its first byte tells it from other commands.
     AddKey(NewKey),
-    /// Counts uploads, which are for `keys`.
+    /// Counts uploads, which are for `keys`. It comes second, and is known by its first byte too.
     Count { keys: BTreeSet<PublicKey>, records: Sealed },
     /// Takes in news from the ledger. Its last page comes with the witnessed checkpoint, for the enclave.
     Follow(Advance, Option<String>),
@@ -268,6 +268,11 @@ impl StateMachine for State {
             context.keyring.secure(key).await?;
         }
         Ok(())
+    }
+
+    /// Only uploads earn receipts. A key, a close or a charge matters once the ledger has it, and then the ledger shows its loss.
+    fn is_vital(encoded: &[u8]) -> bool {
+        encoded.starts_with(&[1])
     }
 
     fn writing_since(context: &Context) -> Option<std::time::Instant> {

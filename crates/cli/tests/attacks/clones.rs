@@ -186,8 +186,7 @@ fn a22_a_disk_of_a_clone_that_started_later_is_passed_over_and_its_loss_is_repor
 
 /// The clone takes no upload, so the group's two good disks hold all that was ever acknowledged.
 #[test]
-#[should_panic(expected = "an hour that is whole was given up")]
-fn known_issue_r8i_a_disk_of_a_clone_that_took_no_upload_costs_nothing() {
+fn p1_a_disk_of_a_clone_that_took_no_upload_costs_nothing() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
     let clone = split(group, Later::Group);

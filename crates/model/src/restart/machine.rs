@@ -105,6 +105,7 @@ impl Machine {
             written_off: Default::default(),
             last: self.last(),
             committed: committed.last().map(|entry| entry.at),
+            last_vital: None,
             lineage: self.lineage(),
             settled: committed.iter().rev().find_map(roll),
             pending: rest.iter().filter_map(roll).collect(),

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use openraft::storage::RaftStateMachine;
 use openraft::testing::log::{StoreBuilder, Suite};
-use openraft::{EntryPayload, StorageError};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StorageError};
 use tempfile::TempDir;
 
 use super::{RaftLog, RaftMachine, Site, Store};
@@ -38,6 +39,10 @@ impl StateMachine for Stateless {
 
     fn apply(&mut self, (): ()) -> std::io::Result<()> {
         Ok(())
+    }
+
+    fn is_vital(encoded: &[u8]) -> bool {
+        !encoded.is_empty()
     }
 
     fn cold_started(&mut self, _: crate::Generation, _: Option<crate::Loss>) {}
@@ -90,6 +95,33 @@ async fn a_report_names_exactly_the_entries_of_its_log_whether_or_not_they_are_a
         assert!(log.iter().all(|id| history.holds(position(*id))));
         assert!(!others.iter().any(|id| history.holds(position(*id))));
     }
+}
+
+#[tokio::test]
+async fn a_report_names_its_last_vital_entry_whether_it_is_unapplied_applied_or_only_in_a_checkpoint() {
+    let (_root, _, mut machine) = Fresh.build().await.unwrap();
+    let (store, me) = (machine.store.clone(), machine.me);
+    let id = |index| LogId::new(LeaderId { term: 1.into(), node_id: me }, index);
+    let command = |bytes| Action::Command(Bytes::from_static(bytes));
+    let actions = [
+        (Action::ColdStart { loss: Some(crate::Loss::Anything) }, 0),
+        (command(b""), 0),
+        (command(b"vital"), 2),
+        (Action::ColdStart { loss: None }, 2),
+        (command(b""), 2),
+    ];
+    for ((action, last_vital), index) in actions.into_iter().zip(0..) {
+        let entry = Entry { log_id: id(index), payload: EntryPayload::Normal(action) };
+        store.log.append(me, vec![entry.clone()]).await.unwrap();
+        assert_eq!(store.report().last_vital, Some(position(id(last_vital))));
+        store.apply(Some(me), entry).unwrap();
+        assert_eq!(store.report().last_vital, Some(position(id(last_vital))));
+    }
+
+    let checkpoint = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    let (_other_root, _, other) = Fresh.build().await.unwrap();
+    other.store.install(Some(me), checkpoint.snapshot).unwrap();
+    assert_eq!(other.store.report().last_vital, Some(position(id(2))));
 }
 
 /// Generation 1 has 5,000 leaders that each take a command, and then 100 that commit nothing. Generation 2 inherits them all.

@@ -91,7 +91,9 @@ impl Group {
 
     /// Applies `command` as it would come out of the Raft log. Returns the verdicts, if it counted anything.
     pub fn apply(&mut self, command: Command) -> Option<api::Sealed> {
-        self.state.apply(postcard::from_bytes(&encode(&command)).unwrap()).unwrap().verdicts
+        let encoded = encode(&command);
+        assert_eq!(State::is_vital(&encoded), matches!(command, Command::Count { .. }));
+        self.state.apply(postcard::from_bytes(&encoded).unwrap()).unwrap().verdicts
     }
 
     pub fn apply_all(&mut self, commands: Vec<Command>) -> Vec<Option<api::Sealed>> {
