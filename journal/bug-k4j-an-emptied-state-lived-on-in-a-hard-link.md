@@ -11,3 +11,8 @@
 **Cost.** None.
 
 A write that is killed can still leave the old file whole, which is [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md).
+
+## The attempt to break it
+
+An independent review killed the write of an empty state at each of its calls, and made each call fail, with backups taken before every call. With no fault, the old state was emptied and its stamp destroyed, as the fix says.
+But the write ignored a failure to do either, which is [K4l](bug-k4l-a-write-returned-though-the-old-stamp-lived.md). And where there are times of creation, a copy that was written into the emptied hard link was believed, which K4k's fix ends.

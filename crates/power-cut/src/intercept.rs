@@ -27,7 +27,7 @@ pub enum Reply {
 
 /// From now on `sync` is called in place of each `fsync` and `fdatasync` of this thread and of all that it starts.
 pub fn syncs_of_this_thread(sync: impl Fn(File) -> io::Result<Reply> + Send + 'static) -> io::Result<()> {
-    calls_of_this_thread([libc::SYS_fsync, libc::SYS_fdatasync], move |descriptor, _| {
+    calls_of_this_thread(&[libc::SYS_fsync, libc::SYS_fdatasync], move |descriptor, _| {
         // This fails if the program has just been killed, and then nobody reads the reply.
         File::open(descriptor).and_then(&sync).unwrap_or(Reply::Failure)
     })
@@ -37,7 +37,7 @@ pub fn syncs_of_this_thread(sync: impl Fn(File) -> io::Result<Reply> + Send + 's
 /// `EIO`, and so does any `read` of the file. That is what ext4 does with a block whose write has failed.
 pub fn fail_reads_of_this_thread(file: &Path, offset: u64) -> io::Result<()> {
     let file = file.canonicalize()?;
-    calls_of_this_thread([libc::SYS_read, libc::SYS_pread64], move |descriptor, call| {
+    calls_of_this_thread(&[libc::SYS_read, libc::SYS_pread64], move |descriptor, call| {
         let [_, _, count, at, ..] = call.args;
         let covers = i64::from(call.nr) == libc::SYS_read || (at..at + count).contains(&offset);
         if covers && descriptor.read_link().is_ok_and(|it| it == file) {
@@ -48,9 +48,35 @@ pub fn fail_reads_of_this_thread(file: &Path, offset: u64) -> io::Result<()> {
     })
 }
 
+/// Does `work` on a new thread, which waits for `allow` before each call that opens, changes or syncs a file or folder. If that says no,
+/// the call gives `EIO` and does nothing. So to refuse all calls from one on leaves the files as a kill would. Syncs are left out, for speed.
+///
+/// `allow` is told whether the call is `fallocate`.
+pub fn step_through<T: Send>(
+    work: impl FnOnce() -> T + Send,
+    allow: impl Fn(bool) -> bool + Send + 'static,
+) -> io::Result<T> {
+    use libc::*;
+    let syncs = [SYS_fsync, SYS_fdatasync];
+    let calls = [
+        &syncs[..],
+        &[SYS_openat, SYS_write, SYS_pwrite64, SYS_ftruncate, SYS_fallocate, SYS_fchmodat],
+        &[SYS_mkdirat, SYS_linkat, SYS_unlinkat, SYS_renameat2],
+        #[cfg(target_arch = "x86_64")]
+        &[SYS_open, SYS_chmod, SYS_mkdir, SYS_link, SYS_unlink, SYS_rmdir, SYS_rename, SYS_renameat],
+    ];
+    let answer = move |_: &Path, call: &seccomp_data| match i64::from(call.nr) {
+        call if !allow(call == SYS_fallocate) => Reply::Failure,
+        call if syncs.contains(&call) => Reply::Success,
+        _ => Reply::AsUsual,
+    };
+    let stepped = || calls_of_this_thread(&calls.concat(), answer).map(|()| work());
+    thread::scope(|scope| scope.spawn(stepped).join()).unwrap_or_else(|it| std::panic::resume_unwind(it))
+}
+
 /// `answer` is given a link to the call's file, and the call.
 fn calls_of_this_thread(
-    calls: [i64; 2],
+    calls: &[i64],
     answer: impl Fn(&Path, &seccomp_data) -> Reply + Send + 'static,
 ) -> io::Result<()> {
     // The server is started first. If it inherited the filter, the filter would never be out of use.
@@ -65,23 +91,21 @@ fn calls_of_this_thread(
     hand_over.send(install_filter(calls)?).map_err(io::Error::other)
 }
 
-fn install_filter([first, second]: [i64; 2]) -> io::Result<OwnedFd> {
+fn install_filter(calls: &[i64]) -> io::Result<OwnedFd> {
     let step = |code: u32, k: u32, jt: u8, jf: u8| sock_filter { code: code as u16, jt, jf, k };
     let load = |offset: usize| step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32, 0, 0);
     let skip = |k: i64, if_equal, if_not| step(libc::BPF_JMP | libc::BPF_JEQ, k as u32, if_equal, if_not);
     let decide = |action: u32| step(libc::BPF_RET, action, 0, 0);
-    let mut steps = [
-        load(offset_of!(seccomp_data, nr)),
-        skip(first, 1, 0),
-        skip(second, 0, 1),
-        decide(libc::SECCOMP_RET_USER_NOTIF),
+    let mut steps = vec![load(offset_of!(seccomp_data, nr))];
+    steps.extend(calls.iter().flat_map(|call| [skip(*call, 0, 1), decide(libc::SECCOMP_RET_USER_NOTIF)]));
+    steps.extend([
         // An aggregator makes itself undumpable, which would hide its files from any user but root. Skip that call.
         skip(libc::SYS_prctl, 0, 3),
         load(offset_of!(seccomp_data, args)),
         skip(libc::PR_SET_DUMPABLE.into(), 0, 1),
         decide(libc::SECCOMP_RET_ERRNO),
         decide(libc::SECCOMP_RET_ALLOW),
-    ];
+    ]);
     let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
     // SAFETY: `program` and its steps outlive the calls, and the descriptor that comes back is new and ours alone.

@@ -224,7 +224,7 @@ class Phones(unittest.TestCase):
 
     def test_opting_out_wipes_and_lasts(self):
         def holds_counts():
-            return any(b"region" in file.read_bytes() for file in Path(self.folder).iterdir())
+            return any(b"region" in file.read_bytes() for file in Path(self.folder).rglob("*") if file.is_file())
 
         tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         warn(tally, "BR", 1)

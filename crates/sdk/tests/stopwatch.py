@@ -113,7 +113,9 @@ def live_a_day(template, is_warned, credential):
         while watch.run("check-in", tally.check_in).code != "unanswered":
             pass
         tally.flush()
-        sizes = {it.name: it.stat().st_size for it in Path(folder).iterdir() if not it.name.startswith("checkpoint")}
+        # A stamp's name ends with a random number.
+        files = [it for it in Path(folder).iterdir() if not it.name.startswith("checkpoint")]
+        sizes = sorted(("stamp" if it.name.startswith("stamp-") else it.name, it.stat().st_size) for it in files)
         relay.loses_receipts = False
         assert until_done(lambda: watch.run("retry", tally.check_in)) == "saved"
         watch.run("model", tally.update_model)
@@ -150,7 +152,7 @@ def main():
     table = "\n".join([*table, f"{sum(told for _, _, told in days)} of {sum(kinds)} warned phones counted in time"])
     print(table)
     assert not leaks, f"the phone's warnings show in {leaks}:\n{table}"
-    seen = Counter((kind, str(sorted(sizes.items()))) for kind, (_, sizes, _) in zip(kinds, days))
+    seen = Counter((kind, str(sizes)) for kind, (_, sizes, _) in zip(kinds, days))
     assert len({sizes for _, sizes in seen}) == 1, f"the sizes of the phones' files differ: {seen}"
 
 
