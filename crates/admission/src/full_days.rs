@@ -120,10 +120,13 @@ impl FullDays {
             (whole_fleet, by_chance(whole_fleet as u64))
         } else {
             let days_ago = |days: u32| {
-                sum(slots.iter().filter_map(|it| it.0.checked_sub(24 * days)).map(|it| uploads(Slot(it))))
+                let start = Slot(slots.start.0.checked_sub(24 * days)?);
+                // A long release must not be compared with time before the deployment began.
+                let had_begun = sum(hours_of(start.day(), &uploads)) > 0;
+                had_begun.then(|| sum(Slots::starting(start, slots.len()).iter().map(&uploads)))
             };
             // The least of them, since any of the others may have had a pile too.
-            let earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).map(days_ago);
+            let earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).filter_map(days_ago);
             let least = earlier.filter(|uploads| *uploads > 0).min().unwrap_or(0);
             // Chance moves both numbers.
             (least as f64, by_chance(sum([least; 2])))

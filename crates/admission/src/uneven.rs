@@ -80,7 +80,7 @@ fn count_uneven<I: Iterator<Item = (Slot, u64)>>(
     let columns = question.columns(job);
     let are_short = |slots| beside_the_fleet(slots).is_lt();
     let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot)) || are_short(Slots::starting(*slot, 1));
-    let were_usual = |slots: Slots| is_usual(slots, until(slots.end)) && !are_short(slots);
+    let were_usual = |slots: Slots| is_usual(slots, until(slots.end)) && beside_the_fleet(slots).is_eq();
     // A pile can make a quiet hour as busy as the median one.
     let has_pile = |slot: &Slot| beside_the_fleet(Slots::starting(*slot, 1)).is_gt();
     let own = match columns.contains(HOURS_AGO) {
@@ -404,12 +404,11 @@ mod tests {
 
     /// Each pile is 25% too high. The third is like the median of the three days before it.
     #[test]
-    #[should_panic(expected = "the piles of days [4, 11] have no mark")]
-    fn known_issue_h1o_a_pile_is_marked_although_it_comes_on_three_days_running() {
+    fn a_pile_is_marked_although_it_comes_on_three_days_running() {
         let mut unmarked = Vec::new();
-        for days in [2..5, 9..12] {
+        for days in [1..4, 2..5, 9..12, 9..14] {
             let mut uploads: Vec<u64> =
-                (0..24 * 13).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
+                (0..24 * 15).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
             for day in days.clone() {
                 (uploads[24 * day + 2], uploads[24 * day + 3]) = (600_000, 1_000_000);
             }
@@ -417,6 +416,15 @@ mod tests {
             unmarked.extend(days.filter(|day| mark(Slots::starting(Slot(24 * *day as u32 + 3), 1)) == 0));
         }
         assert!(unmarked.is_empty(), "the piles of days {unmarked:?} have no mark");
+    }
+
+    #[test]
+    fn a_long_release_is_not_taken_for_a_pile_because_the_deployment_is_young() {
+        let uploads = busier_by_day(|_| 1.0);
+        let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+        for (day, days) in [(1, 7), (2, 7), (3, 2)] {
+            assert_eq!(mark(Slots::starting(Slot(24 * day), 24 * days)), 0, "{days} days from day {day}");
+        }
     }
 
     #[test]
