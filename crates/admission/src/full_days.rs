@@ -8,7 +8,7 @@
 //! fleet is at least so large. The whole fleet is therefore the largest of those days. Their medians say only how it is
 //! spread over the hours.
 
-use std::{cmp::Ordering, collections::VecDeque};
+use std::collections::VecDeque;
 
 use protocol::{Day, Slot, Slots};
 
@@ -23,6 +23,16 @@ const KNOWN_AFTER_DAYS: u32 = 2;
 
 /// The uploads in each hour of a day.
 type Hours = [u64; 24];
+
+/// How some slots' uploads compare with the whole fleet's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Turnout {
+    /// Far fewer.
+    Short,
+    /// Far more. Until each hour's share is known, far more or far fewer than the same hours had on any of the last few days.
+    Moved,
+    Usual,
+}
 
 /// The whole fleet's uploads in each hour of the day, as that has changed.
 pub(crate) struct FullDays {
@@ -89,10 +99,8 @@ impl FullDays {
         Self { first: days.front().map(|it| it.0), levels }
     }
 
-    /// Whether `slots` had far fewer uploads than the whole fleet makes in them, or far more, by the log's first `size`
-    /// entries. `uploads` gives a slot's number by those. Until each hour's share is known, they have too many if they have far
-    /// more than the same hours had on any of the last few days.
-    pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Ordering {
+    /// The turnout of `slots`, by the log's first `size` entries. `uploads` gives a slot's number by those.
+    pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Turnout {
         let (mut whole_fleet, mut has_shares) = (0.0, true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
             let known = self.levels.partition_point(|level| level.from <= day && level.index < size);
@@ -107,7 +115,7 @@ impl FullDays {
             let end = slots.within(day.slots()).end;
             let last_24_hours = || sum((end.0.saturating_sub(24)..end.0).map(|hour| uploads(Slot(hour))));
             if is_short(sum(before), phones) && (medians.is_none() || is_short(last_24_hours(), phones)) {
-                return Ordering::Less;
+                return Turnout::Short;
             }
             has_shares &= medians.is_some();
             let phones = phones.max(sum(before)).max(medians.map_or(0, sum));
@@ -116,8 +124,8 @@ impl FullDays {
             whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
         }
         let own = sum(slots.iter().map(&uploads));
-        let (most, chance) = if has_shares {
-            (whole_fleet, by_chance(whole_fleet as u64))
+        let has_moved = if has_shares {
+            own as f64 > (1.0 + EVEN_WITHIN) * whole_fleet + by_chance(whole_fleet as u64)
         } else {
             let days_ago = |days: u32| {
                 let start = Slot(slots.start.0.checked_sub(24 * days)?);
@@ -125,20 +133,23 @@ impl FullDays {
                 let had_begun = sum(hours_of(start.day(), &uploads)) > 0;
                 had_begun.then(|| sum(Slots::starting(start, slots.len()).iter().map(&uploads)))
             };
-            // The least of them, since any of the others may have had a pile too.
-            let earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).filter_map(days_ago);
-            let least = earlier.filter(|uploads| *uploads > 0).min().unwrap_or(0);
-            // Chance moves both numbers.
-            (least as f64, by_chance(sum([least; 2])))
+            // Any one of them, since the others may have had the same outage.
+            let mut earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).filter_map(days_ago);
+            earlier.any(|earlier| earlier > 0 && is_unlike(own, earlier))
         };
         if is_short(own, whole_fleet as u64) {
-            Ordering::Less
-        } else if (has_shares || most > 0.0) && own as f64 > (1.0 + EVEN_WITHIN) * most + chance {
-            Ordering::Greater
+            Turnout::Short
+        } else if has_moved {
+            Turnout::Moved
         } else {
-            Ordering::Equal
+            Turnout::Usual
         }
     }
+}
+
+/// Chance moves both numbers.
+fn is_unlike(own: u64, other: u64) -> bool {
+    own.abs_diff(other) as f64 > EVEN_WITHIN * other as f64 + by_chance(sum([other; 2]))
 }
 
 fn hours_of(day: Day, uploads: impl Fn(Slot) -> u64) -> Hours {

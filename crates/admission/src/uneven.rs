@@ -4,13 +4,16 @@
 //! breaks that. Its own hours get none, and their phones land in the hour before it, where witnessed time stood still,
 //! or in the hour after it. The totals of those hours then follow the outage, and not what the fleet saw.
 
-use std::{cell::RefCell, cmp::Ordering, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap};
 
 use phone::HOURS_AGO;
 use protocol::{Catalog, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
 
-use crate::{full_days::FullDays, missed::charged_at};
+use crate::{
+    full_days::{FullDays, Turnout},
+    missed::charged_at,
+};
 
 /// An hour is even if its uploads are within this share of the usual number, apart from chance.
 pub const EVEN_WITHIN: f64 = 0.05;
@@ -74,19 +77,20 @@ fn count_uneven<I: Iterator<Item = (Slot, u64)>>(
     job: &Job,
     slots: Slots,
     until: impl Fn(Slot) -> I,
-    beside_the_fleet: impl Fn(Slots) -> Ordering,
+    beside_the_fleet: impl Fn(Slots) -> Turnout,
 ) -> u32 {
     let Ok(question) = job.question.parse::<Question>() else { return 0 };
     let columns = question.columns(job);
-    let are_short = |slots| beside_the_fleet(slots).is_lt();
+    let are_short = |slots| beside_the_fleet(slots) == Turnout::Short;
     let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot)) || are_short(Slots::starting(*slot, 1));
-    let were_usual = |slots: Slots| is_usual(slots, until(slots.end)) && beside_the_fleet(slots).is_eq();
-    // A pile can make a quiet hour as busy as the median one.
-    let has_pile = |slot: &Slot| beside_the_fleet(Slots::starting(*slot, 1)).is_gt();
+    let were_usual =
+        |slots: Slots| is_usual(slots, until(slots.end)) && beside_the_fleet(slots) == Turnout::Usual;
+    // An outage can make a quiet hour or a busy one like the median one.
+    let has_moved = |slot: &Slot| beside_the_fleet(Slots::starting(*slot, 1)) == Turnout::Moved;
     let own = match columns.contains(HOURS_AGO) {
         true => slots.iter().filter(is_uneven).count(),
         false if were_usual(slots) => 0,
-        false => slots.iter().filter(|slot| is_uneven(slot) || has_pile(slot)).count(),
+        false => slots.iter().filter(|slot| is_uneven(slot) || has_moved(slot)).count(),
     };
 
     let midnight = slots.start.day().slots().start;
@@ -416,6 +420,22 @@ mod tests {
             unmarked.extend(days.filter(|day| mark(Slots::starting(Slot(24 * *day as u32 + 3), 1)) == 0));
         }
         assert!(unmarked.is_empty(), "the piles of days {unmarked:?} have no mark");
+    }
+
+    #[test]
+    fn a_busy_hour_that_loses_uploads_is_marked_before_the_hours_shares_are_known() {
+        for days in [1..2, 2..3, 3..4, 1..4] {
+            let mut uploads: Vec<u64> =
+                (0..24 * 6).map(|hour| [800_000, 1_000_000, 1_200_000][hour % 24 / 8]).collect();
+            // What is left of it is like the median hour, and a 24th of the fleet.
+            for day in days.clone() {
+                (uploads[24 * day + 20], uploads[24 * day + 21]) = (1_000_000, 1_400_000);
+            }
+            let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+            for day in days.clone() {
+                assert_eq!(mark(Slots::starting(Slot(24 * day as u32 + 20), 1)), 1, "day {day} of {days:?}");
+            }
+        }
     }
 
     #[test]
