@@ -12,3 +12,5 @@ In a deployment's first days that share comes from earlier days, so a long relea
 `a_long_release_is_not_taken_for_a_pile_because_the_deployment_is_young` failed with only the first half of it.
 
 **Cost.** In a model of 40 days, a fleet that grew by 30% a day for eight days had 24 to 27 more hourly releases marked afterwards. Fleets with 30 or 1,000 uploads an hour had at most two more.
+
+A pile that comes for longer changes the shares themselves, which is [H1q](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md).

@@ -7,6 +7,9 @@
 //! A phone uploads once in a day of witnessed time, however long that day lasts, so one day is enough to show that the
 //! fleet is at least so large. The whole fleet is therefore the largest of those days. Their medians say only how it is
 //! spread over the hours.
+//!
+//! An outage that comes every day would become the usual spread. So once the fleet has had a steady week, that week's shares are
+//! kept too. Only days that are spread like them can change them, so they change only slowly.
 
 use std::collections::VecDeque;
 
@@ -51,6 +54,8 @@ struct Level {
     phones: u64,
     /// Each hour's median over the full days, once there are enough.
     medians: Option<Hours>,
+    /// The same over the days that are spread like a steady week, once there has been one.
+    steady: Option<Hours>,
 }
 
 impl FullDays {
@@ -68,6 +73,7 @@ impl FullDays {
             days.push_front((slot.day(), index));
         }
         let (mut full, mut levels) = (VecDeque::new(), Vec::<Level>::new());
+        let mut steady_days = VecDeque::new();
         for (at, (day, _)) in days.iter().enumerate() {
             let from = Day(day.0 + KNOWN_AFTER_DAYS);
             let Some(&(_, index)) = days.range(at..).find(|later| later.0 >= from) else { break };
@@ -82,18 +88,22 @@ impl FullDays {
             // A day with an outage shows the fleet's size, but not its spread, so it is used only if all had one.
             let had_outage = |day: &Hours| day.contains(&0) && is_short(0, sum(*day) / 24);
             let all_had = full.iter().all(had_outage);
-            let median = |hour: usize| {
-                let days = full.iter().filter(|day| all_had || !had_outage(day));
-                let mut counts: Vec<_> = days.map(|day| day[hour]).collect();
-                let middle = (counts.len() - 1) / 2;
-                *counts.select_nth_unstable(middle).1
-            };
-            let medians = (full.len() >= LEAST_DAYS).then(|| std::array::from_fn(median));
+            let medians = (full.len() >= LEAST_DAYS)
+                .then(|| medians_of(full.iter().filter(|day| all_had || !had_outage(day))));
+            let is_steady_week =
+                |medians| full.len() == DAYS_KEPT && full.iter().all(|day| are_alike(*day, medians));
+            match levels.last().and_then(|level| level.steady) {
+                Some(steady) if are_alike(own, scaled(steady, sum(own))) => steady_days.push_front(own),
+                None if medians.is_some_and(is_steady_week) => steady_days.clone_from(&full),
+                _ => {}
+            }
+            steady_days.truncate(DAYS_KEPT);
             levels.push(Level {
                 from,
                 index,
                 phones: full.iter().copied().map(sum).fold(0, u64::max),
                 medians,
+                steady: (!steady_days.is_empty()).then(|| medians_of(steady_days.iter())),
             });
         }
         Self { first: days.front().map(|it| it.0), levels }
@@ -101,11 +111,12 @@ impl FullDays {
 
     /// The turnout of `slots`, by the log's first `size` entries. `uploads` gives a slot's number by those.
     pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Turnout {
-        let (mut whole_fleet, mut has_shares) = (0.0, true);
+        // By the last full days' shares, and by a steady week's. The slots must be like both.
+        let (mut whole_fleet, mut has_shares) = ([0.0; 2], true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
             let known = self.levels.partition_point(|level| level.from <= day && level.index < size);
-            let (phones, medians) =
-                self.levels[..known].last().map_or((0, None), |it| (it.phones, it.medians));
+            let (phones, medians, steady) =
+                self.levels[..known].last().map_or((0, None, None), |it| (it.phones, it.medians, it.steady));
             // No level has the day before yet, and a fleet that grows fast was larger then.
             let before =
                 day.0.checked_sub(1).map(Day).filter(|before| self.first.is_some_and(|it| it <= *before));
@@ -119,13 +130,15 @@ impl FullDays {
             }
             has_shares &= medians.is_some();
             let phones = phones.max(sum(before)).max(medians.map_or(0, sum));
-            let shares = medians.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
-            let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
-            whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
+            for (whole_fleet, shares) in whole_fleet.iter_mut().zip([medians, steady.or(medians)]) {
+                let shares = shares.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
+                let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
+                *whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
+            }
         }
         let own = sum(slots.iter().map(&uploads));
         let has_moved = if has_shares {
-            own as f64 > (1.0 + EVEN_WITHIN) * whole_fleet + by_chance(whole_fleet as u64)
+            whole_fleet.iter().any(|it| own as f64 > (1.0 + EVEN_WITHIN) * it + by_chance(*it as u64))
         } else {
             let days_ago = |days: u32| {
                 let start = Slot(slots.start.0.checked_sub(24 * days)?);
@@ -137,7 +150,7 @@ impl FullDays {
             let mut earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).filter_map(days_ago);
             earlier.any(|earlier| earlier > 0 && is_unlike(own, earlier))
         };
-        if is_short(own, whole_fleet as u64) {
+        if whole_fleet.iter().any(|it| is_short(own, *it as u64)) {
             Turnout::Short
         } else if has_moved {
             Turnout::Moved
@@ -145,6 +158,25 @@ impl FullDays {
             Turnout::Usual
         }
     }
+}
+
+/// The lower, if there are two.
+fn medians_of<'a>(days: impl Iterator<Item = &'a Hours> + Clone) -> Hours {
+    std::array::from_fn(|hour| {
+        let mut counts: Vec<_> = days.clone().map(|day| day[hour]).collect();
+        let middle = (counts.len() - 1) / 2;
+        *counts.select_nth_unstable(middle).1
+    })
+}
+
+/// `hours`, for a fleet of so many `phones`.
+fn scaled(hours: Hours, phones: u64) -> Hours {
+    hours.map(|count| (count as f64 * phones as f64 / sum(hours) as f64) as u64)
+}
+
+/// Each is held against the other's allowance for chance, or an hour that had no uploads could never gain one.
+fn are_alike(one: Hours, other: Hours) -> bool {
+    one.into_iter().zip(other).all(|(one, other)| !is_unlike(one, other) || !is_unlike(other, one))
 }
 
 /// Chance moves both numbers.

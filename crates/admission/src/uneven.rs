@@ -438,6 +438,49 @@ mod tests {
         }
     }
 
+    /// The first of the `days` with an hour that has no mark, if on each an outage moves a quarter of one hour into the next.
+    fn first_unmarked_of_a_daily_outage(
+        days: std::ops::Range<u32>,
+        size: impl Fn(u32) -> f64,
+    ) -> Option<u32> {
+        let mut uploads = busier_by_day(size);
+        for hour in days.clone().map(|day| 24 * day as usize + 2) {
+            let moved = uploads[hour] / 4;
+            (uploads[hour], uploads[hour + 1]) = (uploads[hour] - moved, uploads[hour + 1] + moved);
+        }
+        let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+        let is_marked = |day: u32, hour: u32| mark(Slots::starting(Slot(24 * day + hour), 1)) > 0;
+        assert!(!is_marked(59, 10), "the other hours have no mark");
+        assert!(days.end > 50 || !(is_marked(59, 2) || is_marked(59, 3)), "the marks end after the outages");
+        days.into_iter().find(|day| !(is_marked(*day, 2) && is_marked(*day, 3)))
+    }
+
+    #[test]
+    fn an_outage_that_comes_every_day_stays_marked_once_the_fleet_has_had_a_steady_week() {
+        for change in [1.0_f64, 0.997, 1.004] {
+            for days in [7..60, 20..60, 9..40] {
+                let unmarked = first_unmarked_of_a_daily_outage(days.clone(), |day| change.powi(day as i32));
+                assert_eq!(unmarked, None, "days {days:?}, of a fleet that changes {change} times a day");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the outage has become usual")]
+    fn known_issue_h1q_an_outage_that_comes_every_day_from_a_deployments_first_week_stays_marked() {
+        assert_eq!(first_unmarked_of_a_daily_outage(3..60, |_| 1.0), None, "the outage has become usual");
+    }
+
+    /// While a fleet grows fast, each day's last hours have more than their share.
+    #[test]
+    fn the_hours_shares_during_a_launch_do_not_mark_the_days_after_it() {
+        let uploads: Vec<_> = (0..24 * 40)
+            .map(|hour| (1e4 * 1.3_f64.powf(f64::from(hour.min(24 * 12)) / 24.0)) as u64)
+            .collect();
+        let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+        assert_eq!((24 * 20..24 * 40).find(|hour| mark(Slots::starting(Slot(*hour), 1)) > 0), None);
+    }
+
     #[test]
     fn a_long_release_is_not_taken_for_a_pile_because_the_deployment_is_young() {
         let uploads = busier_by_day(|_| 1.0);
