@@ -15,8 +15,7 @@ Since [K2j's fix](bug-k2j-a-key-was-called-unused-at-an-old-watermark.md), K2d's
 
 **Cost.** Each such entry waits for one round of calls to the witnesses. A group that reaches fewer than three logs none, and gives no receipt either.
 
-**What remains.** While two copies run, the earlier can still move its watermark at a witness that the later has not reached yet. The later copy then reports lost the slots that had begun at its start, as the threat model says that it may.
-It cannot safely do otherwise, since that is just what the one witness that remembers would show after two others had gone back to old disks.
+**What remained.** While two copies ran, the earlier could still move its watermark at a witness that the later had not reached yet. That was K2l, which has since been fixed.
 
 ## The attempt to break it
 

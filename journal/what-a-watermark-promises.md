@@ -26,7 +26,9 @@ It assumes that Raft is safe within a generation, that the ledger loses nothing 
    So does reading a key that the group lacks, before that key is called unused. A later start that covers that watermark can never hold the key, and one that does not logs a further watermark, which fences out a late close (K2e, K2j).
 
 A second reader checked each step against the code, and found no gap once K2j was fixed. Two things are worth adding. In step 5, the state that logs a close may be an heir of the one that made it, and it is the heir that is current and holds the register.
-And the invariant rules out short releases only. It says nothing against a false report of loss, such as [K2k](bug-k2k-a-shut-out-copy-logged-its-watermark.md), and the model looks for one only after a recovery.
+And the invariant rules out short releases only. It says nothing against a false report of loss, such as [K2k](bug-k2k-a-shut-out-copy-logged-its-watermark.md), and the model looks for one only after a recovery, and in what a copy that is shut out tells the witnesses.
+
+Since [K2l](bug-k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md), a replica writes only a watermark that is cleared. That only delays writes. Step 2 still holds, because no value is replaced until the last judgement is cleared.
 
 ## The model
 

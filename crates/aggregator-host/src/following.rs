@@ -110,7 +110,7 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     })?;
     if !closes.is_empty() {
         // Commit point. Another copy of the group may have taken over the register, and saved uploads in these slots.
-        if !node.register.confirm(watermark).await {
+        if !node.register.confirm(&node.replica, watermark).await {
             return Err(
                 format!("too few witnesses have stored its watermark{}", node.register.troubles()).into()
             );

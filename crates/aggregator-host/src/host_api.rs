@@ -147,7 +147,7 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
         (!state.awaits_ledger() && state.catalog().key(&terms.public).is_none()).then(|| state.watermark())
     });
     if let Some(watermark) = unconfirmed.map_err(unavailable)?
-        && !node.register.confirm(watermark).await
+        && !node.register.confirm(&node.replica, watermark).await
     {
         let detail = format!("too few witnesses have stored its watermark{}", node.register.troubles());
         return Err(Problem::unavailable("no_key", detail));

@@ -63,7 +63,7 @@ impl Intake {
 
         // Second commit point. No receipt leaves until a rollback of the group's disks could no longer hide it.
         if let Some(watermark) = watermark.filter(|_| replies.iter().any(|reply| reply.verdicts.is_some()))
-            && !self.register.store(watermark).await
+            && !self.register.store(&self.replica, watermark).await
         {
             return Err(Unavailable::NoQuorum);
         }

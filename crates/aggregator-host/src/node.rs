@@ -133,7 +133,13 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     let keeper = node.clone();
     tokio::spawn(async move { register::keep(&keeper).await });
     let duties = || async {
-        let watermarks = async { tokio::join!(watermarks::log(&node), watermarks::take_over(&node)) };
+        let watermarks = async {
+            tokio::join!(
+                watermarks::log(&node),
+                watermarks::take_over(&node),
+                watermarks::clear_judgements(&node)
+            )
+        };
         let rotation = keyring_upkeep::rotate(&node);
         tokio::join!(following::follow(&node), rotation, releasing::release(&node), watermarks).0
     };

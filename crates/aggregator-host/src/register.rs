@@ -11,6 +11,10 @@
 //! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
 //! take the register from the other, which can then neither give a receipt nor log a close.
 //!
+//! Nor may the earlier copy go on writing to a witness that the later has yet to reach, since that would look like a rollback. So a
+//! watermark is written only once it is *cleared*: after it was committed, a quorum said that no later generation had taken over.
+//! That is recorded in the group's log, so that whatever a replica writes once it has caught up covers every receipt.
+//!
 //! Every replica keeps all four up to date as far as it can, which refills one that has lost its disk. But an old watermark there
 //! would pass for knowledge. So each real watermark names what it replaces, and an empty register takes only a [`blank`], which asks
 //! what a witness holds and hides no loss. Once a replica has seen a blank, it replaces that very one only after it has caught up
@@ -22,6 +26,7 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::Context as _;
 use futures_util::future::join_all;
 use protocol::{Generation, GroupId, Trust, Watermark};
+use replica::Replica;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -54,7 +59,7 @@ pub(crate) struct Register {
     /// How many witnesses must store a watermark, and at how many a generation must take over. It is the quorum that cosigns
     /// the log, so the register survives as many forgetful witnesses as the log does.
     quorum: usize,
-    /// The furthest committed watermark that this replica has been asked to store.
+    /// The furthest cleared watermark that this replica has been asked to store.
     wanted: watch::Sender<Option<Watermark>>,
     /// For each witness.
     heard: watch::Sender<Vec<Heard>>,
@@ -70,6 +75,8 @@ struct Heard {
     asked_at: Option<Instant>,
     /// The generation that made that call.
     asked_by: Generation,
+    /// What it held was blank, or of that generation or an earlier one.
+    holds_nothing_later: bool,
     /// Why the last call failed, or why the witness will store nothing of ours.
     trouble: Option<String>,
     /// It is not Tally's own program, so it has nothing to tell.
@@ -103,7 +110,10 @@ impl Register {
     }
 
     /// Has a committed `watermark` sent to every witness. Returns whether enough of them synced it in time.
-    pub async fn store(&self, watermark: Watermark) -> bool {
+    pub async fn store(&self, replica: &Replica<State>, watermark: Watermark) -> bool {
+        if !self.clear(replica, watermark).await {
+            return false;
+        }
         self.send(watermark);
         let is_stored = |heard: &Vec<Heard>| {
             let holders = heard.iter().filter(|it| it.held.is_some_and(|held| held.covers(watermark)));
@@ -114,16 +124,31 @@ impl Register {
 
     /// The same, but only answers to new calls count, so the register was still ours after this was called. A watermark that
     /// has not moved is otherwise taken to be stored for as long as the witnesses are out of reach.
-    pub async fn confirm(&self, watermark: Watermark) -> bool {
-        let since = Some(Instant::now());
+    pub async fn confirm(&self, replica: &Replica<State>, watermark: Watermark) -> bool {
+        if !self.clear(replica, watermark).await {
+            return false;
+        }
         self.send(watermark);
+        self.ask_afresh(|it| it.held.is_some_and(|held| held.covers(watermark))).await
+    }
+
+    /// Returns whether a committed `watermark` may now be written to the witnesses.
+    pub async fn clear(&self, replica: &Replica<State>, watermark: Watermark) -> bool {
+        replica.read(|state| state.cleared_watermark().covers(watermark)) == Ok(true)
+            || self.ask_afresh(|it| it.asked_by == watermark.generation && it.holds_nothing_later).await
+                && replica.propose(Command::ClearWatermark(watermark)).await.is_ok()
+    }
+
+    /// Whether a quorum give, in time, answers to new calls that are `as_hoped`.
+    async fn ask_afresh(&self, as_hoped: impl Fn(&Heard) -> bool) -> bool {
+        let since = Some(Instant::now());
         self.wanted.send_modify(|_| {});
-        let confirms = |it: &&Heard| it.asked_at >= since && it.held.is_some_and(|it| it.covers(watermark));
+        let confirms = |it: &&Heard| it.asked_at >= since && as_hoped(it);
         let is_confirmed = |heard: &Vec<Heard>| heard.iter().filter(confirms).count() >= self.quorum;
         timeout(PATIENCE, self.heard.subscribe().wait_for(is_confirmed)).await.is_ok_and(|it| it.is_ok())
     }
 
-    /// Has `watermark` sent to every witness, and does not wait.
+    /// Has a cleared `watermark` sent to every witness, and does not wait.
     pub fn send(&self, watermark: Watermark) {
         self.wanted.send_if_modified(|wanted| {
             let is_news = !wanted.is_some_and(|wanted| wanted.covers(watermark));
@@ -204,7 +229,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
             let reading = node.replica.read(|state| {
                 let is_ours = |held: &Watermark| held.generation == state.watermark().generation;
                 let replaces = held.filter(|held| is_empty || is_ours(held) || state.may_replace(*held));
-                (state.awaits_ledger(), state.watermark(), replaces)
+                (state.awaits_ledger(), state.cleared_watermark(), replaces)
             });
             // A generation writes only once the ledger has its first watermark, which says what it came after.
             let (true, Ok((false, ours, replaces))) = (is_ready, reading) else {
@@ -233,8 +258,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     }
     let found = answer.as_ref().ok().copied();
     let foreign = found.filter(|held| held.generation != ours.generation && !is_blank(*held));
-    let is_later =
-        foreign.is_some_and(|held| node.replica.read(|state| state.comes_after(held)) == Ok(false));
+    let comes_after = foreign.map_or(Ok(true), |held| node.replica.read(|state| state.comes_after(held)));
+    let is_later = comes_after == Ok(false);
     let is_news = found != held;
     let stays_empty =
         must_wait && !is_news && held_since.is_some_and(|since| since.elapsed() > REFRESH_EVERY);
@@ -244,6 +269,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
+            heard.holds_nothing_later = comes_after == Ok(true);
             heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }
     });

@@ -33,6 +33,16 @@ pub(crate) async fn take_over(node: &Node) {
     }
 }
 
+/// Clears each judgement, so that the witness which showed the evidence can be taken over. Runs until dropped.
+pub(crate) async fn clear_judgements(node: &Node) {
+    loop {
+        if let Ok(Some(watermark)) = node.replica.read(State::judgement_to_clear) {
+            node.register.clear(&node.replica, watermark).await;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
 /// Logs each watermark that the state calls for. Runs until dropped, which is when this replica stops leading.
 pub(crate) async fn log(node: &Node) {
     loop {
@@ -48,7 +58,7 @@ async fn log_if_due(node: &Node) -> Result<(), Setback> {
     // A copy that is shut out goes on moving its watermark, but acknowledges nothing, and the later copy must not take that for a
     // rollback. A first watermark is no evidence, and is logged before the witnesses may hold any.
     if let Some(due) = node.replica.read(State::watermark_to_log)?
-        && (due.watermark.batches == 0 || node.register.store(due.watermark).await)
+        && (due.watermark.batches == 0 || node.register.store(&node.replica, due.watermark).await)
     {
         entries.push(Entry::Watermark(due));
     }

@@ -33,6 +33,10 @@ const LEAP: u64 = 1 << u32::BITS;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct History {
     now: Watermark,
+    /// How much of it the witnesses may be told. It covers every receipt of this generation.
+    cleared: Watermark,
+    /// Where it stood when this generation last judged a watermark that it lacked.
+    judged: Watermark,
     /// How often the leader has changed since the watermark last moved. A change that is never committed must not move it.
     #[serde(with = "postcard::fixint::le")]
     leaps_due: u64,
@@ -88,6 +92,16 @@ impl State {
         self.history.now
     }
 
+    /// The watermark that a replica may write to a witness.
+    pub fn cleared_watermark(&self) -> Watermark {
+        self.history.cleared
+    }
+
+    /// The watermark that must be cleared before any evidence is replaced, since no earlier one accounts for all that was judged.
+    pub fn judgement_to_clear(&self) -> Option<Watermark> {
+        Some(self.history.judged).filter(|judged| !self.history.cleared.covers(*judged))
+    }
+
     /// How many times the watermark has moved in this generation. The count wraps around.
     pub fn steps(&self) -> u32 {
         (self.history.now.batches % LEAP) as u32
@@ -114,7 +128,7 @@ impl State {
 
     /// The watermark with which this generation is to take over the register, if that is all that it still waits for.
     pub fn watermark_to_take_over(&self) -> Option<Watermark> {
-        (!self.awaits_ledger() && !self.history.has_register).then_some(self.history.now)
+        (!self.awaits_ledger() && !self.history.has_register).then_some(self.history.cleared)
     }
 
     /// Whether a witness may know of receipts that this generation lacks: those of an earlier one, or of a copy that started later.
@@ -141,9 +155,9 @@ impl State {
                     .is_some_and(|theirs| place(self.history.now).is_none_or(|ours| theirs < ours)))
     }
 
-    /// Whether a witness that holds `held` may be told to hold our watermark instead.
+    /// Whether a witness that holds `held` may be told to hold our cleared watermark instead.
     pub fn may_replace(&self, held: Watermark) -> bool {
-        self.accounts_for(held) && self.comes_after(held)
+        self.accounts_for(held) && self.comes_after(held) && self.judgement_to_clear().is_none()
     }
 
     /// An earlier generation causes doubt once, however many of its watermarks are shown. Only the aggregators' hosts can
@@ -157,6 +171,7 @@ impl State {
             self.history.remember(Watermark { batches: u64::MAX, ..shown });
             // So that a rollback to before this doubt is noticed in its turn.
             self.history.step();
+            self.history.judged = self.history.now;
             if !self.history.has_register {
                 self.history.overlap = Overlap::Possible;
             }
@@ -247,6 +262,8 @@ impl Default for History {
         let none = Watermark::default();
         Self {
             now: none,
+            cleared: none,
+            judged: none,
             leaps_due: 0,
             past: [none; BLANKS].into(),
             started_at: Some(0),
@@ -266,6 +283,12 @@ impl History {
         self.now.batches += 1 + LEAP * std::mem::take(&mut self.leaps_due);
     }
 
+    pub fn clear(&mut self, watermark: Watermark) {
+        if watermark.covers(self.cleared) {
+            self.cleared = watermark;
+        }
+    }
+
     pub fn note_new_leader(&mut self) {
         self.leaps_due += 1;
     }
@@ -280,6 +303,7 @@ impl History {
         }
         let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
+        (self.cleared, self.judged) = (self.now, self.now);
         self.leaps_due = 0;
         (self.started_at, self.has_register, self.began_empty) = (None, false, false);
     }

@@ -110,6 +110,8 @@ pub(crate) enum Command {
     Keep { numbers: Hash, number: usize, bytes: Bytes },
     /// Forgets the draft of a release whose numbers the blob store now holds, and this state too.
     Published(ReleaseEntry),
+    /// Says that a quorum of the witnesses held no later generation after this watermark was committed, so they may be told of it.
+    ClearWatermark(Watermark),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -241,6 +243,7 @@ impl StateMachine for State {
             Command::CountLeftovers => self.close_in_enclave(None, true)?,
             Command::CheckWatermark(held) => self.check_watermark(held),
             Command::TookOverRegister(generation) => self.history.note_take_over(generation),
+            Command::ClearWatermark(watermark) => self.history.clear(watermark),
             Command::InterruptService => self.grace.service = Service::Interrupted,
             Command::ResumeService => self.resume_service(),
             Command::GiveUpDoubtfulSlots => {

@@ -321,10 +321,9 @@ fn f13_a_group_that_is_shut_out_logs_no_watermark_that_the_later_copy_would_take
     assert_the_earlier_copy_costs_nothing(&operator);
 }
 
-/// The later copy takes over at three witnesses. The earlier commits an upload, for which it can give no receipt, and tells the fourth.
+/// The later copy takes over at three witnesses. The earlier commits an upload, for which it can give no receipt, and still reaches the fourth.
 #[test]
-#[should_panic(expected = "an hour that is whole was given up")]
-fn known_issue_k2l_a_group_that_is_shut_out_costs_nothing_through_a_witness_that_it_still_holds() {
+fn f13_a_group_that_is_shut_out_costs_nothing_through_a_witness_that_it_still_holds() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
     group.kill();

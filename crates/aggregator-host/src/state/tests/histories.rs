@@ -1,9 +1,10 @@
 //! Seeded runs of one group's rival histories: leaders that are cut off, cold starts from any old or empty disks under wrong clocks,
-//! copies that run at once, messages that come late, and one witness that forgets. Three things must hold:
+//! copies that run at once, messages that come late, and one witness that forgets. Four things must hold:
 //!
 //! 1. **A watermark names a history.** Any state whose watermark covers a committed one holds all the uploads that it did.
 //! 2. **An open slot is whole.** A current state that holds the register has every acknowledged upload of its open slots.
 //! 3. **A closed slot is whole.** Any state that closed a slot as the ledger says has its acknowledged uploads, and an unused one has none.
+//! 4. **A copy that is shut out is silent.** No witness learns what it commits from then on.
 //!
 //! The state is the real one, but has no enclave and checks no signature, for speed. So `count` and `follow` are written out in [`Log::apply`]. Raft,
 //! the witnesses' registers, the ledger's fence and the loops of `register.rs`, `watermarks.rs` and `following.rs` are written out too,
@@ -176,6 +177,8 @@ struct Run {
     frozen: Vec<(Place, Closing, Uploads)>,
     /// Each close under which a release could have been made.
     logged: Vec<(Place, Closing)>,
+    /// The watermarks that were committed by a copy which a later one had shut out.
+    shut_out: Vec<Watermark>,
     story: Vec<String>,
 }
 
@@ -196,6 +199,8 @@ struct Running {
     retries: Vec<Proposal>,
     heard: [Option<Watermark>; 4],
     receipts: Vec<(Watermark, usize)>,
+    /// A watermark to clear, and the witnesses that have held nothing later since it was committed.
+    clearing: Option<(Watermark, BTreeSet<usize>)>,
     /// Closes, and the witnesses that have confirmed the watermark since they were chosen.
     closes: Option<(Message, Watermark, BTreeSet<usize>)>,
 }
@@ -240,6 +245,7 @@ impl Run {
             reached: vec![],
             frozen: vec![],
             logged: vec![],
+            shut_out: vec![],
             story: vec![],
         };
         run.start_from_a_disk();
@@ -255,6 +261,12 @@ impl Run {
             |(_, weight): &&(Act, usize)| roll.checked_sub(*weight).map(|rest| roll = rest).is_none();
         let (act, _) = *self.weights.iter().find(is_rolled).unwrap();
         act(self, self.busy);
+        if let Some(held) = self.registers.iter().flatten().find(|held| self.shut_out.contains(held)) {
+            return Err(format!(
+                "a witness holds {}, which was committed after its copy was shut out",
+                name(*held)
+            ));
+        }
         self.copies.iter().try_for_each(|copy| self.check_open_slots(copy))
     }
 
@@ -286,7 +298,7 @@ impl Run {
             Some(number) => self.disks[number].copy(&self.context),
             None => Log::of(State::new(&self.context)),
         };
-        let (cut_off, mut retries, heard, receipts, closes) = Default::default();
+        let (cut_off, mut retries, heard, receipts, clearing, closes) = Default::default();
         if self.only_disks_remember {
             (self.copies, self.registers) = (vec![], [None; 4]);
         } else if self.copies.len() == 3 {
@@ -295,7 +307,7 @@ impl Run {
             retries = self.copies.remove(stopped).retries;
         }
         self.busy = self.copies.len();
-        self.copies.push(Running { committed, cut_off, retries, heard, receipts, closes });
+        self.copies.push(Running { committed, cut_off, retries, heard, receipts, clearing, closes });
         self.story.push(format!("from disk {number:?}:"));
         self.cold_start(self.busy, number.is_none().then_some(Loss::Anything));
     }
@@ -394,6 +406,12 @@ impl Run {
         copy.receipts.extend(saved.filter(|_| commits).map(|upload| (watermark, upload)));
         if watermark != before {
             self.reached.push((watermark, commits, log.counted.clone()));
+            let is_later =
+                |held: &&Watermark| held.generation != watermark.generation && !log.state.comes_after(**held);
+            // Every takeover includes two of the witnesses that never forget.
+            let is_shut_out = !log.state.awaits_ledger()
+                && self.registers[1..].iter().flatten().filter(is_later).count() >= 2;
+            self.shut_out.extend((commits && is_shut_out).then_some(watermark));
         }
         if let Some(was) = was {
             let frozen = closings(&log.state).into_iter().filter(|(place, _)| !was.contains_key(place));
@@ -473,6 +491,11 @@ impl Run {
     }
 
     fn call_the_witnesses(&mut self, at: usize) {
+        let Running { committed: Log { state, .. }, clearing, .. } = &mut self.copies[at];
+        clearing.take_if(|(it, _)| it.generation != state.watermark().generation);
+        if clearing.is_none() && state.cleared_watermark() != state.watermark() {
+            *clearing = Some((state.watermark(), BTreeSet::new()));
+        }
         for witness in 0..self.registers.len() {
             if !self.copies[at].committed.state.awaits_ledger() && self.rng.random_bool(0.8) {
                 self.exchange(at, witness);
@@ -482,7 +505,7 @@ impl Run {
 
     fn exchange(&mut self, at: usize, witness: usize) {
         let (state, heard) = (&self.copies[at].committed.state, self.copies[at].heard[witness]);
-        let ours = state.watermark();
+        let ours = state.cleared_watermark();
         let write = Message::Write { witness, ours, replaces: heard.filter(|held| state.may_replace(*held)) };
         if self.rng.random_bool(self.lateness / 20.0) {
             return self.late.push(write);
@@ -501,6 +524,11 @@ impl Run {
         if let Some((_, watermark, confirmed)) = &mut copy.closes {
             confirmed.extend(held.covers(*watermark).then_some(witness));
         }
+        if let Some((watermark, confirmed)) = &mut copy.clearing {
+            let is_open = held.generation == ours.generation || state.comes_after(held);
+            confirmed.extend((is_open && watermark.generation == ours.generation).then_some(witness));
+        }
+        let cleared = copy.clearing.take_if(|(_, by)| by.len() >= QUORUM);
         let closes =
             copy.closes.take_if(|(_, it, by)| by.len() >= QUORUM || it.generation != ours.generation);
         let command = if !state.accounts_for(held) && state.comes_after(held) {
@@ -513,7 +541,7 @@ impl Run {
         if let Some((closes, ..)) = closes.filter(|(.., confirmed)| confirmed.len() >= QUORUM) {
             self.send(closes);
         }
-        if let Some(command) = command {
+        for command in command.into_iter().chain(cleared.map(|(it, _)| Command::ClearWatermark(it))) {
             let commits = self.commits(at);
             self.propose(at, commits, Proposal::Other(command));
         }
@@ -682,6 +710,7 @@ impl Proposal {
             Self::Other(Command::Close { before, .. }) => format!("closes before hour {}", hour_of(*before)),
             Self::Other(Command::CheckWatermark(held)) => format!("judges {}", name(*held)),
             Self::Other(Command::TookOverRegister(_)) => "has taken over".into(),
+            Self::Other(Command::ClearWatermark(it)) => format!("clears {}", name(*it)),
             Self::Other(_) => "gives up what it doubts".into(),
         }
     }

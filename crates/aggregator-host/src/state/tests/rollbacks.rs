@@ -444,6 +444,7 @@ fn f13_a_second_rollback_is_not_taken_for_the_first() {
 fn store(register: &mut Watermark, group: &mut Group) -> bool {
     if register.generation != group.state.watermark().generation {
         group.hear(vec![*register]);
+        group.apply(Command::ClearWatermark(group.state.watermark()));
         if !group.state.may_replace(*register) {
             return false;
         }
