@@ -12,7 +12,7 @@ the group sees exactly what it would see after a power cut. Nothing tells a witn
 `tally status` now says that uploads need three witnesses, and names those that a group cannot reach. The new alert TallyTooFewWitnesses pages for the same.
 
 **Tests.** In `accidents`: `f13_no_release_is_short_though_all_four_witnesses_fail_in_turn`, `f13_no_receipt_is_given_while_two_witnesses_are_down_and_no_upload_is_lost`
-and `f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them`. The planted bug is `two-witnesses-suffice`, and all three fail with it.
+and `f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them`. The planted bug is `two-witnesses-suffice`, and all three failed with it. Since [K2l](bug-k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md#the-attempt-to-break-it), another test catches it.
 With this fix and those of K2c and K23, 68 new seeds of the simulator's deployment passed, 24 of them with `lost-majority` and 12 with `stalled-release`. So did `witnesses-and-receipts` and `registers-1` of `promises/`.
 
 These checks expected receipts from two witnesses, and were replaced:

@@ -29,5 +29,42 @@ as did every test of F13, and 60 new seeds of the simulator's deployment, half w
 
 Five other planted bugs were regenerated. Of those, only `stale-answers-let-a-close-through` was run again, and its test failed.
 
-**Cost.** Each round of receipts waits for one more round of calls to the witnesses, which sync nothing for it, and for one more commit in the group. So does a close, and a takeover that has judged a loss. This was not timed.
+**Cost.** Each round of receipts waits for one more round of calls to the witnesses, which sync nothing for it (though under load the same calls carry earlier rounds' writes), and for one more commit in the group. So does a close, and a takeover that has judged a loss. This was not timed.
 The group's log gains a command, and its snapshot two watermarks. The witnesses' protocol is unchanged.
+
+## The attempt to break it
+
+It found no fault in the fix, and one gap that the fix had opened in the tests.
+
+**The gap.** With two witnesses down, a receipt now stops at the clearing. So the tests that take two down no longer show that it also waits for three to *store* the watermark.
+The planted bug `two-witnesses-suffice` was run, and its test passed. (`receipt-before-the-watermark` had been rewritten to skip both waits.)
+In `f13_no_receipt_is_given_for_a_watermark_that_is_cleared_and_not_stored`, in `accidents`, two witnesses answer every question and get no further write. It fails with that bug and passes without it, and the patch now names it.
+
+**Run, on real processes.**
+
+- The four other regenerated patches were each caught. `close-before-the-watermark` is caught only when its test gives up waiting, after three minutes. The other patches of the watermarks were not run again.
+- Two witnesses were frozen, an upload was sent, and 0.7 seconds later the leader was killed and one witness woken. The upload was saved. The group then lost power, with one witness still frozen and another emptied.
+  The hour was whole. When the group's disks were restored to before the upload as well, the hour was reported lost, so a judgement is cleared with one witness down and one blank. These two tests were not kept.
+- An upload was sent every 30 ms, 150 at a time, while every call to a witness was delayed. None starved, since each round waits for its own watermark and not for the newest. Each was saved at the first try.
+  A receipt takes up to four calls' time, where by the code it took up to two. The earlier code was not timed, and nor was a group at its capacity.
+
+  | Delay of each call, ms | 0 | 50 | 200 | 600 | 1,200 |
+  |---|---|---|---|---|---|
+  | Median time to a receipt, ms | 38 | 220 | 761 | 2,177 | 4,229 |
+  | Longest, ms | 45 | 256 | 855 | 2,454 | 4,833 |
+
+- The test of K2l passed, as did the two tests in `leaks`, which compare the sizes of records, and four seeds of the simulator's deployment with `moving-cut`, which limits the wait for receipts.
+- Twenty of the 50 tests of `fleet` were run, and 19 passed. The test of the smoke workload failed while it shared three cores with another test on a busy machine.
+  The fleet itself then lagged by half a second, 32% of check-ins were saved, and the judge could not tell half the variance from all of it. No promise was broken. The earlier code was not tried under that load.
+  Run alone on three cores, the test passed. One run of that workload each way, in development builds, saved every check-in. The fix took the median latency from 92 to 112 ms, and the servers' CPU for each check-in from 9.8 to 10.7 ms.
+
+**Only read.** `holds_nothing_later` is false if the state cannot be read, and for a generation that the catalog lacks, which is the safe side. A blank counts, but of the two witnesses that three answers share with a takeover, only one may have forgotten.
+If a cold start comes between a count and its clearing, `ClearWatermark` changes nothing and `clear` still returns true. The earlier generation's watermark is then written as it was before the fix, and its receipt still needs three witnesses.
+
+**A second reading of the arguments.** K22c is no wider. A refill follows a barrier, and so covers every receipt. Evidence stays at its witness until the judgement is cleared.
+
+The two runs under "What no design can remove" cover only a watermark that three witnesses stored. One can also be cleared just before the takeover, and reach only the fourth witness, so that no receipt could have left.
+A design could dismiss that one, but only by dismissing the last witness that remembers when two have old disks, which the threat model says is heard. So the conclusion holds, by the first of the other designs.
+
+What remains breaks no promise, and so has no row in the README. In it, every disk of the later copy lacks something that the group had committed, which is a restore from a backup.
+P1, P5 and P6 promise nothing then, and [the threat model](../docs/threat-model.md#when-most-disks-are-lost) says that such a copy reports lost the slots that the other may have counted for.

@@ -2,7 +2,10 @@
 
 use std::{
     fs,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -228,6 +231,58 @@ async fn f13_no_receipt_is_given_while_two_witnesses_are_down_and_no_upload_is_l
     stage.until_waiting_for(stage.all(Role::Aggregator), "the witnesses").await;
 
     stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+/// Two witnesses answer every question, so the upload's watermark is cleared. But no write of a further one reaches them.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_no_receipt_is_given_for_a_watermark_that_is_cleared_and_not_stored() {
+    let stage = Stage::start().await;
+    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
+    let (is_shut, has_dropped) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let furthest = Arc::new(AtomicU64::new(0));
+    let mut moves = String::new();
+    for witness in &witnesses[..2] {
+        let address = witness.node().address(Service::Main);
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        moves += &format!("{address} {}\n", listener.local_addr().unwrap());
+        let (is_shut, has_dropped, furthest) = (is_shut.clone(), has_dropped.clone(), furthest.clone());
+        let relay = async move |body: Bytes| {
+            // The register's name, the writer's certificate, the signed write and a nonce.
+            type Write = (witness::Watermark, Option<witness::Watermark>, Vec<u8>);
+            let (.., (written, ..), _): ([u8; 32], u32, Vec<u8>, Write, [u8; 32]) = decode(&body).unwrap();
+            if !is_shut.load(SeqCst) {
+                furthest.fetch_max(written.batches, SeqCst);
+            } else if written.batches > furthest.load(SeqCst) {
+                has_dropped.store(true, SeqCst);
+                return Err(Problem::unavailable("no_witness", "the write is dropped"));
+            }
+            let answer = Client::plain().call(Method::POST, &address, "/watermark", body, PATIENCE).await;
+            let answer = answer.map_err(|error| Problem::unavailable("no_witness", error))?;
+            Ok((answer.status, answer.body))
+        };
+        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(relay)));
+    }
+    cut_power(aggregators.clone());
+    for process in &aggregators {
+        let folder = stage.cluster.deployment().machine(&process.node().machine);
+        fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
+    }
+    stage.recover().await;
+    stage.save_some().await;
+
+    let upload = stage.seal().await;
+    is_shut.store(true, SeqCst);
+    eventually("a cleared watermark to be written", async || {
+        assert_eq!(stage.send(&upload).await, None);
+        ensure!(has_dropped.load(SeqCst), "none has been");
+        Ok(())
+    })
+    .await;
+
+    is_shut.store(false, SeqCst);
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
     stage.go_to(3).await;
     stage.assert_whole(1).await;
