@@ -7,7 +7,7 @@ So it was when one witness had missed the uploads, two went back to old register
 
 **Cause.** The witnesses hold the only record of a group's last receipts, since the ledger gets a watermark every ten minutes in which it is in service. That record is gone if all the witnesses that held it lose it.
 It is also missed if two of them go back to old disks, or one does and another is emptied, while the third is silent and the fourth never had it.
-[K22g's page](bug-k22g-a-late-write-refilled-a-register.md) names the narrow ways in which an empty disk can still become an old one, and a third test.
+[K22g's page](bug-k22g-a-late-write-refilled-a-register.md) names the one way, a replay, in which an empty disk can still become an old one.
 
 **Why it is not fixed.** With every register empty, the group sees exactly what it sees after a power cut in which only the witnesses lost their disks. To report those hours lost would throw away acknowledged uploads that every replica still has, against P1 and P6.
 With old disks it sees exactly a power cut with one witness down, so it would have to wait for all four at every cold start. One witness could then stop it, and three old disks would still hide the rollback.

@@ -16,9 +16,8 @@ The planted bugs are `late-write-refills-a-register` and `shut-out-copy-refills-
 
 **What remains** is part of [K22c](bug-k22c-no-witness-remembers.md), and needs two emptied witnesses, a silent one and a restored group as well.
 
-- A start that has no keys and has never held the register fills empty ones without hearing the rest, so that a new group can start while a witness is down. If it is held up at that moment while a copy of its disks runs, it can fill them late.
-  `known_issue_k22c_a_first_start_that_was_held_up_does_not_refill_empty_registers` in `attacks` shows it. It sees just what a new group does with one witness down, so no rule on those answers can help, short of letting one witness stop every new group.
-  Another design could: a start that saw its blanks before it logged its first watermark would know from the ledger that no later copy had written there. That reorders every cold start, and was not built.
+- A start that had no keys and had never held the register filled empty ones without hearing the rest, so that a new group could start while a witness is down. If it was held up at that moment while a copy of its disks ran, it could fill them late.
+  That has since been fixed as [K22h](bug-k22h-a-held-up-first-start-refilled-a-register.md).
 - By reading, a blank and the write that replaced it can both be recorded, and sent again in order to a witness that has lost its disk since. A delay cannot do that, since each is sent once. It takes a replay, which is no accident.
 
 ## The attempt to break it

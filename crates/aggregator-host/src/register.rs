@@ -20,12 +20,15 @@
 //! what a witness holds and hides no loss. Once a replica has seen a blank, it replaces that very one only after it has caught up
 //! with its group, and has heard afresh that two other witnesses hold its generation, or has heard all four. So what it writes is no
 //! older than what the witness lost, however late the write arrives.
+//!
+//! A new group must start even while a witness is down. So it may instead have the ledger confirm, after it has seen the blank, that
+//! no other generation has started. None writes before the ledger has its first watermark, so that register has lost nothing.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Context as _;
 use futures_util::future::join_all;
-use protocol::{Generation, GroupId, Trust, Watermark};
+use protocol::{Entry, Generation, GroupId, Hash, Trust, Watermark, encode};
 use replica::Replica;
 use tokio::{
     sync::watch,
@@ -240,10 +243,12 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
             (wanted.filter(|wanted| wanted.covers(ours)).unwrap_or(ours), replaces)
         }
     };
+    // The other witnesses have usually answered by now, and the ledger is then spared an entry.
+    let is_overdue = held_since.is_some_and(|since| since.elapsed() > REFRESH_EVERY);
     // Once our watermark is in a register that was empty, nobody can tell that the witness knew nothing.
     let must_wait = is_empty
         && !register.has_heard_enough(ours.generation, held_since)
-        && node.replica.read(State::must_hear_the_witnesses)?;
+        && !(is_overdue && is_only_start(node, ours.generation, held).await);
     let only_asks = must_wait || replaces.is_none();
     let (written, replaces) = if only_asks { (blank(), None) } else { (ours, replaces) };
     let asked_at = Instant::now();
@@ -261,8 +266,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     let comes_after = foreign.map_or(Ok(true), |held| node.replica.read(|state| state.comes_after(held)));
     let is_later = comes_after == Ok(false);
     let is_news = found != held;
-    let stays_empty =
-        must_wait && !is_news && held_since.is_some_and(|since| since.elapsed() > REFRESH_EVERY);
+    let stays_empty = must_wait && !is_news && is_overdue;
     let trouble = is_later.then_some(TAKEN_OVER).or(stays_empty.then_some(EMPTY));
     register.heard.send_modify(|heard| {
         let heard = &mut heard[witness];
@@ -289,6 +293,18 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         node.replica.propose(Command::CheckWatermark(held)).await?;
     }
     Ok(held.generation == ours.generation && !only_asks)
+}
+
+/// Whether no generation but `ours` had started, and ours had given no receipt, when the blank that is `held` was written.
+async fn is_only_start(node: &Node, ours: Generation, held: Option<Watermark>) -> bool {
+    let read = node.replica.read(|state| {
+        let is_new = state.watermark().generation == ours && !state.must_hear_the_witnesses();
+        is_new.then(|| state.catalog().position().size())
+    });
+    let (Ok(Some(read)), Some(blank)) = (read, held) else { return false };
+    // It cannot be logged before the blank is known. Every replica's every try names the same, so it is logged once.
+    let nonce = Hash::of(&encode(&(Watermark { generation: ours, batches: 0 }, blank)));
+    node.ledger.append_fenced(&[Entry::Nonce(nonce)], node.group, read).await.is_ok()
 }
 
 /// It acknowledges nothing and replaces nothing, so only an empty register takes it. No two are alike, so a write that replaces

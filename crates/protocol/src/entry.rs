@@ -34,6 +34,7 @@ pub enum Entry {
     /// The vendor's certificate for an aggregator's chip.
     Chip(ChipCertificate),
     /// A random number that an enclave drew at its start. A checkpoint that holds it shows that enclave a fresh time.
+    /// A new group also logs one to learn that it has had no other start.
     Nonce(Hash),
     /// Something that the operator has taken out of use for good. Only the ledger reads it, after losing its disks.
     Withdrawal(Withdrawal),

@@ -47,8 +47,8 @@ pub(super) struct History {
     /// Whether this generation has taken over the register at the witnesses. Until then a receipt of an earlier one may be
     /// unknown to it, or still on its way out.
     has_register: bool,
-    /// Whether any generation of this history has taken it over, or has left a key with which it may have gone on to give receipts.
-    /// Until then empty registers can hide no loss.
+    /// Whether any generation of this history has taken it over, or has left a key with which it may have gone on to give receipts,
+    /// or the ledger shows another start of this group. Until then empty registers can hide no loss, as far as we have read the ledger.
     may_have_used_register: bool,
     overlap: Overlap,
     /// When each generation that got as far as `started_at` started, oldest first.
@@ -212,6 +212,7 @@ impl State {
             // A first watermark is only a nonce, and acknowledges nothing. But it shows that its generation started after all
             // those that we have noted, whatever its number says. Numbers come from hosts' clocks, which can be wrong.
             self.history.note_later_start(logged.generation);
+            self.history.may_have_used_register = true;
             // A start with no keys doubts no earlier one, since none can hold the keys that it makes. But a copy of its own disks
             // can, and may have reached the ledger first. Such a copy has a higher number. An equal one is doubted too, since
             // only the ledger can then show that it came first.

@@ -402,11 +402,10 @@ fn f13_a_group_that_is_shut_out_does_not_refill_empty_registers_with_its_old_wat
     assert_the_earlier_copy_hides_no_rollback(&operator, group, &copy);
 }
 
-/// The earlier copy is a group's very first start, which had yet to reach any witness, and now cannot read the ledger. It sees just
-/// what a new group does while one witness is down.
+/// The earlier copy is a group's very first start, which had yet to reach any witness, and now cannot read the ledger. The
+/// witnesses tell it just what they tell a new group while one of them is down.
 #[test]
-#[should_panic(expected = "a receipt was given")]
-fn known_issue_k22c_a_first_start_that_was_held_up_does_not_refill_empty_registers() {
+fn f13_a_first_start_that_was_held_up_does_not_refill_empty_registers() {
     let operator = Setup::default().prepare();
     let others = operator.cluster.processes().iter().filter(|it| it.node().role != Role::Aggregator);
     others.for_each(|process| process.start().unwrap());
@@ -445,6 +444,21 @@ fn known_issue_k22c_a_first_start_that_was_held_up_does_not_refill_empty_registe
     operator.open();
     is_open.set(()).unwrap();
     assert_the_earlier_copy_hides_no_rollback(&operator, &first, group);
+}
+
+/// A new group finds three empty registers and a silent witness, and only the ledger can tell it that they hide nothing.
+#[test]
+fn f13_a_new_group_gives_receipts_though_it_has_never_reached_one_witness() {
+    let operator = Setup::default().prepare();
+    let (group, broken) =
+        (operator.group(), impostor(async |_, _, _| (StatusCode::BAD_GATEWAY, Bytes::new())));
+    for replica in &group.replicas {
+        replica.edit_host(|host| *host.witnesses.values_mut().last().unwrap() = broken.address.clone());
+    }
+    operator.open();
+    group.save(&operator.uploads([1]));
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1])));
 }
 
 /// `earlier` is paused. Three witnesses learn of an upload that `later` saves. Two of them lose their disks, and `earlier` runs for

@@ -453,6 +453,23 @@ fn store(register: &mut Watermark, group: &mut Group) -> bool {
     true
 }
 
+/// The first start is held up before or after it logs its first watermark, and a copy of its disks runs meanwhile.
+#[test]
+fn f13_a_first_start_that_has_read_of_another_takes_no_empty_register_on_trust() {
+    for has_logged in [false, true] {
+        let (mut world, mut first, _) = about_to_add_a_key();
+        if has_logged {
+            first.read_ledger(&mut world);
+        }
+        assert!(!first.state.must_hear_the_witnesses());
+        let mut copy = first.copy();
+        copy.cold_start(false);
+        copy.read_ledger(&mut world);
+        first.read_ledger(&mut world);
+        assert!(first.state.must_hear_the_witnesses());
+    }
+}
+
 /// A copy of the group is started while the group itself still runs, and each of the two is sent uploads.
 #[test]
 fn f13_of_two_copies_that_run_at_once_only_the_later_gives_receipts() {
