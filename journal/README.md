@@ -191,6 +191,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1m: in a deployment's first days, a pile in a quiet hour had no mark](bug-h1m-a-pile-in-a-young-deployment.md)
 - [H1n: in a deployment's first days, one pile hid the next](bug-h1n-one-pile-hid-the-next.md)
 - [H1o: a pile that came every day became usual](bug-h1o-a-daily-pile-became-usual.md)
+- [H1p: in a deployment's first days, a busy hour that lost uploads had no mark](bug-h1p-a-busy-hour-lost-uploads-unmarked.md)
+- [H1q: an outage that came every day became the fleet's rhythm](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
@@ -253,7 +255,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K4h: a later backup emptied the copy of a full stamp](bug-k4h-a-later-backup-emptied-a-full-stamp.md)
 - [K4i: incremental backups could make a stamp again](bug-k4i-incremental-backups-remade-a-stamp.md)
 - [K4j: a state that was replaced by an empty one lived on in a hard link](bug-k4j-an-emptied-state-lived-on-in-a-hard-link.md)
-- [K4k: a killed write leaves the old state whole in a hard link](bug-k4k-a-killed-write-left-a-hard-link-whole.md)
+- [K4k: a killed write left the old state whole in a hard link](bug-k4k-a-killed-write-left-a-hard-link-whole.md)
+- [K4l: a write returned although the old stamp was still alive](bug-k4l-a-write-returned-though-the-old-stamp-lived.md)
+- [K4m: an unusual error of `fallocate` failed every write of the state](bug-k4m-an-error-of-fallocate-failed-every-write.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
@@ -292,6 +296,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K22e: anything that answered 404 passed for a witness that had been heard](bug-k22e-a-stranger-passed-for-a-witness.md)
 - [K22f: a replica that was behind refilled empty registers with an old watermark](bug-k22f-an-old-watermark-refilled-a-register.md)
 - [K22g: a late write, or a copy that was shut out, refilled empty registers with an old watermark](bug-k22g-a-late-write-refilled-a-register.md)
+- [K22h: a first start that was held up refilled empty registers with an old watermark](bug-k22h-a-held-up-first-start-refilled-a-register.md)
 - [K23: a release was called lost, and then came](bug-k23-lost-and-then-served.md)
 - [K23b: the judges excused a release that was merely stuck](bug-k23b-the-judges-excused-a-stuck-release.md)
 - [K23c: a front that started did not always give the ledger its releases back](bug-k23c-a-front-kept-its-copies-to-itself.md)
