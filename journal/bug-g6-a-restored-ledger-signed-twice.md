@@ -26,7 +26,7 @@ It found two ways to stall, and ran both. A refilled ledger could need the fourt
 [G6b](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md). Two backups that are restored in turn can split the witnesses two and two, which is
 [G6c](bug-g6c-two-backups-split-the-witnesses.md). Nothing is signed then, and emptying one witness's copy ends it
 (`p4_nothing_is_signed_while_the_witnesses_are_split_and_one_emptied_copy_ends_that`). The ledger cannot do that by itself, since a split looks the same as a
-signed history of which one witness has lost its copy.
+signed history of which one witness has lost its copy. The fix of [G6d](bug-g6d-two-ledgers-split-the-witnesses.md) has since ended that stall, and replaced its test.
 
 With G6b mended, seeds 1 to 160 of the simulator passed. So did the tour of `outside/`, and its seeds 8 and 44, which empty the ledger's disks and restore old
 ones.

@@ -21,12 +21,7 @@ of two templates, so each now calls `test_backdate_installation`, which clears t
 **Cost.** A restored phone, or one whose folder is moved to another disk, sends empty uploads for 28 days and never again answers a job that had begun. It keeps its tokens,
 its description and its pending upload. The state file is 24 bytes longer. Systems that tell no time of creation needed [a further fix](bug-k4e-android-missed-most-restores.md).
 
-## What is left: K4c
-If the whole disk goes back to a snapshot, the old file itself returns. So it does if the folder is moved aside, and moved back after another has been used.
-Compare such a phone with one that was switched off since the snapshot. Their disks and clocks are the same. The servers cannot be asked, since by design they cannot link a phone's
-uploads, and the operator is the adversary. So any rule treats the two alike. To keep the first within its budget, every phone that has missed a day would have to give up
-every running metered job. Even that fails for a snapshot that is restored on the same day, unless tokens are honestly enforced. A cure needs a counter in hardware that cannot go back.
-The test that first showed K4b copies a phone exactly, so it is this case, and it stays as `known_issue_k4c_a_phone_whose_whole_disk_is_rolled_back_gives_no_job_a_second_budget`.
+What is left is [K4c](bug-k4c-a-snapshot-gives-a-second-budget.md).
 
 ## The attempt to break it
 Running things found two faults. The new test made its neighbours fail by chance, through a lock that child processes shared ([K4d](bug-k4d-a-closed-folder-stayed-locked.md)).
@@ -37,4 +32,3 @@ A file system that does not keep inode numbers across a remount, such as FAT or 
 The mark costs one more write in the next exchange, whose time says that the phone was restored, and nothing of its counts. A backup by hard links is still believed if the process is killed between the rename and the emptying of the old file.
 
 The changes to the staged power cut and to the stopwatch are as strict as before. The first skips only a rewrite with the same contents, and the second makes the same call on both halves, outside the timed pauses.
-The argument for K4c holds: the two phones have the same disk and the same clock.

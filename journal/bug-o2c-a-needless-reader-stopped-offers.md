@@ -14,15 +14,9 @@ has a frozen slot in the release. The rule does not guess what phones accepted, 
 
 **Cost.** None. If the release's first slot has not closed yet, offers wait until it has.
 
-## What is left: O2d
-
-If a release begins with the offer that was logged by hand, its build may be the only one that can coordinate, and offers still stop. The planner has no safe way out. The log is then the same,
-entry for entry, as that of a deployment whose app heeded two endorsers for a while, and whose phones did upload under that offer. The ledger is never told what an app heeds.
-To leave the build out there would lose saved uploads, which was O2b, and to keep it only delays new ones.
+What is left is [O2d](bug-o2d-an-offer-logged-by-hand-stops-later-ones.md).
 
 ## The attempt to break it
 
 By reading only. `may_coordinate` takes the same keys as a release's standing does, and leaves a build out only for a key that is sure to be summed, so no release loses its coordinator.
 The test's added close is needed: without it offers still wait, as the cost above says.
-
-The argument for O2d holds. Later offers could go on without that release's job, but phones would then upload warnings that the job never counts, where now they keep them.
