@@ -491,7 +491,7 @@ components:
     BadRequest:
       description: The request is malformed, breaks a rule, or names a file that is not stored
       content: &problem { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
-    Unauthorized: { description: "`no_token`, `wrong_token`, `revoked_token`, `expired_token` or `sign_in_refused`", content: *problem }
+    Unauthorized: { description: "`no_token`, `wrong_token`, `revoked_token` or `expired_token`", content: *problem }
     Forbidden: { description: "`wrong_role`", content: *problem }
     NotFound: { description: "There is no such job, release or format", content: *problem }
     TooLarge: { description: "`too_large`", content: *problem }
