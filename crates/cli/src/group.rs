@@ -15,6 +15,10 @@ use crate::{
 #[derive(clap::Args)]
 pub struct When {
     /// With tokens: have groups that this drains leave today and tomorrow too, so that their phones wait. Nothing else can be hurried
+    // Off by default, since the phones whose tokens pick such a group upload nothing on those days, and releases are
+    // marked as missing hours. Give it in an emergency, when a group is dead or distrusted. The group then leaves at
+    // once, and not at the start of the day after tomorrow; no other gain was measured. See
+    // journal/bug-k11-a-token-counted-in-two-groups.md.
     #[arg(long)]
     now: bool,
 }

@@ -47,6 +47,9 @@ pub struct Args {
     aggregator: Option<PathBuf>,
     /// Make a test deployment for `tally fleet`, which real phones refuse: it allows jobs without noise, and
     /// takes its time from the clock plan at this path on each machine
+    // Off by default, since exact totals protect nobody, and whoever writes the plan sets every clock. Give it only for
+    // simulated phones. It lets a test play days in seconds, and see how often each upload was counted. That gain was
+    // not measured. See journal/fleet.md.
     #[arg(long, value_name = "FILE")]
     test_clock: Option<PathBuf>,
 }

@@ -29,6 +29,8 @@ pub struct Config {
     pub callers: Callers,
     /// A [`host::ClockPlan`], in simulations. It sets the lifetimes of cached answers, and says when a checkpoint
     /// is old enough to doubt.
+    // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
+    // seconds. That gain was not measured. See journal/fleet.md.
     pub clock_plan: Option<PathBuf>,
     /// The columns that jobs may use: the text of the deployment's `public/schema.toml`.
     pub schema: String,
@@ -39,10 +41,17 @@ pub struct Config {
     /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
     /// The secret keys of its gateway for Oblivious HTTP, oldest first. With none, it opens nothing.
+    // The gateway is off unless seeds are written, since it needs a secret key. `tally init` writes one unless the
+    // topology says `gateway = false`. It is needed by apps that encapsulate and by standard relays. That gain was not
+    // measured; it costs a front 13 to 14 µs for each such upload. See journal/oblivious-http.md.
     #[serde(default)]
     pub gateway_seeds: Vec<Seed>,
     /// Whether phones come through `tally`'s own relay. If so, time in which no relay is up is an outage, and slots
     /// stay open that much longer.
+    // Off unless it is written, since a front with no relay of its own would see an outage all the time, and hold slots
+    // open for a day. Turn it on where the topology has a relay, as `tally init` does. Without it, after three hours'
+    // outage of the aggregators and three of the relay, 46% of those hours' check-ins were told `closed`. See
+    // journal/grace-counts-time-in-service.md.
     #[serde(default)]
     pub behind_relay: bool,
     /// The hashes of the tokens by which such relays show that they are up.
@@ -53,6 +62,9 @@ pub struct Config {
     /// Who may use the engineers' API.
     pub grants: Vec<TokenGrant>,
     /// A provider whose people may use it too.
+    // Off by default, since it needs the company's own provider. Set it where there is one: people then sign in, and
+    // need no token from the operator. That gain was not measured. Such a sign-in cannot be revoked before it expires.
+    // See journal/fitting-into-a-company.md.
     pub oidc: Option<OidcConfig>,
     /// By this the ledger remembers which grants, sign-in roles, endorsers and relay tokens were taken out here, and the quorum.
     pub powers: PowersConfig,

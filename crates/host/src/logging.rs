@@ -29,6 +29,8 @@ struct Logfmt;
 pub fn init_logging() {
     let chosen = env::var("TALLY_LOG").ok().and_then(|text| text.parse().ok());
     // Raft's own account of an election runs to pages; `replica` tells it in a line.
+    // So its log is off by default. Turn it on, with `TALLY_LOG=info`, to follow an election that `replica` does not
+    // explain. That gain was not measured. journal/operating.md has the choices about logs, though not this one.
     let usual = Targets::new().with_default(Level::INFO).with_target("openraft", None::<Level>);
     let lines = tracing_subscriber::fmt::layer().event_format(Logfmt).with_writer(io::stderr);
     tracing_subscriber::registry().with(lines).with(chosen.unwrap_or(usual)).try_init().ok();

@@ -50,6 +50,9 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     ids: u64,
     /// Fill the log first, so that a checkpoint falls due during the trial
+    // Off by default, since the log must be filled first. Turn it on to see what a checkpoint does to latency, which a
+    // short trial would miss. It changes only what is measured, so it has no gain of its own. See
+    // journal/earlier-benchmarks.md.
     #[arg(long, requires = "rate")]
     across_checkpoint: bool,
     /// Break something during each trial

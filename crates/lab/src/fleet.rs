@@ -61,6 +61,9 @@ struct Faults {
     #[arg(long, value_name = "SECONDS", default_value_t = 2.0, requires = "random_faults")]
     fault_every: f64,
     /// Have one of them wipe most of a group's disks
+    // This and `roll_back` are off by default, since they go beyond the minority that P1 covers, and the judge must
+    // then excuse some lost releases. Turn them on to test that such a loss is reported, and never released short. That
+    // gain was not measured. See journal/fault-campaign.md and journal/what-lost-disks-excuse.md.
     #[arg(long, requires = "random_faults")]
     lose_majority: bool,
     /// Have one of them restore all of a group's disks from a backup, and some phones retry hours late

@@ -28,11 +28,16 @@ pub struct Config {
     /// Where it listens to the other replicas.
     pub listen_peers: String,
     /// A simulation's [`ClockPlan`](host::ClockPlan). Without one, time is the machine's own.
+    // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
+    // seconds. That gain was not measured. See journal/fleet.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_plan: Option<PathBuf>,
     /// How much log it writes between checkpoints of its state.
     pub checkpoint_every_bytes: u64,
     /// Whether an upload counts only with an anonymous token. Then no day is offered without the issuer's key.
+    // Off unless it is written, since with no issuer no day would be offered. Turn it on where there is an issuer, as
+    // `tally init` does by default. It holds each account to one upload a day. How much skew that prevents was not
+    // measured. See journal/spending-tokens.md.
     #[serde(default)]
     pub tokens: bool,
     /// The fronts' key for Oblivious HTTP, which offers are to name.

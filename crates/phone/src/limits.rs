@@ -26,6 +26,8 @@ pub struct Limits {
     /// allowance out of every retry.
     pub max_lead_seconds: u64,
     /// Whether to answer jobs without noise. The trust configuration must allow them too.
+    // Off by default, since exact totals protect nobody. Turn it on only for simulated phones, so that a test can see
+    // how often each upload was counted. That gain was not measured. See journal/fleet.md.
     pub no_noise_jobs: bool,
 }
 

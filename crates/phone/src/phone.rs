@@ -149,6 +149,9 @@ impl<S: Storage> Phone<S> {
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
     /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, whatever
     /// that holds: to drop only one that names a domain would tell the operator so (P7).
+    // Off by default, since a domain says more about its reader than a listed value does. Turn it on once the user has
+    // agreed. With it, a domain that 900 phones named was found on 3,000 of 3,000 simulated days. See
+    // journal/questions.md.
     pub fn name_domains(&mut self, is_on: bool) -> Result<(), StorageError> {
         let config = self.config.clone();
         self.configure(|state| {

@@ -14,6 +14,8 @@ pub struct Trust {
     /// The deployment's name.
     pub deployment: String,
     /// Whether jobs without noise exist. True only where the phones are simulated.
+    // Off by default, since exact totals protect nobody. Turn it on only in a test, where it shows how often each
+    // upload was counted. That gain was not measured. See journal/fleet.md.
     pub no_noise_jobs: bool,
     /// For how many days one token is good. It is here so that the operator cannot lengthen it unasked.
     pub days_per_token: RunLength,

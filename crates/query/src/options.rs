@@ -44,6 +44,10 @@ pub(crate) struct Options {
     /// Whether the job asks for noise at which no phone ever holds back.
     pub is_worst_case: bool,
     /// Whether it asks for the least noise at which a typical fleet holds little back.
+    // Off by default, since phones can then run out of budget: in one wave, 31% of a job's answers were held back. It
+    // gains less noise, under 40% of the default's for a job like `warnings-by-region`. Ask for it if the default
+    // withholds too much, and a release that is marked `may_hold_back` will do. See
+    // journal/bug-n1b-a-wave-was-held-back-unmarked.md.
     pub is_typical: bool,
     /// The noise on `uploads`, if it is given.
     pub noise: Option<f64>,
@@ -81,6 +85,9 @@ impl Options {
             Some(value) => releases(value, hours)?,
             None => vec![ReleaseKind::new(DAY, Fraction::ONE)],
         };
+        // `renew` is off by default, since each term costs privacy again, and the job keeps its room on phones for
+        // good. Turn it on for a question that must be answered without a gap, with nobody to log the next term. That
+        // gain was not measured. See journal/jobs-that-last.md.
         let renews = get("renew").map_or(Ok(false), renew)?;
         let suitable = if renews { next_midnight(earliest) } else { aligned(earliest, &releases) };
         let start = get("start").map_or(Ok(suitable), |value| start(value, earliest))?;

@@ -24,6 +24,8 @@ pub struct Config {
     /// What the log is checked against, as on phones.
     pub trust: Trust,
     /// A [`host::ClockPlan`], in simulations. An offer is then shown for a minute of that clock, if that is sooner.
+    // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
+    // seconds. That gain was not measured. See journal/fleet.md.
     pub clock_plan: Option<PathBuf>,
     /// Shown to the fronts with every request, if they count on this relay to let phones in.
     pub token: Option<BearerToken>,

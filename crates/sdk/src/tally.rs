@@ -47,6 +47,10 @@ impl Tally {
     ///
     /// With `encapsulate`, uploads leave only by Oblivious HTTP, so that a relay cannot tell a retry or read a receipt's
     /// verdict. That costs the servers more.
+    // `encapsulate` is off by default. It hides an upload's header, its verdict and its retries from the relay, a gain
+    // that was not measured. None of those depends on the counts, and it is costly: with twelve fronts, the servers
+    // spent 447 to 471 µs on a check-in with it, against 262 to 290 without. Turn it on if the relay must not learn
+    // even that much. See journal/bundles.md.
     #[uniffi::constructor(default(encapsulate = false))]
     pub fn new(
         folder: String,
@@ -79,6 +83,9 @@ impl Tally {
 
     /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is
     /// off, as it is at first and after an opt-out, a column of domains is not kept and jobs that read one get no answer.
+    // Off by default, since a domain says more about its reader than a listed value does. Turn it on once the user has
+    // agreed. It lets jobs find new scam domains: one that 900 phones named was found on 3,000 of 3,000 simulated days.
+    // See journal/questions.md.
     pub fn name_domains(&self, on: bool) -> Result<(), TallyError> {
         let _withdrawal = (!on).then(|| self.withdrawals.begin());
         let (mut phone, flushed) = self.flush_in_fixed_time();

@@ -39,6 +39,10 @@ pub struct Certificate {
     /// In PEM, as PKCS #8, PKCS #1 or SEC 1, with no password.
     pub key: PathBuf,
     /// Whether its first IP address is the one that clients dial. Those that dial an address do not say which.
+    // Off by default, since a company's certificate may name other addresses, such as a load balancer's. Turn it on for
+    // the certificate that names the topology's address, as `tally init` does. Clients that dial an address are then
+    // shown one that they trust, so there was no gain to measure. See
+    // journal/bug-n6-a-certificate-that-names-an-address.md.
     #[serde(default)]
     pub for_addresses: bool,
 }

@@ -23,6 +23,8 @@ pub struct Config {
     /// Where it keeps the checkpoint last cosigned, and its copy of the log. The folder is tied to the log's key.
     pub folder: PathBuf,
     /// A [`host::ClockPlan`] to follow in place of the machine's clock.
+    // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
+    // seconds. That gain was not measured. See journal/fleet.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_plan: Option<PathBuf>,
     /// The log, all of its witnesses including this one, and their quorum.

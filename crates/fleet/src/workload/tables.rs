@@ -18,6 +18,9 @@ pub struct File {
     pub drain_s: f64,
     #[serde(default)]
     pub overtime_s: f64,
+    // It makes each kill a power cut, and so shows a missing sync, which a plain kill hides. It found two. It is off by
+    // default because it hands every sync to the test, and rules out `slow-disk`. Turn it on to test what survives a
+    // power cut. See journal/a-disk-that-loses-writes.md.
     #[serde(default)]
     pub kills_lose_unsynced: bool,
     #[serde(default)]
@@ -122,6 +125,9 @@ pub struct Job {
     #[serde(default)]
     pub stagger_h: f64,
     pub lifetime_h: Option<f64>,
+    // It takes the job's noise away, so that totals must match exactly. It is off by default because real jobs have
+    // noise. Turn it on to catch a miscount that noise would hide. That gain was not measured. See
+    // journal/history-checker.md.
     #[serde(default)]
     pub audit: bool,
 }
@@ -174,6 +180,9 @@ pub struct Fault {
     pub age_s: f64,
     #[serde(default = "one_in::<10>")]
     pub share: f64,
+    // It keeps a wipe or a restore within a minority of disks, so that the judge excuses no loss. It is off by default
+    // so that a written fault does just what it says. Turn it on where faults overlap. That gain was not measured. See
+    // journal/fault-campaign.md.
     #[serde(default)]
     pub spare_majority: bool,
     #[serde(default = "number::<450>")]

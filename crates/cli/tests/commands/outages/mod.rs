@@ -26,6 +26,8 @@ use crate::{running::persist, site::repository};
 const PAGE_WITHIN: Duration = Duration::from_secs(5 * 60);
 const SPEED_IN_TESTS: u64 = 30;
 
+// Off by default, since the tests then take about 20 minutes. Turn it on, as `make outages` does, to measure how soon
+// each alert really pages. journal/paging-on-every-outage.md has those times.
 fn has_true_durations() -> bool {
     env::var_os("TRUE_DURATIONS").is_some()
 }
