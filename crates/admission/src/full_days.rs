@@ -37,6 +37,15 @@ pub(crate) enum Turnout {
     Usual,
 }
 
+/// Which share of the whole fleet each hour should have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Spread {
+    /// What it had on the full days.
+    Usual,
+    /// A 24th, as the SDK's schedule gives.
+    Even,
+}
+
 /// The whole fleet's uploads in each hour of the day, as that has changed.
 pub(crate) struct FullDays {
     /// Days before this one say nothing about the fleet.
@@ -110,7 +119,7 @@ impl FullDays {
     }
 
     /// The turnout of `slots`, by the log's first `size` entries. `uploads` gives a slot's number by those.
-    pub fn compare(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> Turnout {
+    pub fn compare(&self, slots: Slots, spread: Spread, size: u64, uploads: impl Fn(Slot) -> u64) -> Turnout {
         // By the last full days' shares, and by a steady week's. The slots must be like both.
         let (mut whole_fleet, mut has_shares) = ([0.0; 2], true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
@@ -128,8 +137,12 @@ impl FullDays {
             if is_short(sum(before), phones) && (medians.is_none() || is_short(last_24_hours(), phones)) {
                 return Turnout::Short;
             }
-            has_shares &= medians.is_some();
             let phones = phones.max(sum(before)).max(medians.map_or(0, sum));
+            let (medians, steady) = match spread {
+                Spread::Usual => (medians, steady),
+                Spread::Even => ((phones > 0).then_some([1; 24]), None),
+            };
+            has_shares &= medians.is_some();
             for (whole_fleet, shares) in whole_fleet.iter_mut().zip([medians, steady.or(medians)]) {
                 let shares = shares.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
                 let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));

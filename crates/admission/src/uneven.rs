@@ -11,7 +11,7 @@ use protocol::{Catalog, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
 
 use crate::{
-    full_days::{FullDays, Turnout},
+    full_days::{FullDays, Spread, Turnout},
     missed::charged_at,
 };
 
@@ -66,7 +66,8 @@ impl<'a> Evenness<'a> {
         };
         let full_days =
             full_days.entry(since).or_insert_with(|| FullDays::of(catalog.first_closes(since), uploads));
-        let beside_the_fleet = |slots| full_days.compare(slots, size, |slot| uploads(slot, size));
+        let beside_the_fleet =
+            |slots, spread| full_days.compare(slots, spread, size, |slot| uploads(slot, size));
         count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size), beside_the_fleet)
     }
 }
@@ -77,17 +78,24 @@ fn count_uneven<I: Iterator<Item = (Slot, u64)>>(
     job: &Job,
     slots: Slots,
     until: impl Fn(Slot) -> I,
-    beside_the_fleet: impl Fn(Slots) -> Turnout,
+    beside_the_fleet: impl Fn(Slots, Spread) -> Turnout,
 ) -> u32 {
     let Ok(question) = job.question.parse::<Question>() else { return 0 };
     let columns = question.columns(job);
-    let are_short = |slots| beside_the_fleet(slots) == Turnout::Short;
-    let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot)) || are_short(Slots::starting(*slot, 1));
-    let were_usual =
-        |slots: Slots| is_usual(slots, until(slots.end)) && beside_the_fleet(slots) == Turnout::Usual;
+    let asks_when = columns.contains(HOURS_AGO);
+    let turnout = |slot: &Slot, spread| beside_the_fleet(Slots::starting(*slot, 1), spread);
+    // An estimate for each hour takes that hour's phones for a 24th of the fleet, which the median hour need not have.
+    let is_uneven = |slot: &Slot| {
+        !is_even(*slot, until(*slot))
+            || turnout(slot, Spread::Usual) == Turnout::Short
+            || (asks_when && turnout(slot, Spread::Even) != Turnout::Usual)
+    };
+    let were_usual = |slots: Slots| {
+        is_usual(slots, until(slots.end)) && beside_the_fleet(slots, Spread::Usual) == Turnout::Usual
+    };
     // An outage can make a quiet hour or a busy one like the median one.
-    let has_moved = |slot: &Slot| beside_the_fleet(Slots::starting(*slot, 1)) == Turnout::Moved;
-    let own = match columns.contains(HOURS_AGO) {
+    let has_moved = |slot: &Slot| turnout(slot, Spread::Usual) == Turnout::Moved;
+    let own = match asks_when {
         true => slots.iter().filter(is_uneven).count(),
         false if were_usual(slots) => 0,
         false => slots.iter().filter(|slot| is_uneven(slot) || has_moved(slot)).count(),
@@ -185,7 +193,9 @@ mod tests {
         move |slots| {
             let until =
                 |last: Slot| (0..=last.0).rev().map(move |at| (Slot(at), of(Slot(at)))).filter(|it| it.1 > 0);
-            count_uneven(&job, slots, until, |own| full_days.compare(own, slots.end.0.into(), of))
+            count_uneven(&job, slots, until, |own, spread| {
+                full_days.compare(own, spread, slots.end.0.into(), of)
+            })
         }
     }
 
@@ -469,6 +479,24 @@ mod tests {
     #[should_panic(expected = "the outage has become usual")]
     fn known_issue_h1q_an_outage_that_comes_every_day_from_a_deployments_first_week_stays_marked() {
         assert_eq!(first_unmarked_of_a_daily_outage(3..60, |_| 1.0), None, "the outage has become usual");
+    }
+
+    /// An estimate for each hour takes that hour's phones for a 24th of the fleet.
+    #[test]
+    fn an_hour_that_is_not_a_24th_of_the_fleet_gives_no_estimate_although_most_hours_are_like_it() {
+        const EVEN: u64 = 1_000_000;
+        let quiet_night = [[EVEN * 6 / 10; 8].as_slice(), &[EVEN * 12 / 10; 16]].concat();
+        let busy_evening = [[EVEN / 2; 20].as_slice(), &[EVEN * 7 / 2; 4]].concat();
+        // A fifth of the phones of 15 hours get through only in the next.
+        let outage = [[EVEN * 8 / 10; 15].as_slice(), &[4 * EVEN], &[EVEN; 8]].concat();
+        let mut unmarked = Vec::new();
+        for (even_days, day) in [(0, &quiet_night), (0, &busy_evening), (3, &outage), (9, &quiet_night)] {
+            let uploads = [vec![EVEN; 24 * even_days], day.repeat(20)].concat();
+            let marked = uneven(&uploads);
+            let is_wrong = |hour: &u32| uploads[*hour as usize] != EVEN && !marked.contains(hour);
+            unmarked.push((24..uploads.len() as u32).filter(is_wrong).count());
+        }
+        assert_eq!(unmarked, [0; 4], "so many hours have a wrong estimate, and no mark");
     }
 
     /// While a fleet grows fast, each day's last hours have more than their share.
