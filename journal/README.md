@@ -193,6 +193,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1o: a pile that came every day became usual](bug-h1o-a-daily-pile-became-usual.md)
 - [H1p: in a deployment's first days, a busy hour that lost uploads had no mark](bug-h1p-a-busy-hour-lost-uploads-unmarked.md)
 - [H1q: an outage that came every day became the fleet's rhythm](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md)
+- [H1r: the median hour was taken for a 24th of the fleet](bug-h1r-the-median-hour-was-taken-for-a-24th.md)
+- [H1s: a fleet's first steady days marked it for good](bug-h1s-the-first-steady-days-marked-a-fleet-for-good.md)
+- [H1t: an outage that recurred was judged by totals alone](bug-h1t-a-recurring-outage-was-judged-by-totals.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)

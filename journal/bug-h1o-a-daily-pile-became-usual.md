@@ -14,3 +14,9 @@ In a deployment's first days that share comes from earlier days, so a long relea
 **Cost.** In a model of 40 days, a fleet that grew by 30% a day for eight days had 24 to 27 more hourly releases marked afterwards. Fleets with 30 or 1,000 uploads an hour had at most two more.
 
 A pile that comes for longer changes the shares themselves, which is [H1q](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md).
+
+## The attempt to break it
+
+An independent review ran the models that [H1t's page](bug-h1t-a-recurring-outage-was-judged-by-totals.md) describes. The fix held for an hourly count of check-ins. It compared a longer stretch only by its total, so counts of events could still be off with no mark, which is H1t.
+
+The changed test is stricter than before. Its fleet, its piles and its two cases are the same, it has two more cases and two more days, and it is no longer expected to fail.

@@ -8,14 +8,14 @@
 //! fleet is at least so large. The whole fleet is therefore the largest of those days. Their medians say only how it is
 //! spread over the hours.
 //!
-//! An outage that comes every day would become the usual spread. So once the fleet has had a steady week, that week's shares are
-//! kept too. Only days that are spread like them can change them, so they change only slowly.
+//! An outage that comes every day would become the usual spread. So once three full days running have been alike, their shares
+//! are kept too, as the steady ones. Only days that are spread like them, or evenly, can change them.
 
 use std::collections::VecDeque;
 
 use protocol::{Day, Slot, Slots};
 
-use crate::uneven::{EVEN_WITHIN, by_chance};
+use crate::uneven::{EVEN_WITHIN, USUAL_WITHIN, by_chance};
 
 /// So many full days are remembered.
 const DAYS_KEPT: usize = 7;
@@ -32,7 +32,8 @@ type Hours = [u64; 24];
 pub(crate) enum Turnout {
     /// Far fewer.
     Short,
-    /// Far more. Until each hour's share is known, far more or far fewer than the same hours had on any of the last few days.
+    /// Far more, or spread otherwise over the hours. Until each hour's share is known, this goes by the same hours on each
+    /// of the last few days, and includes far fewer.
     Moved,
     Usual,
 }
@@ -63,7 +64,7 @@ struct Level {
     phones: u64,
     /// Each hour's median over the full days, once there are enough.
     medians: Option<Hours>,
-    /// The same over the days that are spread like a steady week, once there has been one.
+    /// The same over the steady days, once there are any.
     steady: Option<Hours>,
 }
 
@@ -99,11 +100,12 @@ impl FullDays {
             let all_had = full.iter().all(had_outage);
             let medians = (full.len() >= LEAST_DAYS)
                 .then(|| medians_of(full.iter().filter(|day| all_had || !had_outage(day))));
-            let is_steady_week =
-                |medians| full.len() == DAYS_KEPT && full.iter().all(|day| are_alike(*day, medians));
+            // Their sizes must be alike too, since fast growth gives each day's last hours more than their share.
+            let latest = || full.iter().take(LEAST_DAYS);
+            let have_settled = || latest().all(|one| latest().all(|other| are_alike(*one, *other)));
             match levels.last().and_then(|level| level.steady) {
-                Some(steady) if are_alike(own, scaled(steady, sum(own))) => steady_days.push_front(own),
-                None if medians.is_some_and(is_steady_week) => steady_days.clone_from(&full),
+                Some(steady) if are_spread_alike(own, steady) || is_flat(own) => steady_days.push_front(own),
+                None if full.len() >= LEAST_DAYS && have_settled() => steady_days.extend(latest()),
                 _ => {}
             }
             steady_days.truncate(DAYS_KEPT);
@@ -120,8 +122,8 @@ impl FullDays {
 
     /// The turnout of `slots`, by the log's first `size` entries. `uploads` gives a slot's number by those.
     pub fn compare(&self, slots: Slots, spread: Spread, size: u64, uploads: impl Fn(Slot) -> u64) -> Turnout {
-        // By the last full days' shares, and by a steady week's. The slots must be like both.
-        let (mut whole_fleet, mut has_shares) = ([0.0; 2], true);
+        // By the last full days' shares, and by the steady ones. The slots must be like both.
+        let (mut whole_fleet, mut displaced, mut has_shares) = ([0.0; 2], [0.0; 2], true);
         for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
             let known = self.levels.partition_point(|level| level.from <= day && level.index < size);
             let (phones, medians, steady) =
@@ -143,25 +145,34 @@ impl FullDays {
                 Spread::Even => ((phones > 0).then_some([1; 24]), None),
             };
             has_shares &= medians.is_some();
-            for (whole_fleet, shares) in whole_fleet.iter_mut().zip([medians, steady.or(medians)]) {
+            for (by, shares) in [medians, steady.or(medians)].into_iter().enumerate() {
                 let shares = shares.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
-                let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
-                *whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
+                for slot in slots.within(day.slots()).iter() {
+                    let usual = phones as f64 * shares[slot.0 as usize % 24] as f64 / sum(shares) as f64;
+                    whole_fleet[by] += usual;
+                    displaced[by] += beyond(uploads(slot), usual as u64);
+                }
             }
         }
         let own = sum(slots.iter().map(&uploads));
+        // An outage can leave the total as it was, and still move the events in it.
+        let is_much = |displaced: f64| displaced > USUAL_WITHIN * own as f64;
         let has_moved = if has_shares {
-            whole_fleet.iter().any(|it| own as f64 > (1.0 + EVEN_WITHIN) * it + by_chance(*it as u64))
+            displaced.into_iter().any(is_much)
+                || whole_fleet.iter().any(|it| own as f64 > (1.0 + EVEN_WITHIN) * it + by_chance(*it as u64))
         } else {
-            let days_ago = |days: u32| {
-                let start = Slot(slots.start.0.checked_sub(24 * days)?);
-                // A long release must not be compared with time before the deployment began.
-                let had_begun = sum(hours_of(start.day(), &uploads)) > 0;
-                had_begun.then(|| sum(Slots::starting(start, slots.len()).iter().map(&uploads)))
+            // A long release must not be compared with time before the deployment began.
+            let had_begun = |days: &u32| {
+                let start = slots.start.0.checked_sub(24 * days);
+                start.is_some_and(|start| sum(hours_of(Slot(start).day(), &uploads)) > 0)
             };
             // Any one of them, since the others may have had the same outage.
-            let mut earlier = (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).filter_map(days_ago);
-            earlier.any(|earlier| earlier > 0 && is_unlike(own, earlier))
+            (1..LEAST_DAYS as u32 + KNOWN_AFTER_DAYS).filter(had_begun).any(|days| {
+                let then = |slot: Slot| uploads(Slot(slot.0 - 24 * days));
+                let displaced = slots.iter().map(|slot| beyond(uploads(slot), then(slot))).sum();
+                let earlier = sum(slots.iter().map(then));
+                earlier > 0 && (is_unlike(own, earlier) || is_much(displaced))
+            })
         };
         if whole_fleet.iter().any(|it| is_short(own, *it as u64)) {
             Turnout::Short
@@ -173,6 +184,21 @@ impl FullDays {
     }
 }
 
+/// Whether each hour of `day`, and each of `slots`, had a 24th of that day's uploads, as the SDK's schedule gives.
+pub(crate) fn are_even_around_the_clock(day: Day, slots: Slots, uploads: impl Fn(Slot) -> u64) -> bool {
+    let hours = hours_of(day, &uploads);
+    is_flat(hours) && slots.iter().all(|slot| is_a_24th(uploads(slot), hours))
+}
+
+fn is_flat(day: Hours) -> bool {
+    day.into_iter().all(|own| is_a_24th(own, day))
+}
+
+fn is_a_24th(own: u64, day: Hours) -> bool {
+    let even = sum(day) / 24;
+    own.abs_diff(even) as f64 <= EVEN_WITHIN * even as f64 + by_chance(even)
+}
+
 /// The lower, if there are two.
 fn medians_of<'a>(days: impl Iterator<Item = &'a Hours> + Clone) -> Hours {
     std::array::from_fn(|hour| {
@@ -182,9 +208,11 @@ fn medians_of<'a>(days: impl Iterator<Item = &'a Hours> + Clone) -> Hours {
     })
 }
 
-/// `hours`, for a fleet of so many `phones`.
-fn scaled(hours: Hours, phones: u64) -> Hours {
-    hours.map(|count| (count as f64 * phones as f64 / sum(hours) as f64) as u64)
+/// They are compared at the size of the smaller, in which chance counts for more.
+fn are_spread_alike(one: Hours, other: Hours) -> bool {
+    let phones = sum(one).min(sum(other)) as f64;
+    let scaled = |hours: Hours| hours.map(|count| (count as f64 * phones / sum(hours) as f64) as u64);
+    are_alike(scaled(one), scaled(other))
 }
 
 /// Each is held against the other's allowance for chance, or an hour that had no uploads could never gain one.
@@ -192,9 +220,13 @@ fn are_alike(one: Hours, other: Hours) -> bool {
     one.into_iter().zip(other).all(|(one, other)| !is_unlike(one, other) || !is_unlike(other, one))
 }
 
-/// Chance moves both numbers.
 fn is_unlike(own: u64, other: u64) -> bool {
-    own.abs_diff(other) as f64 > EVEN_WITHIN * other as f64 + by_chance(sum([other; 2]))
+    beyond(own, other) > 0.0
+}
+
+/// How much further `own` is from `other` than in an even hour. Chance moves both numbers.
+fn beyond(own: u64, other: u64) -> f64 {
+    (own.abs_diff(other) as f64 - EVEN_WITHIN * other as f64 - by_chance(sum([other; 2]))).max(0.0)
 }
 
 fn hours_of(day: Day, uploads: impl Fn(Slot) -> u64) -> Hours {

@@ -11,7 +11,7 @@ use protocol::{Catalog, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
 
 use crate::{
-    full_days::{FullDays, Spread, Turnout},
+    full_days::{FullDays, Spread, Turnout, are_even_around_the_clock},
     missed::charged_at,
 };
 
@@ -22,7 +22,7 @@ const BY_CHANCE: f64 = 3.0;
 /// The usual number is the median of this many earlier hours, of those that had any uploads.
 const HOURS_COMPARED: usize = 72;
 /// A release has its usual uploads if it is within this share of what the same hours had on the days before it.
-const USUAL_WITHIN: f64 = 0.01;
+pub(crate) const USUAL_WITHIN: f64 = 0.01;
 const DAYS_COMPARED: u32 = 3;
 
 /// Works out [`hours_uneven`] for many releases. What they have in common is worked out once.
@@ -44,6 +44,24 @@ pub struct Evenness<'a> {
 /// Hours that lack part of the fleet are uneven for as long as that lasts, even once they are like the days before them.
 pub fn hours_uneven(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
     Evenness::of(catalog).hours_uneven(job, slots)
+}
+
+/// Whether the counts of the release of `job` over `slots` may follow the time of day at which phones upload. It is false
+/// until the release is charged, and then never changes.
+///
+/// An outage that comes every day has the same log as a daily rhythm, so [`hours_uneven`] can take it for usual. Either
+/// moves the counts of part of a day. So this is true unless the release's hours and a whole day were even.
+pub fn follows_time_of_day(catalog: &Catalog, job: &Hash, slots: Slots) -> bool {
+    charged_at(catalog, job, slots)
+        .is_some_and(|size| may_have_a_rhythm(slots, |last| catalog.uploads_until(last, size)))
+}
+
+/// This goes by the last day before `slots` that had any uploads. `until` is as for [`count_uneven`].
+fn may_have_a_rhythm<I: Iterator<Item = (Slot, u64)>>(slots: Slots, until: impl Fn(Slot) -> I) -> bool {
+    let uploads = |slot| until(slot).next().filter(|it| it.0 == slot).map_or(0, |it| it.1);
+    let latest = slots.start.day().slots().start.0.checked_sub(1).and_then(|last| until(Slot(last)).next());
+    !slots.len().is_multiple_of(24)
+        && !latest.is_some_and(|it| are_even_around_the_clock(it.0.day(), slots, uploads))
 }
 
 impl<'a> Evenness<'a> {
@@ -236,13 +254,17 @@ mod tests {
     /// Each hour's uploads and the events in them, if every phone sees one event an hour and keeps the SDK's schedule: it
     /// uploads at its moment of each day, or else as soon as the `outage` ends.
     fn fleet(outage: std::ops::Range<u32>) -> Vec<(u64, u64)> {
+        fleet_with(&[outage])
+    }
+
+    fn fleet_with(outages: &[std::ops::Range<u32>]) -> Vec<(u64, u64)> {
         const EACH: u64 = 70_000;
         let mut hours = vec![(0, 0); 24 * DAYS as usize];
         for (on_even_days, on_odd_days) in (0..24).flat_map(|even| (0..24).map(move |odd| (even, odd))) {
             let (mut last, mut day) = (0, 0);
             while day < DAYS {
                 let due = 24 * day + if day % 2 == 0 { on_even_days } else { on_odd_days };
-                let now = if outage.contains(&due) { outage.end } else { due };
+                let now = outages.iter().find(|it| it.contains(&due)).map_or(due, |it| it.end);
                 let (uploads, events) = &mut hours[now as usize];
                 (*uploads, *events) = (*uploads + EACH, *events + EACH * u64::from(now - last));
                 (last, day) = (now, now / 24 + 1);
@@ -279,6 +301,38 @@ mod tests {
         // The number of phones that check in does not rest on the day before.
         let (hours, noon) = (fleet(122..142), Slots::starting(Slot(156), 1));
         assert_eq!([marks("warnings", &hours, noon), marks(CHECK_INS, &hours, noon)], [21, 0]);
+    }
+
+    /// Each phone still uploads on each day, so the days' totals are as usual.
+    #[test]
+    fn a_count_of_events_is_marked_after_a_long_outage_although_that_came_on_three_days_running() {
+        let steady = fleet(0..0);
+        for days in [1..4, 3..6, 3..9] {
+            let hours = fleet_with(&days.clone().map(|day| 24 * day..24 * day + 12).collect::<Vec<_>>());
+            let uploads: Vec<_> = hours.iter().map(|it| it.0).collect();
+            let mark = marker(job(Question::of("warnings")), &uploads);
+            for length in [24, 6, 1] {
+                let is_wrong = |slots: &Slots| {
+                    let [found, usual] =
+                        [&hours, &steady].map(|it| slots.iter().map(|at| it[at.0 as usize].1).sum::<u64>());
+                    found.abs_diff(usual) > usual / 20 && mark(*slots) == 0
+                };
+                let mut all =
+                    (0..24 * DAYS).step_by(length as usize).map(|at| Slots::starting(Slot(at), length));
+                assert_eq!(all.find(is_wrong), None, "outages on days {days:?}");
+            }
+        }
+    }
+
+    /// The phones that wait over midnight bring a further day's events, so a small pile moves many.
+    #[test]
+    fn a_pile_that_comes_every_day_stays_marked_in_a_release_of_several_hours() {
+        let mut uploads = vec![1_000_000; 24 * 30];
+        for day in 10..30 {
+            (uploads[24 * day - 1], uploads[24 * day]) = (750_000, 1_250_000);
+        }
+        let mark = marker(job(Question::of("warnings")), &uploads);
+        assert_eq!((10..30).find(|day| mark(Slots::starting(Slot(24 * day), 6)) == 0), None);
     }
 
     #[test]
@@ -476,9 +530,109 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the outage has become usual")]
-    fn known_issue_h1q_an_outage_that_comes_every_day_from_a_deployments_first_week_stays_marked() {
+    fn an_outage_that_comes_every_day_from_a_deployments_first_week_stays_marked() {
         assert_eq!(first_unmarked_of_a_daily_outage(3..60, |_| 1.0), None, "the outage has become usual");
+    }
+
+    #[test]
+    fn an_outage_that_comes_every_day_stays_marked_although_the_fleet_grows_or_its_weekends_differ() {
+        let growing = first_unmarked_of_a_daily_outage(20..60, |day| 1.025_f64.powi(day.min(50) as i32));
+        assert_eq!(growing, None);
+        // This fleet's weekends begin later in the day.
+        let mut uploads = busier_by_day(|_| 1.0);
+        for day in 0..60 {
+            if day % 7 >= 5 {
+                uploads.swap(24 * day + 6, 24 * day + 12);
+            }
+            if day >= 20 {
+                (uploads[24 * day + 2], uploads[24 * day + 3]) = (750_000, 1_250_000);
+            }
+        }
+        let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+        assert_eq!((20..60).find(|day| mark(Slots::starting(Slot(24 * day + 3), 1)) == 0), None);
+    }
+
+    /// Its hours have only the caveat, which this fleet's hours have without the outage too.
+    #[test]
+    #[should_panic(expected = "the outage has become usual")]
+    fn known_issue_h1q_an_outage_that_comes_every_day_from_a_deployments_second_day_stays_marked() {
+        assert_eq!(first_unmarked_of_a_daily_outage(1..60, |_| 1.0), None, "the outage has become usual");
+    }
+
+    #[test]
+    fn the_marks_end_with_an_outage_that_came_on_each_of_an_even_fleets_first_days() {
+        for days in [3, 10] {
+            let mut uploads = vec![1_000_000; 24 * 40];
+            for day in 0..days {
+                (uploads[24 * day + 2], uploads[24 * day + 3]) = (750_000, 1_250_000);
+            }
+            assert_eq!(uneven(&uploads).into_iter().find(|hour| *hour >= 24 * 20), None, "{days} days");
+        }
+    }
+
+    /// By chance, the pilot's hours differ by a fifth.
+    #[test]
+    fn chance_in_a_small_pilot_does_not_mark_the_fleet_that_follows_it() {
+        for mut uploads in [vec![1_000_000; 24 * 60], busier_by_day(|_| 1.0)] {
+            for (hour, count) in uploads[..24 * 10].iter_mut().enumerate() {
+                *count = *count / 50_000 + [0, 4, 2][hour % 3] - 2;
+            }
+            let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+            assert_eq!((24 * 20..24 * 60).find(|hour| mark(Slots::starting(Slot(*hour), 1)) > 0), None);
+        }
+    }
+
+    #[test]
+    fn a_day_without_the_outage_does_not_take_the_caveat_from_the_next() {
+        let mut uploads = vec![1_000_000; 24 * 30];
+        for day in (0..30).filter(|day| day % 3 != 2) {
+            (uploads[24 * day + 2], uploads[24 * day + 3]) = (750_000, 1_250_000);
+        }
+        assert!(has_the_caveat(&uploads, Slots::starting(Slot(24 * 27 + 3), 1)));
+        assert!(!has_the_caveat(&uploads, Slots::starting(Slot(24 * 27 + 4), 1)));
+    }
+
+    /// Whether the release over `slots` says that it follows the time of day, if these are the uploads of each hour.
+    fn has_the_caveat(uploads: &[u64], slots: Slots) -> bool {
+        let until = |last: Slot| (0..=last.0).rev().map(|at| (Slot(at), uploads[at as usize]));
+        may_have_a_rhythm(slots, |last| until(last).filter(|it| it.1 > 0))
+    }
+
+    #[test]
+    fn an_outage_that_comes_every_day_is_marked_or_has_a_caveat_whenever_it_began() {
+        let growing = |day: u32| 1.03_f64.powi(day as i32);
+        let fleets = [busier_by_day(|_| 1.0), busier_by_day(growing), vec![1_000_000; 24 * 60]];
+        for (number, healthy) in fleets.iter().enumerate() {
+            // It takes a quarter of an hour at once, or a hundredth more on each day.
+            for (first, step) in [(0, 25), (1, 25), (3, 25), (20, 25), (20, 1)] {
+                let mut uploads = healthy.clone();
+                for day in first..60 {
+                    let moved = healthy[24 * day + 2] * (step * (1 + day - first) as u64).min(25) / 100;
+                    uploads[24 * day + 2] -= moved;
+                    uploads[24 * day + 3] += moved;
+                }
+                let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+                let is_wrong = |hour: &usize| {
+                    let slots = Slots::starting(Slot(*hour as u32), 1);
+                    uploads[*hour].abs_diff(healthy[*hour]) > healthy[*hour] * 6 / 100
+                        && mark(slots) == 0
+                        && !has_the_caveat(&uploads, slots)
+                };
+                assert_eq!((0..24 * 60).find(is_wrong), None, "fleet {number}, from day {first} by {step}%");
+            }
+        }
+    }
+
+    #[test]
+    fn whole_days_do_not_follow_the_time_of_day_and_nor_do_the_hours_after_an_even_day() {
+        let (noon, mut uploads) =
+            (|day: u32| Slots::starting(Slot(24 * day + 12), 6), vec![1_000_000; 24 * 9]);
+        (uploads[74], uploads[75]) = (750_000, 1_250_000);
+        // A day with no uploads shows nothing, so the day before it still counts.
+        uploads[96..120].fill(0);
+        let days: Vec<_> = (0..9).filter(|day| has_the_caveat(&uploads, noon(*day))).collect();
+        assert_eq!(days, [0, 4, 5]);
+        assert!((0..9).all(|day| !has_the_caveat(&uploads, Day(day).slots())));
     }
 
     /// An estimate for each hour takes that hour's phones for a 24th of the fleet.

@@ -19,7 +19,7 @@ use query::{Caveat, Interval};
 use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
-pub use crate::engineers::report::{label, shared_limit};
+pub use crate::engineers::report::{label, logged_caveats};
 pub use admission::{earliest_start, hours_missed, hours_uneven};
 pub use client::{Client, Error, tls_client};
 pub use console::*;

@@ -23,6 +23,8 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
+    /// The release is of part of a day, and uploads may not be even around the clock, by habit or through a daily outage.
+    TimeOfDay,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -90,6 +92,10 @@ impl Caveat {
             Self::SharedLimit => "May be too low: other jobs could have brought the phones \
                                   with most events to their limit for all jobs together. Those hold back from this job too."
                 .into(),
+            Self::TimeOfDay => "Time of day: the log does not show that phones upload evenly around the clock, so \
+                                these counts and estimates may be too high or too low for their hours. Phones' habits \
+                                do that, and so does an outage that comes every day. Compare whole days."
+                .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
                  left out, or count as having none of the new values, until it is updated."
@@ -120,6 +126,7 @@ impl fmt::Display for Caveat {
         match self {
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
+            Self::TimeOfDay => f.write_str("time_of_day"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),

@@ -180,7 +180,8 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
     let report = api::label(&job, &domains, release, checked.hash(), missed, uneven);
     let schema = deployment::Deployment::schema_beside(&args.policy())?;
     let outgrown = schema.map(|schema| Caveat::outgrown(&job, &schema)).unwrap_or_default();
-    let caveats = api::shared_limit(auditor.catalog(), &job, release.slots).into_iter().chain(outgrown);
+    let caveats =
+        api::logged_caveats(auditor.catalog(), &job, release.slots, uneven).into_iter().chain(outgrown);
     let Some(report) = report.map(|report| report.raised_by(checked.raised_by()).with_caveats(caveats))
     else {
         return Ok(printer.conclude(

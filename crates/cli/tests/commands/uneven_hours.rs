@@ -142,6 +142,12 @@ async fn an_outage_of_the_ledger_is_not_released_as_a_wave() {
     assert!(fleet.site.ok("release get waves 12").contains("Uneven: in 1 of the hours"));
     assert!(fleet.site.ok("release export waves").contains("2030-01-01T12:00:00Z,0,1,"));
     assert_eq!(fleet.api.releases(fleet.job).await.unwrap()[11].hours_uneven, 1);
+
+    // No day has shown that uploads are even around the clock, and a release that has no other mark says so.
+    assert_eq!(fleet.release(10).await.caveats, [query::Caveat::TimeOfDay]);
+    assert_eq!(fleet.release(11).await.caveats, []);
+    assert!(fleet.site.ok("release get waves 11").contains("Time of day: "));
+    assert!(fleet.site.ok("release export waves").contains("2030-01-01T11:00:00Z,0,0,time_of_day,"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

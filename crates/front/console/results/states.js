@@ -53,6 +53,13 @@ export const HOLDING_BACK = {
     "Other jobs could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
 };
 
+/** The mark of a part of a day, if uploads are not even around the clock. That can hold for good, so it has no stripes either. */
+export const TIME_OF_DAY = {
+  words: "time of day",
+  meaning:
+    "The log does not show that phones upload evenly around the clock, so these counts and estimates may be too high or too low for their hours. Phones’ habits do that, and so does an outage that comes every day. Compare whole days.",
+};
+
 /** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */
 const widened = ({ column, from, to }) => ({
   name: `${column} outgrown`,

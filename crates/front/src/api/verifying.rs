@@ -25,7 +25,7 @@ use tokio::sync::MutexGuard;
 
 use super::{
     Client, Error, JobReport, JobSummary, Query, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
-    Table, VerifiedLog, label, move_long_lists_out, shared_limit,
+    Table, VerifiedLog, label, logged_caveats, move_long_lists_out,
 };
 use crate::engineers::held_back;
 
@@ -281,7 +281,7 @@ impl VerifiedJob {
         uneven: u32,
         catalog: MutexGuard<'_, Catalog>,
     ) -> Result<VerifiedRelease, Error> {
-        let caveats = shared_limit(&catalog, &self.job, checked.release().slots)
+        let caveats = logged_caveats(&catalog, &self.job, checked.release().slots, uneven)
             .into_iter()
             .chain(self.outgrown.clone());
         drop(catalog);

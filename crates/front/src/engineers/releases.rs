@@ -25,7 +25,7 @@ use transport::{Problem, StatusCode};
 
 use super::{
     Shared, compute, ledger_down,
-    report::{label, shared_limit},
+    report::{label, logged_caveats},
     room::Room,
     series::Listed,
 };
@@ -92,9 +92,10 @@ pub(super) fn report(
 }
 
 impl Shared {
-    /// Those that the other jobs and the newest schema add to a release.
-    pub(super) async fn caveats(&self, Listed { job, slots, .. }: &Listed) -> Result<Vec<Caveat>, Problem> {
-        let mut caveats = Vec::from_iter(self.read(|catalog| Ok(shared_limit(catalog, job, *slots)))?);
+    /// Those that the log and the newest schema add to a release.
+    pub(super) async fn caveats(&self, release: &Listed) -> Result<Vec<Caveat>, Problem> {
+        let Listed { job, slots, hours_uneven, .. } = release;
+        let mut caveats = self.read(|catalog| Ok(logged_caveats(catalog, job, *slots, *hours_uneven)))?;
         if Caveat::can_be_outgrown(job) {
             caveats.extend(Caveat::outgrown(job, &self.schema().await?));
         }

@@ -83,9 +83,12 @@ pub fn label(
     })
 }
 
-/// The caveat that the other jobs in the log add to the release of `job` over `slots`, if any.
-pub fn shared_limit(catalog: &Catalog, job: &Job, slots: Slots) -> Option<Caveat> {
-    Caveat::shared_limit(job, slots, catalog.jobs().values().map(|logged| &*logged.job))
+/// The caveats that the log adds to the release of `job` over `slots`. One that has uneven hours needs no second mark for
+/// when phones uploaded.
+pub fn logged_caveats(catalog: &Catalog, job: &CheckedJob, slots: Slots, hours_uneven: u32) -> Vec<Caveat> {
+    let shared_limit = Caveat::shared_limit(job, slots, catalog.jobs().values().map(|logged| &*logged.job));
+    let time_of_day = hours_uneven == 0 && admission::follows_time_of_day(catalog, &job.id(), slots);
+    shared_limit.into_iter().chain(time_of_day.then_some(Caveat::TimeOfDay)).collect()
 }
 
 impl ReleaseReport {
@@ -94,7 +97,7 @@ impl ReleaseReport {
         Self { threshold: self.threshold.saturating_add(excess), ..self }
     }
 
-    /// With the caveats that follow from the schema and the other jobs, which [`label`] does not know.
+    /// With the caveats that follow from the schema and the log, which [`label`] does not know.
     pub fn with_caveats(mut self, caveats: impl IntoIterator<Item = Caveat>) -> Self {
         self.caveats.extend(caveats);
         self
