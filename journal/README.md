@@ -374,6 +374,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O18c: `tally init` took any program for the aggregator](bug-o18c-init-with-any-program.md)
 - [O19: a front with an empty, full disk did not start](bug-o19-a-front-on-a-full-disk.md)
 - [O20: `tally status` passed while a witness or the only front could not write](bug-o20-a-disk-that-fails-unseen.md)
+- [O21: `tally group remove` removed a group that releases still needed](bug-o21-a-needed-group-was-removed.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)
 - [Q3: a few exports of one large release ended a front](bug-q3-large-exports.md)

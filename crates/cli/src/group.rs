@@ -245,6 +245,11 @@ fn describe(phase: Phase) -> (&'static str, String) {
             );
             ("draining", format!("{why}; it can be stopped soon after {when} UTC"))
         }
+        Phase::Unwitnessed => (
+            "draining",
+            "must keep running until its drain is witnessed; see `tally status`, and give `tally group drain` again"
+                .to_owned(),
+        ),
         Phase::Finished => ("finished", "can be stopped now".to_owned()),
     }
 }

@@ -19,7 +19,7 @@ use transport::Bytes;
 use crate::{
     Binaries, Group, Machine, Operator, Phase, Role, Survey,
     extend::{Editing, addresses},
-    survey::persist,
+    survey::{follow_to_the_end, persist},
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
@@ -242,13 +242,21 @@ impl Survey {
 
     /// Takes a finished group out of the topology, and returns the machines that ran it.
     pub async fn remove_group(&mut self, group: GroupId) -> Result<Vec<Machine>> {
+        // First by the log as we have it, so that a request that is refused logs nothing.
+        self.require_finished(group).await?;
+        follow_to_the_end(&self.ledger, &mut self.catalog).await?;
+        self.require_finished(group).await?;
+        self.amend(Directory { removed: [group].into(), ..Directory::default() }).await?;
+        self.finish_adding(group)?;
+        Editing::when_free(&self.deployment).await?.remove_group(group)
+    }
+
+    async fn require_finished(&mut self, group: GroupId) -> Result<()> {
         ensure!(
             self.phase(self.group(group)?.id).await? == Phase::Finished,
             "group {group} is still needed; once it is drained, `tally group list` says until when"
         );
-        self.amend(Directory { removed: [group].into(), ..Directory::default() }).await?;
-        self.finish_adding(group)?;
-        Editing::when_free(&self.deployment).await?.remove_group(group)
+        Ok(())
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
@@ -358,7 +366,9 @@ impl Survey {
             Ok(Directory { drained: drained.clone(), ..Directory::default() })
         };
         self.withdraw_checked(editing, check).await?;
-        let lags = |survey: &Self, group| survey.is_offered(group) && survey.drained_from(group).is_none();
+        let lags = |survey: &Self, group| {
+            !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
+        };
         self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
     }
 

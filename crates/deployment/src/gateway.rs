@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use host::Seed;
 use oblivious::KeyConfig;
-use protocol::{Catalog, LogPosition, PublicKey, SecretKey, Slot, Slots};
+use protocol::{Catalog, PublicKey, SecretKey, Slot, Slots};
 
-use crate::{Deployment, Operator, Role, extend::Editing, files::edit, read_toml};
+use crate::{Deployment, Operator, Role, extend::Editing, files::edit, read_toml, survey::follow_to_the_end};
 
 const MAX_KEYS: usize = 8;
 /// A phone sends an upload again until its day is over and its grace has passed, which is well within this.
@@ -49,9 +49,8 @@ pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
 /// Takes out of the fronts' folders each older key that no recent or coming offer names. Returns how many are left.
 pub async fn retire_gateway_keys(deployment: &Deployment) -> Result<usize> {
     let _editing = Editing::begin(deployment)?;
-    let trust = Arc::new(deployment.trust()?);
-    let mut catalog = Catalog::new(trust.clone());
-    catalog.advance(deployment.ledger()?.follow(LogPosition::default(), &trust.ledger).await?.0);
+    let mut catalog = Catalog::new(Arc::new(deployment.trust()?));
+    follow_to_the_end(&deployment.ledger()?, &mut catalog).await?;
     let now = Slot::at(catalog.position().time());
     let recent = Slots { start: Slot(now.0.saturating_sub(KEPT_SLOTS)), end: now.plus(2 * 24) };
     let mut needed: BTreeSet<_> =

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use ledger_client::{Directory, Ledger, Lineup, Shelf};
 use protocol::{
     Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
-    Slot, Slots, Standing, Weight, decode,
+    Slot, Slots, Standing, Weight, Withdrawal, decode,
     service::{GROUP_HEADER, UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
@@ -80,6 +80,8 @@ pub enum Phase {
         /// When the last of its work falls due, in Unix seconds.
         until: u64,
     },
+    /// It is drained, but the witnessed log does not show that yet, and so may lack its keys too.
+    Unwitnessed,
     /// It is drained, and nothing will ever need it again.
     Finished,
 }
@@ -128,6 +130,8 @@ impl Survey {
         }
         let catalog = &self.catalog;
         let mut ends: Vec<_> = self.open_keys(group).map(|key| key.slots.end).collect();
+        // While it keeps a place in some day's lineup, it may be asked for another key.
+        ends.extend(self.drained_from(group).map(|day| day.slots().start));
         let open_keys = ends.len();
         for ((_, slots), standing) in self.releases_of(group) {
             let needed = match standing {
@@ -142,10 +146,16 @@ impl Survey {
             };
             ends.extend(needed.then_some(slots.end));
         }
-        Ok(ends.iter().max().map_or(Phase::Finished, |end| Phase::Draining {
+        let idle = if self.shows_drain(group) { Phase::Finished } else { Phase::Unwitnessed };
+        Ok(ends.iter().max().map_or(idle, |end| Phase::Draining {
             releases: ends.len() - open_keys,
             until: end.time() + GRACE_SECONDS,
         }))
+    }
+
+    /// Whether our copy of the log reaches the drain of `group`. The directory has it sooner, since it needs no witness.
+    pub(crate) fn shows_drain(&self, group: GroupId) -> bool {
+        self.catalog.index_of(&Entry::Withdrawal(Withdrawal::Drained(group)).id()).is_some()
     }
 
     /// The weight under which phones are offered `group` now, if they are.
@@ -331,6 +341,19 @@ async fn is_stored(ledger: &Ledger, known: &mut BTreeSet<Hash>, numbers: Hash) -
         known.insert(numbers);
     }
     Ok(known.contains(&numbers))
+}
+
+/// Brings `catalog` past all that the ledger has logged by now. A command must do so before it deletes what the log seems not to
+/// need: the checkpoint that is served leaves out entries that await the witnesses, and after a restore it is an old one.
+pub(crate) async fn follow_to_the_end(ledger: &Ledger, catalog: &mut Catalog) -> Result<()> {
+    let nonce = [Entry::Nonce(Hash(rand::random()))];
+    persist(|| ledger.append(&nonce)).await?;
+    while catalog.index_of(&nonce[0].id()).is_none() {
+        let (advance, _) =
+            persist(|| ledger.follow(catalog.position().clone(), &catalog.trust().ledger)).await?;
+        catalog.advance(advance);
+    }
+    Ok(())
 }
 
 /// Repeats a call that is safe to repeat, through a short outage.

@@ -101,6 +101,45 @@ fn a_command_that_waits_for_a_group_ends_when_that_group_is_drained() {
     stage.wait_for("group list", "0 serving");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_whose_keys_await_the_witnesses_is_not_taken_for_finished() {
+    let stage = Stage::serving(1);
+    drop(stage.begin("group add"));
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let silent: Vec<_> = stage.cluster.with_role(Role::Witness).take(2).collect();
+    silent.iter().for_each(|witness| witness.kill());
+    stage.start_new_machines();
+    // It takes effect, but is not answered until it has been witnessed.
+    let drain = Directory { drained: [GroupId(1)].into(), ..Directory::default() };
+    persist(async || {
+        _ = tokio::time::timeout(Duration::from_secs(1), ledger.amend(&drain)).await;
+        anyhow::ensure!(ledger.directory().await?.includes(&drain), "it is not drained");
+        Ok(())
+    })
+    .await;
+    let list = stage.site.ok("group list");
+    assert!(has_row(&list, "1 draining"), "{list}");
+    stage.site.fails("group remove 1", "still needed");
+    assert_eq!(stage.groups(), [0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_is_not_removed_by_a_log_that_may_be_behind() {
+    let stage = Stage::serving(1);
+    drop(stage.begin("group add"));
+    assert!(stage.site.ok("group drain 1").contains("can be stopped now"));
+    let silent: Vec<_> = stage.cluster.with_role(Role::Witness).take(2).collect();
+    silent.iter().for_each(|witness| witness.kill());
+    let (mut remove, mut retire) = (stage.site.start("group remove 1"), stage.site.start("gateway retire"));
+    for command in [&mut remove, &mut retire] {
+        assert!(!command.ended().success() && command.output().contains("witness"), "{}", command.output());
+    }
+    assert_eq!(stage.groups(), [0, 1]);
+    silent.iter().for_each(|witness| witness.start().unwrap());
+    eventually(|| stage.site.run("group remove 1"));
+    assert_eq!(stage.groups(), [0]);
+}
+
 #[test]
 fn an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_served() {
     let stage = Stage::serving(1);
