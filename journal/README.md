@@ -315,6 +315,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N2: the console showed equal models as different](bug-n2-equal-models-looked-different.md)
 - [N3: the plan said that bounds cut nothing when they cut a third](bug-n3-plan-missed-what-bounds-cut.md)
 - [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
+- [N4b: retiring a name revived a job that had ended](bug-n4b-retiring-a-name-revived-a-job.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
 - [N5b: a stranger could make TallyUploadsLate page](bug-n5b-a-stranger-could-page-for-late-uploads.md)
 - [N5c: a stranger could silence TallyUploadsLate](bug-n5c-copies-could-hide-late-uploads.md)

@@ -276,13 +276,33 @@ mod tests {
         query::compile("weekly", &sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap()
     }
 
-    #[tokio::test]
-    async fn a_retirement_that_resumes_a_renewal_ends_though_only_one_turn_is_free() {
+    /// A ledger that takes any retirement.
+    fn retiring_ledger() -> Router {
         let copy = |directory| encode(&DirectoryCopy { directory, tag: Vec::new() });
         let directory = get(async move || copy(Directory::default()))
             .post(async move |changes: Bytes| copy(decode(&changes).unwrap()));
+        Router::new().route("/v1/directory", directory)
+    }
+
+    /// No front admits jobs in this order, but the operator can log them.
+    #[tokio::test]
+    async fn retiring_a_name_revives_none_of_its_jobs_that_have_ended() {
         let folder = tempfile::tempdir().unwrap();
-        let shared = front_before(Router::new().route("/v1/directory", directory), &folder).await;
+        let shared = front_before(retiring_ledger(), &folder).await;
+        let jobs = [14, 7, 0].map(|day| encode(&Entry::Job(job(0.5, START.plus(24 * day)))).into());
+        let now = START.plus(24 * 15);
+        shared.mirror.hear_of(jobs.into(), now.time());
+        let caller = Extension(auth::Caller("engineer".into()));
+        _ = jobs::retire(State(shared.clone()), caller, Path("weekly".into())).await.unwrap();
+        let retired = &shared.groups.directory().retired;
+        let due = shared.read(|catalog| Ok(admission::renewals_due(catalog, retired, now.day()).len()));
+        assert_eq!(due.unwrap(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_retirement_that_resumes_a_renewal_ends_though_only_one_turn_is_free() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(retiring_ledger(), &folder).await;
         let log =
             |job: &Job| shared.mirror.hear_of(vec![encode(&Entry::Job(job.clone())).into()], START.time());
         let (first, successor) = (job(0.5, START), job(0.25, START.plus(7 * 24)));

@@ -193,3 +193,21 @@ async fn a_job_goes_on_renewing_when_only_its_successor_is_retired() {
     stage.site.ok(&format!("job retire {}", jobs.iter().max_by_key(|job| job.slots.start).unwrap().id));
     assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 1);
 }
+
+/// It would end unrenewed, and come back to life whenever the later job was retired.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_renews_cannot_be_put_before_a_later_one_of_its_name() {
+    let stage = Stage::start(Options::default()).await;
+    let (site, what) = (&stage.site, "COUNT(*) AS n FROM warnings");
+    write(&stage, "lasting", "epsilon = 0.2, days = 7, start = '2030-01-03'", what);
+    eventually(|| site.run("job create lasting.sql"));
+    write(&stage, "lasting", LASTING, what);
+    site.fails("job create lasting.sql", "so this one could not renew");
+
+    // A later job that is retired is not in its way.
+    site.ok("job retire lasting");
+    eventually(|| site.run("job create lasting.sql"));
+    for day in [1, 4] {
+        assert_eq!(jobs_offered_at(&stage, START.plus(24 * day)).await, 1);
+    }
+}

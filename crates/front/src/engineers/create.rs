@@ -245,6 +245,14 @@ impl Neighbours {
             );
             return Err(conflict("name_taken", detail));
         }
+        // Only the last job of a name is renewed. This one would end, and come back if the later one were retired.
+        if admission::can_renew(job) && namesakes.iter().any(|it| it.slots.start > job.slots.start) {
+            let detail = format!(
+                "a later job named {} is scheduled, so this one could not renew; leave out renew, or retire that job",
+                job.name
+            );
+            return Err(conflict("name_taken", detail));
+        }
         admission::check_with_renewals(&self.trust, job, &others, &self.renewing).map_err(|refusal| {
             match refusal {
                 Refusal::Declined(_) | Refusal::OnTheEdge => {
