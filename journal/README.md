@@ -218,6 +218,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H13: rows whose group was NULL vanished](bug-h13-null-groups-vanished.md)
 - [H13b: the console's totals left out new values](bug-h13b-a-sum-that-lacked-new-values.md)
 - [H13c: a sum over a `CASE` was never marked as outgrown](bug-h13c-a-case-was-never-outgrown.md)
+- [H13d: a schema could list other values for `action`, and warnings then fell in no cohort](bug-h13d-other-values-for-action.md)
 - [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
 - [H14b: a rate chose the cohorts for which a count was kept](bug-h14b-a-rate-chose-the-cohorts-of-a-count.md)
 - [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
@@ -376,6 +377,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O19: a front with an empty, full disk did not start](bug-o19-a-front-on-a-full-disk.md)
 - [O20: `tally status` passed while a witness or the only front could not write](bug-o20-a-disk-that-fails-unseen.md)
 - [O21: `tally group remove` removed a group that releases still needed](bug-o21-a-needed-group-was-removed.md)
+- [O22: an upgrade from an old copy of `admin/` left half the uploads with the old build](bug-o22-an-upgrade-missed-a-group.md)
+- [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)
 - [Q3: a few exports of one large release ended a front](bug-q3-large-exports.md)

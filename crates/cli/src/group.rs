@@ -201,6 +201,9 @@ async fn list(survey: &mut Survey, json: bool) -> Result<()> {
         return output::json(&documents);
     }
     say!("{}", table(["GROUP", "STATE", "REPLICAS", "BUILD", "WEIGHT", "NOTE"], rows));
+    if let Err(lack) = survey.require_every_group() {
+        say!("\nThis list is not whole: {lack}.");
+    }
     Ok(())
 }
 

@@ -405,6 +405,7 @@ impl Survey {
     ) -> Result<Upgrade> {
         let build = Hash::of(binary);
         ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        self.require_every_group()?;
         let Upgrade { new, old } = self.upgrade_to(build)?;
         // The groups of an earlier upgrade that never came to serve stand beside others already.
         let has_served = |group: &Group| {

@@ -122,6 +122,19 @@ impl Survey {
         Ok(groups.into_values().collect())
     }
 
+    /// Fails if the ledger knows of a group that is not drained and that the topology lacks, as in an old copy of `admin/`.
+    pub fn require_every_group(&self) -> Result<()> {
+        let known = addresses(&self.deployment.topology()?);
+        let offered = self.offer().into_iter().flat_map(|offer| offer.weights()).map(|(id, _)| id);
+        let mut listed = self.directory.added.keys().copied().chain(offered);
+        // A first group that the topology lacks has been removed.
+        let is_settled = |id: &GroupId| self.directory.drained.contains(id) || self.first_groups.contains(id);
+        match listed.find(|id| !known.contains_key(id) && !is_settled(id)) {
+            Some(id) => bail!(lacks_group(id)),
+            None => Ok(()),
+        }
+    }
+
     /// Where `group` stands.
     pub async fn phase(&mut self, group: GroupId) -> Result<Phase> {
         if !self.directory.drained.contains(&group) {
@@ -330,6 +343,14 @@ impl Survey {
         }
         releases
     }
+}
+
+/// What to tell an operator whose topology lacks a `group` that is in use.
+pub fn lacks_group(group: GroupId) -> String {
+    format!(
+        "this folder's topology lacks group {group}, which was added from another copy of `admin/`; use that copy, \
+         or bring the group's machines into this one, as docs/changing.md says"
+    )
 }
 
 fn names(lineup: &Lineup, group: GroupId) -> bool {

@@ -27,13 +27,13 @@ pub fn update_machine(
     let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
     nodes.retain(|node| !node.role.is_outside());
     let mut files = Vec::new();
-    for Node { role, name, .. } in &nodes {
+    for Node { role, name, machine, .. } in &nodes {
         // The operator has removed its group.
         if *role == Role::Aggregator && offered.iter().all(|node| node.role != *role) && nodes.len() > 1 {
             continue;
         }
         ensure!(
-            offered.iter().any(|node| node.name == *name)
+            offered.iter().any(|node| node.machine == *machine && node.role == *role)
                 && trust_of(installed, *role)? == trust_of(source, *role)?,
             "{} is the folder of another machine or deployment than {name}'s",
             source.path().display()

@@ -330,6 +330,13 @@ impl Declared {
             (None, None, None, true) => Values::Domains,
             _ => return refuse("needs either `values`, or both `from` and `to`, or `domains = true`"),
         };
+        // The library fills this column in, so a row with a value that is not listed would fall in no cohort.
+        let are_the_actions = |names: &[String]| {
+            names.len() == Action::ALL.len() && Action::ALL.iter().all(|it| names.contains(&it.name().into()))
+        };
+        if name == Action::COLUMN && !matches!(&values, Values::Names(names) if are_the_actions(names)) {
+            return refuse("needs exactly the `values` none, trusted, blocked and reported, in any order");
+        }
         // Not every link has a domain, and not every phone names them.
         let optional = optional || values == Values::Domains;
         let total: f64 = expect.iter().sum();

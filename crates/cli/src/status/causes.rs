@@ -33,6 +33,7 @@ impl<'a> Findings<'a> {
     /// A sentence for each thing that is wrong, causes before symptoms.
     pub fn causes(&self) -> Vec<String> {
         [
+            Vec::from_iter(self.unknown_group()),
             Vec::from_iter(self.wrong_clocks()),
             Vec::from_iter(self.full_disks()),
             Vec::from_iter(self.hung_disks()),
@@ -54,6 +55,13 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.not_serving()),
         ]
         .concat()
+    }
+
+    /// Its machines were not asked, so nothing else here can be trusted to be the whole story.
+    fn unknown_group(&self) -> Option<String> {
+        let known = self.groups();
+        let unknown = self.leader(None)?.weights.keys().find(|group| !known.contains(group))?;
+        Some(deployment::lacks_group(*unknown))
     }
 
     fn wrong_clocks(&self) -> Option<String> {

@@ -170,6 +170,27 @@ fn bad_schemas_and_bad_guesses() {
     assert_eq!(fs::read_to_string(site.deployment().schema_path()).unwrap(), schema);
 }
 
+#[test]
+fn a_schema_must_give_action_the_values_that_the_library_records() {
+    let site = Site::empty();
+    let write = |values: &str| {
+        let schema = format!("column = [{{ name = 'action', of = 'warnings', {values} }}]");
+        fs::write(site.path("schema.toml"), schema).unwrap();
+    };
+    for values in [
+        "values = ['blocked', 'reported']",
+        "values = ['ignored', 'trusted', 'blocked', 'reported']",
+        "values = ['none', 'trusted', 'blocked', 'reported', 'ignored']",
+        "from = 0, to = 3",
+        "domains = true",
+    ] {
+        write(values);
+        site.fails("init --schema schema.toml", "none, trusted, blocked and reported");
+    }
+    write("values = ['reported', 'blocked', 'trusted', 'none']");
+    site.ok("init --schema schema.toml");
+}
+
 #[tokio::test]
 async fn bad_tokens_and_bad_requests() {
     let site = Site::initialised();

@@ -678,6 +678,47 @@ async fn groups_that_are_added_from_two_copies_of_the_folder_get_different_numbe
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_folder_that_lacks_a_group_says_so_and_upgrades_nothing() {
+    let stage = Stage::serving(1);
+    drop(stage.survey_from_a_copy().await);
+    stage.finish(stage.begin("group add"));
+    let noon = Day(DAY.0 + 2).slots().start.plus(12).time();
+    ClockPlan::starting_now(noon, 10.0).write(stage.site.path("clock.json")).unwrap();
+    stage.wait_for("group list", "1 serving");
+
+    let mut upgrade = stage.site.start("upgrade new --commit two --dir copy/tally-local");
+    eventually(|| {
+        let said = upgrade.output();
+        assert!(!said.contains("Waiting for them"), "{said}");
+        said.contains("topology lacks group 1").then_some(()).ok_or(said)
+    });
+    assert!(!upgrade.ended().success());
+    for line in ["status", "group list"] {
+        stage.wait_for(&format!("{line} --dir copy/tally-local"), "topology lacks group 1");
+    }
+    stage.site.fails("status --dir copy/tally-local", "topology lacks group 1");
+}
+
+#[test]
+fn a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role() {
+    let site = Site::empty();
+    site.ok("init --topology @examples/topology.toml");
+    let source = site.deployment().machine("server-c").path().to_owned();
+    assert!(
+        Command::new("cp").arg("-rT").arg(&source).arg(site.path("installed")).status().unwrap().success()
+    );
+    edit(&site.path("installed/machine.toml"), |machine| drop(machine.remove("front").unwrap()));
+    edit(&source.join("machine.toml"), |machine| {
+        machine.retain(|key, _| !["front", "aggregator"].contains(&key))
+    });
+    site.ok("machine update tally-local/machines/server-c --dir installed");
+    site.fails(
+        "machine update tally-local/machines/server-b --dir installed",
+        "another machine or deployment",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_folder_restored() {
     let stage = Stage::serving(1);
     drop(stage.survey_from_a_copy().await);
