@@ -8,7 +8,7 @@
 
 **Test.** `issuing::a_ledger_that_wins_no_ballot_logs_only_the_start_of_each_witnesss_complaint`, in `commands`. Without the fix, it found a line of 120,165 bytes.
 
-**Cost.** The rest of a long error is not shown. By reading, a witness that keeps changing its words while there is no quorum still adds a short line at each try, up to five a second.
+**Cost.** The rest of a long error is not shown. A witness that kept changing its words still added a short line at each try: that was [K8m](bug-k8m-changing-complaints-filled-the-ledgers-log.md).
 
 ## The attempt to break it
 

@@ -4,8 +4,9 @@
 //! quorum, so a slow witness delays nobody, and skips the rounds that it missed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
+    mem::discriminant,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -49,6 +50,9 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How many characters of a witness's error are kept. It chooses the words, and must not fill our disk with them.
 const MAX_QUOTED: usize = 300;
+/// How long after a stall was logged a change in its words may be. It doubles each time, up to the longest.
+const FIRST_QUIET: Duration = Duration::from_secs(5);
+const LONGEST_QUIET: Duration = Duration::from_secs(600);
 const KEEPS_NOTHING: &str = "it will not keep our entries, because another ledger has asked it since, or it has cosigned others, is full or is not Tally's witness";
 
 /// What it takes to get a checkpoint witnessed.
@@ -91,6 +95,25 @@ enum Stall {
     Raft(#[from] Unavailable),
 }
 
+/// What has been logged of one kind of stall. Witnesses choose some of its words, and may change them at every try.
+#[derive(Default)]
+struct Complaints {
+    last: Option<(String, Instant)>,
+    quiet: Duration,
+}
+
+impl Complaints {
+    /// Whether `words` are to be logged at `now`.
+    fn is_due(&mut self, words: &str, now: Instant) -> bool {
+        let is_due = self.last.as_ref().is_none_or(|(last, at)| last != words && now - *at >= self.quiet);
+        if is_due {
+            self.last = Some((words.to_owned(), now));
+            self.quiet = (2 * self.quiet).clamp(FIRST_QUIET, LONGEST_QUIET);
+        }
+        is_due
+    }
+}
+
 impl Cosigning {
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
@@ -99,7 +122,7 @@ impl Cosigning {
         let calls =
             join_all(self.witnesses.iter().map(|witness| call(node, &self.key, witness, rounds.subscribe())));
         let sign = async {
-            let mut reckoning = None;
+            let (mut reckoning, mut logged) = (None, HashMap::<_, Complaints>::new());
             let mut ballots = Ballots::new(&self.key, &self.witnesses, self.policy.quorum);
             loop {
                 let Err(stall) =
@@ -109,8 +132,11 @@ impl Cosigning {
                     Stall::NoQuorum { .. } => ASK_AGAIN_AFTER,
                     _ => SHORTEST_PAUSE,
                 };
-                let stall = stall.to_string();
-                if node.stalled.send_replace(Some(stall.clone())).as_ref() != Some(&stall) {
+                let (kind, stall) = (discriminant(&stall), stall.to_string());
+                if node.stalled.send_replace(Some(stall.clone())).is_none() {
+                    logged.clear();
+                }
+                if logged.entry(kind).or_default().is_due(&stall, Instant::now()) {
                     tracing::warn!("{stall}");
                 }
                 sleep(pause).await;
