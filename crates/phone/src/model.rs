@@ -49,10 +49,12 @@ impl ModelError {
 }
 
 impl<S: Storage> Phone<S> {
-    /// The manifests that the last verified offer names, by version. Each file is at `/v1/blobs/{hash}`.
+    /// The manifests that the last verified offer names, by version. Of two with one version, it is the one with the lesser id.
+    /// Each file is at `/v1/blobs/{hash}`.
     pub fn models(&self) -> Vec<&Model> {
         let mut models: Vec<_> = self.known.models.values().collect();
         models.sort_by_key(|model| model.version);
+        models.dedup_by_key(|model| model.version);
         models
     }
 
@@ -63,7 +65,7 @@ impl<S: Storage> Phone<S> {
         version: u32,
         mut read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
     ) -> Result<CheckedModel, ModelError> {
-        let manifest = self.known.models.values().find(|model| model.version == version);
+        let manifest = self.models().into_iter().find(|model| model.version == version);
         let mut files = BTreeMap::new();
         for (name, hash) in &manifest.ok_or(ModelError::NotOffered(version))?.files {
             let bytes = read(name, hash).ok_or_else(|| ModelError::Missing(name.clone()))?;

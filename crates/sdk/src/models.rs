@@ -61,7 +61,7 @@ impl Tally {
     ) -> Result<Option<u32>, TallyError> {
         let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
         let version = version.or_else(|| self.best_first(offered.iter()).first().copied());
-        let wanted = offered.iter().rfind(|model| version == Some(model.version));
+        let wanted = offered.iter().find(|model| version == Some(model.version));
         let Some(wanted) = wanted else { return Ok(None) };
         // Files that the offer no longer names can never be loaded, and the new ones may need their room.
         let kept: BTreeSet<_> =

@@ -118,6 +118,22 @@ fn a_pending_upload_is_kept_for_a_day_of_witnessed_time_and_is_resent_before_it_
 }
 
 #[test]
+fn of_two_offered_models_with_one_version_the_phone_lists_only_the_one_that_it_loads() {
+    let mut world = World::new([job("a")]);
+    let mut twins = [b"one", b"two"].map(|weights| (world.log_model(1, weights), weights));
+    world.offer.models = twins.map(|(id, _)| id).into();
+    world.publish();
+    let mut phone = world.phone();
+    world.refresh(&mut phone).unwrap();
+    twins.sort();
+    for listed in phone.models() {
+        let downloaded = |name: &str, _: &_| Some(world.blobs[&listed.files[name]].to_vec());
+        assert_eq!(phone.load_model(1, downloaded).unwrap().files()["weights"], twins[0].1);
+    }
+    assert_eq!(phone.models().len(), 1);
+}
+
+#[test]
 fn opting_out_wipes_all_but_the_checkpoint_and_the_day() {
     let mut world = World::new([job("a")]);
     world.offer.models = vec![world.log_model(1, b"weights")];
