@@ -84,3 +84,4 @@ and lost. The verdict lists each as excused, and `tally fleet` then fails. It do
 ## The attempt to break the list of lost builds
 By reading, `tally status` cannot fail for a lost build, since that is not among its causes. Nor does it name one in a healthy deployment: a binary is stored before its entry is logged, and the ledger removes none, not even a retired one.
 A replica of an older build reports no list, which reads as an empty one. `an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out` was run again.
+With the line taken out of `tally status`, that test fails where it waits for the line.

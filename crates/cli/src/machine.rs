@@ -159,7 +159,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         say!("Its replicas will catch up, and then vote.");
     }
     if machine.nodes().iter().any(|node| node.role == Role::Issuer) {
-        say!("Stop the old issuer first: two would each give every account a token.");
+        say!("Stop the old issuer for good: whichever starts last shuts the other out.");
     }
     Ok(())
 }
