@@ -278,6 +278,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8j: an issuer that died while it started left keepers refusing the one that served](bug-k8j-another-issuers-unfinished-start-stops-tokens.md)
 - [K8k: a witness's whole error went into the ledger's log file](bug-k8k-a-witness-could-fill-the-ledgers-log.md)
 - [K8l: a ballot that found no quorum logged the witnesses' whole errors](bug-k8l-a-lost-ballot-logged-whole-errors.md)
+- [K8m: witnesses that kept changing their complaints filled the ledger's log file](bug-k8m-changing-complaints-filled-the-ledgers-log.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
@@ -444,6 +445,10 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
 - [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)
 - [V6c: a front's stall made a long spell of refusals count as service](bug-v6c-a-stall-ended-a-spell-of-refusals.md)
+- [V6d: breaks in service that were each under a minute never added up to an outage](bug-v6d-short-breaks-did-not-add-up.md)
+- [V6e: a restart in the middle of an outage hid it](bug-v6e-a-restart-hid-an-outage.md)
+- [V6f: a slot's grace ran while the witnesses answered too slowly for any receipt](bug-v6f-grace-ran-while-witnesses-were-slow.md)
+- [V6g: a leader that was slow to begin forgot the outage before it](bug-v6g-a-slow-leader-forgot-an-outage.md)
 - [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)
@@ -460,6 +465,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [X8: a stranger made an outage of the relay count as service](bug-x8-a-stranger-vouches-for-the-relay.md)
 - [X9: strangers could flood the ledger with a logged endorsement](bug-x9-endorsements-sent-again.md)
 - [X10: two models could be logged under one version](bug-x10-two-models-of-one-version.md)
+- [X10b: of two models with one version, the SDK fetched one and loaded the other](bug-x10b-the-sdk-fetched-one-model-and-loaded-another.md)
 - [X11, G12: creating a retired job or model again succeeded, and did nothing](bug-x11-creating-what-was-retired.md)
 - [X12: one job's notes stopped the engineers' API](bug-x12-notes-that-stopped-the-api.md)
 - [X15: eight requests from strangers blocked all sign-ins](bug-x15-strangers-block-sign-in.md)

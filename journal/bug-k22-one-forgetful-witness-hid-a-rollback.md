@@ -61,3 +61,4 @@ The longer threshold also let one stall in the middle hide the whole outage. Tha
 A second reader checked that change, by reading alone. It keeps every demand, the threshold and the length of the outage, and adds a stall and a wait that both make the test harder to pass.
 A slow machine only lengthens that wait, and the front's pause is far shorter than the timeouts of an upload. Two narrow ways to fail on a busy machine remain, and neither was seen.
 The group must note its first refusal within about five seconds of the witnesses' end, as before. And if the leader sees late commits at two looks during the pause and a third just after it, they can add up to two seconds of service and end the spell.
+[V6d](bug-v6d-short-breaks-did-not-add-up.md) ended the second way: while the leader waits for the witnesses, it takes no commit for service, and needs no front to note a refusal. The first needs a leader that stalls for five seconds.

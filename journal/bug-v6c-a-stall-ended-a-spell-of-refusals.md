@@ -24,7 +24,7 @@ A late upload was still saved, in one run without a restart of the front and in 
 - Followers hear the reminders too, so a new leader brings no old spell. One that no front reaches needs three looks at commits, as the cost says.
 - A front that keeps naming an unknown offer keeps a spell going beside a healthy front. That is [V6](bug-v6-grace-ran-while-uploads-were-refused.md)'s cost, and is no worse now. A slot is due after 24 hours in any case.
 
-Whether an outage can still count as grace. These limits are older than the fix:
+Whether an outage can still count as grace. These faults were older than the fix, and are now fixed as [V6d](bug-v6d-short-breaks-did-not-add-up.md), which replaced spells with a deficit, and [V6e](bug-v6e-a-restart-hid-an-outage.md):
 - A silence before the first refusal or after the last is not added to the spell. So a silence, a spell and a silence, each just under the threshold, go unnoticed: nearly three minutes in a real deployment.
 - A replica that restarts forgets its spell. If it then leads, up to one threshold of refusals counts as service.
 - A healthy front's reminders end a spell while the only front that names an unknown offer stalls.

@@ -47,6 +47,6 @@ pub struct HostConfig {
     pub callers: Callers,
     /// How much log is written between checkpoints.
     pub checkpoint_every_bytes: u64,
-    /// After this long in which no front could commit, time stops counting towards slots' grace.
+    /// Once fronts have been unable to commit for this much longer than they were able to, time stops counting towards slots' grace.
     pub outage_after_ms: u64,
 }

@@ -17,8 +17,6 @@ use crate::{
 const STEADY_FOR: Duration = Duration::from_secs(2);
 /// A longer silence than this, such as a pause of the process, starts that wait again.
 const LONGEST_GAP: Duration = Duration::from_millis(1500);
-/// A new leader looks this far back for an outage, whose end may be why it leads.
-const LOOK_BACK: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A new group reads the whole log, which need not fit in one command.
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
@@ -29,16 +27,15 @@ struct Steadiness {
     seen: VecDeque<(Instant, Slot)>,
 }
 
-/// When the leader last looked for an outage, and where the group's history stood then.
+/// Where the group's history stood when this leader last looked for an outage.
 struct LastLook {
-    at: Instant,
     steps: Option<u32>,
 }
 
 /// Runs until dropped, which is when this replica stops leading.
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
-    let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, steps: None };
+    let mut last_look = LastLook { steps: None };
     // Until its first sealing key, a group has no state that could take in the ledger.
     while !node.replica.read(|state| state.sealing_key().is_some()).unwrap_or(false) {
         tokio::time::sleep(RETRY_PAUSE).await;
@@ -63,6 +60,10 @@ pub(crate) async fn follow(node: &Node) {
 }
 
 async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook) -> Result<(), Setback> {
+    if last_look.steps.is_none() {
+        // The ledger may be slow to answer, and the next leader may not have seen the outage that this one has.
+        note_service(node, last_look).await?;
+    }
     let position = node.replica.read(|state| state.catalog().position().clone())?;
     let news = node.ledger.follow(position.clone(), &node.trust.ledger).await;
     // Before the state learns the time, so that an outage is never taken for time in service.
@@ -130,19 +131,26 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
 
 /// Tells the state when fronts stop being able to commit, and when they can again.
 async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setback> {
-    let (service, awaits_ledger, steps) =
-        node.replica.read(|state| (state.service(), state.awaits_ledger(), state.steps()))?;
+    let (service, recorded, awaits_ledger, steps) = node
+        .replica
+        .read(|state| (state.service(), state.deficit(), state.awaits_ledger(), state.steps()))?;
     let now = Instant::now();
     if awaits_ledger {
         // The cold start has stopped the count of time in service already.
         node.contact().restart(now);
+    } else if node.awaits_witnesses() || node.register.is_too_slow() {
+        // Batches are still committed, but earn no receipts. No front need be heard for us to know that.
+        node.contact().note_refusal(now);
     } else if last_look.steps.is_some_and(|last| last != steps) {
         // Fronts that cannot reach the leader may still commit through its followers.
         node.contact().note_commit(now);
     }
-    let (is_lost, was_lost) = {
-        let contact = node.contact();
-        (contact.is_lost(now), contact.was_lost_since(last_look.at, now))
+    let (is_lost, was_lost, seconds) = {
+        let mut contact = node.contact();
+        if awaits_ledger || last_look.steps.is_none() {
+            contact.inherit(recorded, now);
+        }
+        (contact.is_lost(now), contact.has_outage_to_record(now), contact.deficit(now).as_secs())
     };
     if was_lost && service != Service::Interrupted {
         tracing::warn!("no front could commit for a while; open slots will stay open that much longer");
@@ -151,8 +159,14 @@ async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setba
     if !is_lost && (was_lost || service == Service::Interrupted) {
         node.replica.propose(Command::ResumeService).await?;
     }
+    if seconds != recorded.as_secs() {
+        let recorded = node.replica.propose(Command::RecordDeficit { seconds }).await;
+        node.contact().note_proposal(recorded.is_ok(), Instant::now());
+        recorded?;
+    }
     let steps = Some(node.replica.read(|state| state.steps())?);
-    *last_look = LastLook { at: now, steps };
+    *last_look = LastLook { steps };
+    node.contact().note_recorded(now);
     Ok(())
 }
 

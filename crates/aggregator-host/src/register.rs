@@ -76,6 +76,8 @@ struct Heard {
     held_since: Option<Instant>,
     /// When the call began that it last answered.
     asked_at: Option<Instant>,
+    /// How long that call took.
+    took: Duration,
     /// The generation that made that call.
     asked_by: Generation,
     /// What it held was blank, or of that generation or an earlier one.
@@ -185,6 +187,12 @@ impl Register {
         self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.quorum
     }
 
+    /// Whether too few of them answer quickly enough. A receipt waits for the call that is under way, and then for its own.
+    pub fn is_too_slow(&self) -> bool {
+        let is_quick = |it: &&Heard| it.trouble.is_none() && it.took < PATIENCE / 2;
+        self.heard.borrow().iter().filter(is_quick).count() < self.quorum
+    }
+
     /// What is wrong with each witness that does not serve us, in words.
     pub fn troubles(&self) -> String {
         let heard = self.heard.borrow();
@@ -273,6 +281,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
+            heard.took = asked_at.elapsed();
             heard.holds_nothing_later = comes_after == Ok(true);
             heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }

@@ -36,6 +36,8 @@ pub struct Disk(Arc<Mutex<State>>);
 pub enum Syncs {
     /// It syncs.
     Work,
+    /// It syncs, after this long.
+    Slow(std::time::Duration),
     /// The call never returns. Whatever a program acknowledges from then on, it has acknowledged too early.
     Hang,
     /// The call fails with `EIO`, and saves nothing.
@@ -118,6 +120,10 @@ impl Disk {
     }
 
     fn sync(&self, file: File) -> io::Result<Reply> {
+        let syncs = self.state().syncs;
+        if let Syncs::Slow(delay) = syncs {
+            std::thread::sleep(delay);
+        }
         let State { platter, syncs, syncs_asked, crash_points } = &mut *self.state();
         *syncs_asked += 1;
         if let Some(images) = crash_points {
@@ -130,7 +136,9 @@ impl Disk {
         }
         match syncs {
             Syncs::FailForFolders if file.metadata()?.is_dir() => Ok(Reply::Failure),
-            Syncs::Work | Syncs::FailForFolders => platter.sync(file).map(|()| Reply::Success),
+            Syncs::Work | Syncs::Slow(_) | Syncs::FailForFolders => {
+                platter.sync(file).map(|()| Reply::Success)
+            }
             Syncs::Hang => Ok(Reply::Never),
             Syncs::Fail => Ok(Reply::Failure),
         }

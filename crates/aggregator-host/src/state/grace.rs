@@ -1,6 +1,8 @@
 //! When a slot is due to close. Its grace counts only time in service, so that phones which sealed their uploads
 //! during an outage have an hour to get them in afterwards.
 
+use std::time::Duration;
+
 use protocol::{GRACE_SECONDS, LONGEST_GRACE_SECONDS, Slot, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,8 @@ pub(crate) enum Service {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Grace {
     pub service: Service,
+    /// By how much the leader last found service to be short of its breaks: see [`crate::contact`].
+    deficit: Seconds,
     first_not_due: Slot,
     /// The time in service since each slot ended, from `first_not_due` on.
     served: [Seconds; SLOTS_IN_GRACE],
@@ -35,6 +39,14 @@ struct Seconds(#[serde(with = "postcard::fixint::le")] u64);
 impl State {
     pub fn service(&self) -> Service {
         self.grace.service
+    }
+
+    pub fn deficit(&self) -> Duration {
+        Duration::from_secs(self.grace.deficit.0)
+    }
+
+    pub(super) fn record_deficit(&mut self, seconds: u64) {
+        self.grace.deficit = Seconds(seconds);
     }
 
     /// Every slot before this one may be closed now.
@@ -53,7 +65,12 @@ impl State {
 
 impl Default for Grace {
     fn default() -> Self {
-        Self { service: Service::Running, first_not_due: Slot(0), served: Default::default() }
+        Self {
+            service: Service::Running,
+            deficit: Seconds(0),
+            first_not_due: Slot(0),
+            served: Default::default(),
+        }
     }
 }
 

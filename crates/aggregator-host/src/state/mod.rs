@@ -112,6 +112,8 @@ pub(crate) enum Command {
     Published(ReleaseEntry),
     /// Says that a quorum of the witnesses held no later generation after this watermark was committed, so they may be told of it.
     ClearWatermark(Watermark),
+    /// Says how far the breaks in service have got towards an outage, so that no restart forgets them.
+    RecordDeficit { seconds: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -246,6 +248,7 @@ impl StateMachine for State {
             Command::ClearWatermark(watermark) => self.history.clear(watermark),
             Command::InterruptService => self.grace.service = Service::Interrupted,
             Command::ResumeService => self.resume_service(),
+            Command::RecordDeficit { seconds } => self.record_deficit(seconds),
             Command::GiveUpDoubtfulSlots => {
                 self.give_up_doubtful_slots();
                 self.close_in_enclave(None, false)?;

@@ -6,12 +6,16 @@ use anyhow::ensure;
 use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
 use phone::Verdict;
+use power_cut::Syncs;
 use protocol::GRACE_SECONDS;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     stage::{PATIENCE, Stage, cut_power, eventually, hours, job, slot},
-    tap::Link,
+    tap::{Link, delaying},
 };
 
 /// Twice what a group waits before it closes a slot that is due.
@@ -206,6 +210,95 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
     stage.assert_whole(1).await;
     stage.set_clock(6);
     stage.assert_whole(4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_keeps_its_grace_although_its_group_restarts_in_the_middle_of_an_outage() {
+    // The front is silent before the restart and after it, and neither silence is long enough by itself.
+    let (is_an_outage, silence) = (Duration::from_secs(20), Duration::from_secs(14));
+    let stage = Stage::with_outages_after(is_an_outage).await;
+    stage.save_some().await;
+    let (upload, front) = (stage.seal().await, stage.all(Role::Front)[0]);
+    front.pause();
+    sleep(silence).await;
+    cut_power(stage.all(Role::Aggregator));
+    stage.cluster.start_all().unwrap();
+    eventually("the group to start", async || {
+        let status = stage.cluster.status(stage.aggregators().await[0]).await?;
+        ensure!(status.witnessed_time.is_some(), "it has not");
+        Ok(())
+    })
+    .await;
+    sleep(silence).await;
+    let_three_hours_pass(&stage).await;
+
+    // A slot that was due would have closed by then.
+    sleep(OUTAGE).await;
+    front.resume();
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+}
+
+/// The witnesses answer before a call to them is given up, but after a receipt has stopped waiting.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_receipt() {
+    let (is_an_outage, delay) = (Duration::from_secs(10), Duration::from_millis(4300));
+    let stage = Stage::with_outages_after(is_an_outage).await;
+    stage.save_some().await;
+    let (upload, late, aggregators) = (stage.seal().await, stage.seal().await, stage.all(Role::Aggregator));
+    let (witnesses, delays) = (stage.all(Role::Witness)[..2].to_vec(), watch::Sender::new(delay));
+    let addresses = witnesses.iter().map(|witness| witness.node().address(Service::Main));
+    stage.divert(&aggregators, addresses.map(|it| (it.clone(), delaying(it, delays.subscribe()))));
+    // So that they are dialled again.
+    witnesses.iter().for_each(|witness| witness.restart().unwrap());
+    sleep(is_an_outage + 2 * delay).await;
+    assert_eq!(stage.send(&upload).await, None);
+    let_three_hours_pass(&stage).await;
+
+    // A slot that was due would have closed by then.
+    delays.send_replace(Duration::ZERO);
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&late).await, Verdict::Saved);
+}
+
+/// Without a quorum nobody can record the outage. Heartbeats show that it is over some seconds before the new leader can commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_keeps_its_grace_although_the_leader_after_an_outage_is_slow_to_begin() {
+    let is_an_outage = Duration::from_secs(10);
+    let stage = Stage::on_volatile_disks_with_outages_after(is_an_outage).await;
+    stage.save_some().await;
+    stage.recover().await;
+    let (upload, all @ [_, b, c]) = (stage.seal().await, stage.aggregators().await);
+    all.iter().for_each(|replica| replica.pause());
+    stage.set_clock(4);
+    sleep(is_an_outage + Duration::from_secs(2)).await;
+
+    let set_syncs = |syncs| [b, c].map(|replica| stage.disks.of_node(replica).unwrap().set_syncs(syncs));
+    set_syncs(Syncs::Slow(Duration::from_millis(3500)));
+    b.resume();
+    c.resume();
+    sleep(Duration::from_secs(20)).await;
+    set_syncs(Syncs::Work);
+    eventually("the group to learn the time", async || {
+        let status = stage.cluster.status(b).await?;
+        ensure!(status.witnessed_time >= Some(slot(4).time()), "it is behind");
+        Ok(())
+    })
+    .await;
+
+    // A slot that was due would have closed by then.
+    sleep(2 * OUTAGE).await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+}
+
+/// From hour 1. It needs no front.
+async fn let_three_hours_pass(stage: &Stage) {
+    stage.set_clock(4);
+    eventually("the group to learn the time", async || {
+        let status = stage.cluster.status(stage.aggregators().await[0]).await?;
+        ensure!(status.witnessed_time >= Some(slot(4).time()), "it is behind");
+        Ok(())
+    })
+    .await;
 }
 
 async fn assert_not_out(stage: &Stage, hour: u32) {

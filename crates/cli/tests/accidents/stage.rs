@@ -88,6 +88,11 @@ impl Stage {
             .await
     }
 
+    pub async fn on_volatile_disks_with_outages_after(silence: Duration) -> Self {
+        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, silence.as_millis() as u64);
+        Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, true).await
+    }
+
     async fn new(chosen: Options<'_>, are_disks_volatile: bool) -> Self {
         let (folder, loopback) = (TempDir::new().unwrap(), Loopback::reserve().unwrap());
         let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
@@ -260,7 +265,12 @@ impl Stage {
 
     /// From now on, nothing that `from` dials at `addresses` is answered. With none, all is well again.
     pub fn block(&self, from: &[&Process], addresses: impl IntoIterator<Item = String>) {
-        let moves: String = addresses.into_iter().map(|address| format!("{address} 127.0.0.1:1\n")).collect();
+        self.divert(from, addresses.into_iter().map(|address| (address, "127.0.0.1:1".to_owned())));
+    }
+
+    /// The same, but their calls to the first address of each pair go to the second.
+    pub fn divert(&self, from: &[&Process], moves: impl IntoIterator<Item = (String, String)>) {
+        let moves: String = moves.into_iter().map(|(old, new)| format!("{old} {new}\n")).collect();
         for process in from {
             let folder = self.cluster.deployment().machine(&process.node().machine);
             std::fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();

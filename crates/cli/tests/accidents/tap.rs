@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use axum::{
@@ -11,7 +12,7 @@ use axum::{
     http::{Request, request::Parts},
 };
 use protocol::{AttestedRelease, Entry, Hash, Slot, decode};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::watch};
 use transport::{Bytes, Client, Method, Problem, read_body};
 
 use crate::stage::PATIENCE;
@@ -119,4 +120,20 @@ impl Tap {
         }
         steps
     }
+}
+
+/// Serves the server at `address` on a new port, and returns its address. Each answer is held back for `delay`.
+pub fn delaying(address: String, delay: watch::Receiver<Duration>) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let (ours, client) = (listener.local_addr().unwrap().to_string(), Client::plain());
+    let relay = async move |head: Parts, body: Body| {
+        let body = read_body(body, 1 << 20, PATIENCE).await?;
+        let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;
+        let delay = *delay.borrow();
+        tokio::time::sleep(delay).await;
+        answer.map_err(|error| Problem::unavailable("no_answer", error))?.ok().map(|answer| answer.body)
+    };
+    tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
+    ours
 }
