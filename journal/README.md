@@ -316,6 +316,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N1f: the margin of the measured share held back was not true](bug-n1f-the-margin-of-the-share-held-back.md)
 - [N2: the console showed equal models as different](bug-n2-equal-models-looked-different.md)
 - [N3: the plan said that bounds cut nothing when they cut a third](bug-n3-plan-missed-what-bounds-cut.md)
+- [N3b: a trial's true average was cut by the job's bounds](bug-n3b-a-trials-truth-was-cut-by-the-bounds.md)
 - [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
 - [N4b: retiring a name revived a job that had ended](bug-n4b-retiring-a-name-revived-a-job.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)

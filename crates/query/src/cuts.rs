@@ -1,7 +1,7 @@
 //! What a job's bounds cut off, found by running the phones' own counting over made-up phones.
 
 use protocol::{CheckedJob, CohortKey, Job};
-use question::{CHECK_INS, Question};
+use question::{CHECK_INS, Expr, Question, Row};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -30,6 +30,15 @@ struct Sums {
     kept: f64,
 }
 
+/// What `row` would add to a counter of `adds` if the job had no bounds. It is negative if the row is below an average's.
+pub fn without_bounds(adds: &Expr, row: &impl Row) -> f64 {
+    match adds {
+        Expr::First(_, inner) => without_bounds(inner, row),
+        Expr::Clamp(inner, low, _) => inner.integer(row, 0).map_or(0.0, |value| value as f64 - *low as f64),
+        _ => adds.integer(row, 0).unwrap_or(0) as f64,
+    }
+}
+
 /// The same for the same arguments. `None` if the guesses give the job too little to count.
 pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Option<Cut> {
     let job = job.clone().check_for(true).ok()?;
@@ -49,8 +58,10 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
         for row in rows.iter().filter(passes) {
             for (at, sum) in sums.iter_mut().enumerate() {
                 let adds = job.counters.get(at).and_then(|counter| question.select.get(&counter.name));
-                if let Some(amount @ 1..) = adds.map_or(Some(1), |adds| adds.integer(&row, 0)) {
-                    (sum.rows, sum.whole) = (sum.rows + 1, sum.whole + amount as f64);
+                // A value below an average's bounds is cut by as much as one that is so far above them.
+                let amount = adds.map_or(1.0, |adds| without_bounds(adds, &row).abs());
+                if amount > 0.0 {
+                    (sum.rows, sum.whole) = (sum.rows + 1, sum.whole + amount);
                 }
             }
         }
@@ -70,6 +81,8 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
     }
     let judged = sums.iter().enumerate().filter(|(_, sum)| sum.rows >= ENOUGH_ROWS);
     let (at, kept) = judged.map(|(at, sum)| (at, sum.kept / sum.whole)).min_by(|a, b| a.1.total_cmp(&b.1))?;
+    // The plan takes 0 for too little to count.
+    let kept = kept.max(f64::MIN_POSITIVE);
     Some(Cut { counter: job.counters.get(at).map(|counter| counter.name.clone()), kept })
 }
 

@@ -43,6 +43,7 @@ mod words;
 pub use caveats::Caveat;
 pub use compile::compile;
 pub use crowd::{Crowd, DrawnRow, PhoneDay};
+pub use cuts::without_bounds;
 pub use error::SqlError;
 pub use estimate::{Interval, Total, Z_95, estimate};
 pub use forecast::{Fleet, FleetError};

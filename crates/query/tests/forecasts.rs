@@ -45,6 +45,20 @@ fn a_plan_says_what_the_bounds_cut_from_the_count_that_loses_most() {
     }
 }
 
+#[test]
+fn a_plan_says_that_the_bounds_on_each_row_cut_an_average() {
+    for what in [
+        "AVG(confidence, contribution_bounds_per_row => (500, 510)) AS m FROM warnings",
+        "AVG(confidence, contribution_bounds_per_row => (990, 999)) AS m FROM warnings",
+        "AVG(warnings_seen, contribution_bounds_per_row => (0, 1)) AS m FROM check_ins",
+    ] {
+        let (job, _, schema) = job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}"));
+        let plan = plan(&job, &schema, &Fleet { warnings_each: 4.0, ..Fleet::default() }).unwrap();
+        let is_cut = plan.most_cut.as_deref() == Some("m_numerator") && plan.share_within_bounds < 0.3;
+        assert!(is_cut && plan.share_within_bounds > 0.0, "{what}:\n{plan}");
+    }
+}
+
 /// Each of `days` gives the chance that a phone is warned, and the mean number of its warnings if it is. The kinds of
 /// warning never change. Returns the estimate for the last day if it is measured, and the share of that day's answers that were held back.
 fn estimate_and_truth(sql: &str, days: &[(f64, f64)]) -> (Option<HeldBack>, f64) {

@@ -172,11 +172,21 @@ pub fn bounds(job: &Job) -> String {
         };
         Some(format!(" {name} is of each phone's first {rows} rows in a cohort."))
     };
+    let values = |Measure { name, formula }: &Measure| {
+        let (least, most) = match formula {
+            Formula::Ratio { offset, most_per_row, .. } if !formula.is_rate() => {
+                (*offset, offset.saturating_add((*most_per_row)?.into()))
+            }
+            Formula::Percentile { edges, .. } => (*edges.first()?, edges.last()?.saturating_sub(1)),
+            _ => return None,
+        };
+        Some(format!(" {name} is for values from {least} to {most}, and cuts any that lie beyond."))
+    };
     let range = |(column, (from, to)): (_, &(_, _))| {
         format!(" The bounds were set for {column} from {from} to {to}.")
     };
-    let measures: String =
-        notes.measures.iter().filter_map(first_rows).chain(notes.ranges.iter().map(range)).collect();
+    let measures = notes.measures.iter().flat_map(|measure| [first_rows(measure), values(measure)]).flatten();
+    let measures: String = measures.chain(notes.ranges.iter().map(range)).collect();
     format!(
         "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures} \
          A phone keeps the cohorts in which most rows add to any of the job's numbers. \
@@ -219,4 +229,16 @@ fn withheld(ReleaseReport { withheld, threshold, rows, totals, .. }: &ReleaseRep
              Their counts are unknown, not zero.{included}"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_release_names_the_values_that_an_average_is_cut_to() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \
+                   AVG(confidence, contribution_bounds_per_row => (800, 950)) AS mean FROM warnings";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), protocol::Slot(0));
+        let said = super::bounds(&job.unwrap());
+        assert!(said.contains("mean is for values from 800 to 950, and cuts"), "{said}");
+    }
 }

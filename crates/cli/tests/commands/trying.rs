@@ -105,6 +105,26 @@ fn a_files_events_meet_the_bounds_the_threshold_and_fresh_noise() {
 }
 
 #[test]
+fn a_true_average_quotient_or_sum_is_not_cut_by_the_jobs_bounds() {
+    let site = Site::empty();
+    let schema = "table = [{ name = 'crashes' }]\n\
+                  column = [{ name = 'uptime', of = 'crashes', from = 0, to = 1000000 }]";
+    fs::write(site.path("schema.toml"), schema).unwrap();
+    fs::write(site.path("crashes.csv"), "phone,uptime\na,0\nb,10\nc,30\nd,400000\n").unwrap();
+    fs::write(site.path("check_ins.csv"), "phone,crashes_seen\na,0\nb,1\nc,30\nd,40\n").unwrap();
+    for (what, table, truth) in [
+        ("AVG(uptime, contribution_bounds_per_row => (0, 20))", "crashes", 100_010.0),
+        ("AVG(uptime, contribution_bounds_per_row => (500000, 500100))", "crashes", 100_010.0),
+        ("SUM(uptime, contribution_bounds_per_group => (0, 20))", "crashes", 400_040_000.0),
+        ("SUM(crashes_seen, contribution_bounds_per_group => (0, 5)) / COUNT(*)", "check_ins", 17.75),
+    ] {
+        write_job(&site, "epsilon = 1", &format!("{what} AS m FROM {table}"));
+        let report = tried(&site, &format!("job.sql --schema schema.toml --events {table}.csv --scale 1000"));
+        assert_eq!(number(&report, "/rows/0/numbers/0/true"), truth, "{what}");
+    }
+}
+
+#[test]
 fn phones_that_are_warned_every_day_run_out_of_budget() {
     let site = Site::empty();
     let mut csv = "phone,time\n".to_owned();

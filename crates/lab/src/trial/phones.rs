@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     iter::once,
+    ops::AddAssign,
     slice,
     sync::Arc,
 };
@@ -10,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use front::api::move_long_lists_out;
 use phone::{Limits, MAX_WARNINGS, Meter, Squares, Tariff};
-use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Hash, Job, Layout, Slot, Slots};
+use protocol::{Cell, CheckedJob, CohortKey, Domain, Hash, Job, Layout, Slot, Slots};
 use question::{Expr, Formula, Lists, Notes, Question, Row};
 
 /// A job, as phones hold it.
@@ -22,8 +23,6 @@ pub struct TrialJob {
     pub layout: Layout,
     /// The length of the release that is to be made, in hours.
     pub hours: u32,
-    /// The same job with the widest bounds there are. The truth is counted with it.
-    unbounded: CheckedJob,
     /// What each of the job's percentiles is of, by its place among the measures.
     percentiles: Vec<(usize, Expr)>,
     lists: LongLists,
@@ -40,7 +39,7 @@ pub struct Uploads {
     /// The records that are not empty, end to end.
     pub records: Vec<u8>,
     /// Each cohort's columns, with no bounds, meter or noise.
-    pub truth: HashMap<CohortKey, Vec<u64>>,
+    pub truth: HashMap<CohortKey, Vec<f64>>,
     /// For each cohort and percentile, how many rows had each value. The job itself counts only buckets of values.
     values: BTreeMap<(CohortKey, usize, i64), u64>,
     /// Each column's total over all cohorts, after the job's bounds.
@@ -66,16 +65,12 @@ impl TrialJob {
             _ => None,
         });
         let lists = LongLists(lists.collect());
-        let widened = |counter: &Counter| Counter { cap: u16::MAX.into(), ..counter.clone() };
-        let unbounded =
-            Job { counters: job.counters.iter().map(widened).collect(), budget: None, ..job.clone() };
         let job = Arc::new(job.check_for(false)?);
         let question = job.question.parse()?;
         Ok(Self {
             percentiles: percentiles(&job, &question),
             question,
             layout: Layout::new(vec![job.clone()]).context("the job's uploads would be too large")?,
-            unbounded: unbounded.calibrated()?.check_for(true)?,
             tariffs: job.slots.iter().filter_map(|slot| Tariff::of(&job, slot)).collect(),
             job,
             domains,
@@ -137,23 +132,23 @@ impl Uploads {
     }
 
     /// Each row is counted alone, so that no limit on a phone's rows applies.
-    fn add_truth<R>(
-        &mut self,
-        TrialJob { question, unbounded, lists, percentiles, .. }: &TrialJob,
-        rows: &[R],
-    ) where
+    fn add_truth<R>(&mut self, TrialJob { job, question, lists, percentiles, .. }: &TrialJob, rows: &[R])
+    where
         for<'a> &'a R: Row,
     {
         let mut named = Vec::new();
         for row in rows {
-            for touched in question.touched(unbounded, slice::from_ref(row).iter(), lists) {
-                let Cell { cohort, counts } = &touched.cell;
-                let sums = self.truth.entry(*cohort).or_insert_with(|| vec![0; unbounded.columns()]);
+            for touched in question.touched(job, slice::from_ref(row).iter(), lists) {
+                let cohort = &touched.cell.cohort;
+                let sums = self.truth.entry(*cohort).or_insert_with(|| vec![0.0; job.columns()]);
                 if !named.contains(cohort) {
                     named.push(*cohort);
-                    sums[0] += 1;
+                    sums[0] += 1.0;
                 }
-                sums[1..].iter_mut().zip(counts).for_each(|(sum, count)| *sum += u64::from(*count));
+                for (sum, counter) in sums[1..].iter_mut().zip(&job.counters) {
+                    *sum +=
+                        question.select.get(&counter.name).map_or(1.0, |it| query::without_bounds(it, &row));
+                }
                 for (measure, value) in
                     percentiles.iter().filter_map(|(at, of)| Some((*at, of.integer(&row, 0)?)))
                 {
@@ -174,8 +169,9 @@ impl Uploads {
     }
 
     pub fn merge(mut self, other: Self) -> Self {
-        let add =
-            |sums: &mut [u64], more: &[u64]| sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        fn add<T: AddAssign + Copy>(sums: &mut [T], more: &[T]) {
+            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += *more);
+        }
         self.records.extend(other.records);
         add(&mut self.within_bounds, &other.within_bounds);
         add(&mut self.sent, &other.sent);

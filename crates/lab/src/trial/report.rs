@@ -119,7 +119,7 @@ impl Report {
         let released: BTreeMap<_, _> = outcome.release.rows.iter().map(|row| (row.cohort, row)).collect();
         let mut withheld: Vec<_> =
             uploads.truth.keys().copied().filter(|it| !released.contains_key(it)).collect();
-        withheld.sort_by_key(|cohort| (Reverse(uploads.truth[cohort][0]), *cohort));
+        withheld.sort_by_key(|cohort| (Reverse(uploads.truth[cohort][0] as u64), *cohort));
         let mut listed: Vec<_> =
             released.keys().chain(withheld.iter().take(MAX_WITHHELD_ROWS)).copied().collect();
         listed.sort();
@@ -191,7 +191,7 @@ impl Cohort {
         scale: f64,
         is_withheld: bool,
     ) -> Self {
-        let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (*sum as f64 * scale).round()).collect();
+        let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (sum * scale).round()).collect();
         let counts = selected_counts(release).map(|at| {
             let Estimate { value, low, high } = row.estimates[at];
             (Some(Interval { value: value as f64, low: low as f64, high: high as f64 }), Some(truth[at]))
@@ -200,6 +200,11 @@ impl Cohort {
         let measures = release.measures.iter().enumerate().map(|(at, measure)| match &measure.formula {
             Formula::Percentile { quantile, .. } => {
                 (row.measures[at], uploads.true_percentile(key, at, *quantile))
+            }
+            // An estimate would keep within the bounds.
+            Formula::Ratio { numerator, denominator, offset, .. } => {
+                let (above, below) = (truth[*numerator], truth[*denominator]);
+                (row.measures[at], (below > 0.0).then(|| *offset as f64 + above / below))
             }
             formula => (
                 row.measures[at],
@@ -218,7 +223,7 @@ impl Shares {
     fn of(trial: &TrialJob, uploads: &Uploads, outcome: &Outcome, labelled: &ReleaseReport) -> Self {
         let column = selected_counts(labelled).next().unwrap_or(0);
         let truth = uploads.truth.iter().filter(|(cohort, _)| !trial.is_subtotal(**cohort));
-        let truth = truth.map(|(_, sums)| sums[column]).sum::<u64>() as f64;
+        let truth = truth.map(|(_, sums)| sums[column]).sum::<f64>();
         let released = outcome.before_noise.iter().filter(|row| !trial.is_subtotal(row.cohort));
         let released = released.map(|row| row.values[column]).sum::<i64>() as f64;
         let (within_bounds, sent) = (uploads.within_bounds[column] as f64, uploads.sent[column] as f64);
