@@ -381,6 +381,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O21: `tally group remove` removed a group that releases still needed](bug-o21-a-needed-group-was-removed.md)
 - [O22: an upgrade from an old copy of `admin/` left half the uploads with the old build](bug-o22-an-upgrade-missed-a-group.md)
 - [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
+- [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)
 - [Q3: a few exports of one large release ended a front](bug-q3-large-exports.md)

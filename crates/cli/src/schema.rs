@@ -41,22 +41,35 @@ pub async fn run(command: Command) -> Result<()> {
 async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> {
     let deployment = target.folder.open()?;
     let ledger = deployment.ledger().context("only the operator, who has admin/, can change the schema")?;
-    let newest = ledger.directory().await?.schema;
-    let before = match &newest {
+    // The first call fails until a restored ledger is whole, and the second is never answered from behind.
+    let mut directory = ledger.directory().await?;
+    directory.merge(ledger.amend(&Directory::default()).await?.directory);
+    let newest = &directory.schema;
+    let before = match newest {
         Some(version) => version.text.parse()?,
         None => current_schema(&target.client(Role::Reader)?).await?,
     };
     let additions =
         schema.additions_to(&before).context("jobs and apps may rely on all that the schema has")?;
+    let path = deployment.schema_path();
+    // A ledger that has none may have lost it with its disks.
+    if let (None, Ok((_, last))) = (newest, read_schema(&path)) {
+        schema
+            .additions_to(&last)
+            .with_context(|| format!("jobs and apps may rely on all that {} has", path.display()))?;
+    }
     if newest.as_ref().is_none_or(|version| version.text != text) {
-        let version = SchemaVersion { serial: newest.map_or(1, |it| it.serial + 1), text: text.clone() };
-        ledger.amend(&Directory { schema: Some(version.clone()), ..Directory::default() }).await?;
+        let replaces = newest.as_ref().map(|it| it.serial);
+        // The time as well, since a ledger that lost its disks may be given an earlier schema back after this one.
+        let serial = replaces.map_or(0, |it| it.saturating_add(1)).max(host::real_ms());
+        let version = SchemaVersion { serial, text: text.clone(), replaces };
+        let changes = Directory { schema: Some(version.clone()), ..Directory::default() };
         ensure!(
-            ledger.directory().await?.schema <= Some(version),
-            "somebody else applied a schema at the same time; start again from `tally schema show`"
+            ledger.amend_checked(directory.withdrawals().count(), &changes).await?
+                && ledger.amend(&Directory::default()).await?.directory.schema == Some(version),
+            "somebody else changed the deployment at the same time; start again from `tally schema show`"
         );
     }
-    let path = deployment.schema_path();
     fs::write(&path, text)
         .with_context(|| format!("the schema is applied, but {} was not written", path.display()))?;
     if additions.is_empty() {

@@ -52,6 +52,8 @@ pub struct SchemaVersion {
     pub serial: u64,
     /// As in `public/schema.toml`.
     pub text: String,
+    /// The serial of the one that it was checked against.
+    pub replaces: Option<u64>,
 }
 
 /// The whole directory as the ledger once had it, with the ledger's own proof of that.

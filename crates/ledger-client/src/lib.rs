@@ -238,7 +238,8 @@ impl Ledger {
     }
 
     /// Adds `changes` that were checked against a directory with so many [`withdrawals`](Directory::withdrawals). False,
-    /// and nothing is changed, if it has gained another since. Only the operator may.
+    /// and nothing is changed, if it has gained another since, or if their schema replaces another than the present
+    /// one. Only the operator may.
     pub async fn amend_checked(&self, withdrawals: usize, changes: &Directory) -> Result<bool, LedgerError> {
         Ok(decode(&self.post(&format!("/v1/withdrawals/{withdrawals}"), encode(changes)).await?)?)
     }

@@ -117,7 +117,7 @@ pub(crate) enum Command {
     /// Frees these pieces, unless a blob has come to need them.
     Free(BTreeSet<Hash>),
     Amend(Directory),
-    /// The same for changes that were checked against a directory with so many withdrawals, unless it has gained another.
+    /// The same for changes that were checked against a directory with so many withdrawals, unless it has gained another, or a schema.
     AmendChecked {
         withdrawals: u64,
         changes: Directory,
@@ -250,6 +250,12 @@ impl State {
         })
     }
 
+    /// Whether `changes` bring a schema that was checked against another than the present one.
+    fn has_other_schema(&self, changes: &Directory) -> bool {
+        let present = self.directory.schema.as_ref().map(|it| it.serial);
+        changes.schema.as_ref().is_some_and(|new| new.replaces != present)
+    }
+
     /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.
     fn has_watermark_since(&self, group: GroupId, read: u64) -> bool {
         let mut later = self.catalog.entries().iter().skip(read as usize);
@@ -323,7 +329,8 @@ impl State {
             Command::Store(command) => return self.blobs.apply(command),
             Command::Free(pieces) => self.blobs.free(&pieces),
             Command::AmendChecked { withdrawals, changes }
-                if withdrawals != self.directory.withdrawals().count() as u64
+                if (withdrawals != self.directory.withdrawals().count() as u64
+                    || self.has_other_schema(&changes))
                     && !self.directory.includes(&changes) =>
             {
                 return false;

@@ -6,7 +6,7 @@ use deployment::{Binaries, Cluster, Options, Phase, Role, Shape, Survey, Topolog
 use endorsing::Signer;
 use front::api;
 use host::{ClockPlan, Seed};
-use ledger_client::{Directory, LedgerError, Power, Powers, PowersConfig};
+use ledger_client::{Directory, LedgerError, Power, Powers, PowersConfig, SchemaVersion};
 use protocol::{Day, Endorsers, Entry, GroupId, Hash, Model, Subject, chip_id};
 use rustix::process::Signal;
 use transport::Problem;
@@ -730,6 +730,47 @@ async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_
     let restored = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
     let mut survey = persist(async || Survey::of(&restored).await).await;
     assert_eq!(survey.add_group(&[], Default::default()).await.unwrap().id, GroupId(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old_copy() {
+    let stage = Stage::serving(1);
+    let (site, ledger) = (&stage.site, stage.site.deployment().ledger().unwrap());
+    let apply = |columns: &[&str]| {
+        let column = |name| format!("[[column]]\nname = '{name}'\nof = 'warnings'\nvalues = ['a']\n");
+        let text = query::Schema::EXAMPLE.to_owned() + &columns.iter().map(column).collect::<String>();
+        fs::write(site.path("schema.toml"), text).unwrap();
+        site.run("schema apply schema.toml")
+    };
+    let columns = ["one", "two", "three", "four"];
+    (1..=3).for_each(|count| drop(eventually(|| apply(&columns[..count]))));
+    let old = persist(async || ledger.amend(&Directory::default()).await).await;
+    stage.lose_the_directory();
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| site.run("build publish --commit one"));
+
+    let refusal =
+        eventually(|| apply(&columns[3..]).err().filter(|it| it.contains("column one")).ok_or("no".into()));
+    assert!(refusal.contains("cannot be removed"), "{refusal}");
+    eventually(|| apply(&columns));
+    persist(async || ledger.give_back(&old).await).await;
+    let current = persist(async || ledger.amend(&Directory::default()).await).await.directory;
+    assert!(current.schema.unwrap().text.contains("name = 'four'"), "the old schema came back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_schemas_that_were_checked_against_the_same_one_the_second_is_refused() {
+    let stage = Stage::serving(1);
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let count =
+        persist(async || ledger.amend(&Directory::default()).await).await.directory.withdrawals().count();
+    for (serial, replaces, is_taken) in
+        [(1, None, true), (2, None, false), (1, None, true), (3, Some(1), true)]
+    {
+        let schema = Some(SchemaVersion { serial, text: query::Schema::EXAMPLE.into(), replaces });
+        let changes = Directory { schema, ..Directory::default() };
+        assert_eq!(persist(async || ledger.amend_checked(count, &changes).await).await, is_taken, "{serial}");
+    }
 }
 
 #[test]

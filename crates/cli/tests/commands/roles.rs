@@ -177,7 +177,10 @@ async fn cases(site: &Site) -> Vec<Case> {
         amend(|changes| changes.retired = [job.id()].into(), &[Front]),
         amend(|changes| changes.retired = [job.id(), nothing].into(), &[]),
         amend(
-            |changes| changes.schema = Some(ledger_client::SchemaVersion { serial: 1, text: String::new() }),
+            |changes| {
+                changes.schema =
+                    Some(ledger_client::SchemaVersion { serial: 1, text: String::new(), replaces: None })
+            },
             &[],
         ),
         amend(|changes| changes.revoked = [nothing].into(), &[]),
