@@ -397,6 +397,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R4d: a machine whose disk hangs could not be told that another was lost](bug-r4d-a-hung-disk-never-heard-of-a-loss.md)
 - [R4e: of two machines whose disks hang, one was never asked for its report](bug-r4e-a-hung-machine-was-never-asked.md)
 - [R4f: the issuer's hung disk went unnoticed, and `tally status` blamed the network for others](bug-r4f-the-issuers-hung-disk-went-unnoticed.md)
+- [R4g: a front whose disk hung accepted a revoked token, and served no new release](bug-r4g-a-front-waited-for-its-hung-disk.md)
 - [R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
 - [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)

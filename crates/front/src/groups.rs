@@ -8,7 +8,7 @@ use std::{
 
 use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError, Power, Powers};
 use protocol::{CheckedJob, Endorsers, GroupId, service::GROUP_HEADER};
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 use transport::{Client, Replicas};
 
 use crate::{Group, batcher::Batcher, mirror::Mirror, spares::Spares};
@@ -39,7 +39,7 @@ pub struct Route {
 }
 
 impl Groups {
-    /// Starts a task that follows the directory for good. `batcher` starts one for a group's addresses.
+    /// Starts tasks that follow the directory for good, and keep it on disk. `batcher` starts one for a group's addresses.
     pub async fn follow(
         first: Vec<Group>,
         client: Client,
@@ -66,7 +66,17 @@ impl Groups {
             refusal: Mutex::default(),
         });
         on_disk.iter().for_each(|copy| groups.learn(copy.clone()));
-        let follower = groups.clone();
+        let (follower, (has_read, mut readings)) = (groups.clone(), watch::channel(()));
+        // Apart from the reading, so that no revocation waits for the disk.
+        let keeper = groups.clone();
+        tokio::spawn(async move {
+            while readings.changed().await.is_ok() {
+                let copies = keeper.copies().clone();
+                if copies != on_disk && spares.store_directory(&copies).await.is_ok() {
+                    on_disk = copies;
+                }
+            }
+        });
         tokio::spawn(async move {
             let log_size = || mirror.read(|catalog| catalog.position().size());
             loop {
@@ -74,10 +84,7 @@ impl Groups {
                 // The mirror complains when the ledger cannot be reached.
                 follower.exchange(&ledger).await.ok();
                 follower.reroute(&route);
-                let copies = follower.copies().clone();
-                if copies != on_disk && spares.store_directory(&copies).await.is_ok() {
-                    on_disk = copies;
-                }
+                has_read.send_replace(());
                 let growth = async {
                     while log_size() == size {
                         mirror.changed().await;

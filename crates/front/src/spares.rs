@@ -5,9 +5,10 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, OnceLock},
+    time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use host::DataFolder;
 use ledger_client::{DirectoryCopy, Shelf};
@@ -15,11 +16,15 @@ use protocol::{Hash, decode, encode};
 use tokio::{
     sync::{Semaphore, watch},
     task::spawn_blocking,
+    time::{Instant, sleep, timeout},
 };
 
 const DIRECTORY_FILE: &str = "directory";
 /// How many files may be read or written at once.
 const AT_ONCE: usize = 4;
+/// While any work has lasted this long, the disk counts as failing, and nobody waits for it.
+const HANGS_AFTER: Duration = Duration::from_secs(10);
+const HANGS: &str = "its disk hangs";
 
 /// A blob's shelf and hash.
 pub type Name = (Shelf, Hash);
@@ -29,6 +34,8 @@ pub type Name = (Shelf, Hash);
 pub struct Spares {
     folder: Arc<Folder>,
     turns: Arc<Semaphore>,
+    /// When each piece of work that holds a turn began.
+    running: Arc<Mutex<Vec<Instant>>>,
     /// Why the last write failed, if it did.
     failure: watch::Sender<Option<String>>,
 }
@@ -67,6 +74,7 @@ impl Spares {
         Ok(Self {
             folder: folder.into(),
             turns: Semaphore::new(AT_ONCE).into(),
+            running: Arc::default(),
             failure: watch::Sender::default(),
         })
     }
@@ -74,7 +82,7 @@ impl Spares {
     /// Returns once the folder is ours.
     pub async fn keep_claiming(self) {
         while self.on_disk(|_| Ok(())).await.is_err() {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(1)).await;
         }
     }
 
@@ -114,28 +122,52 @@ impl Spares {
     /// For the status. Writes that fail are tried again, so this ends when the disk is mended.
     pub fn problem(&self) -> Option<String> {
         let unclaimed = || self.folder.claimed.get().is_none().then(|| "its disk is full".to_owned());
-        let why = self.failure.borrow().clone().or_else(unclaimed);
+        let hangs = self.hangs().then(|| HANGS.to_owned());
+        let why = hangs.or_else(|| self.failure.borrow().clone()).or_else(unclaimed);
         why.map(|why| format!("it cannot write its spare copies of releases: {why}"))
     }
 
     async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
-        let outcome = self.on_disk(move |folder| folder.store(&file, &bytes)).await;
-        self.failure.send_replace(outcome.as_ref().err().map(|why| why.root_cause().to_string()));
-        outcome
+        let failure = self.failure.clone();
+        self.on_disk(move |folder| {
+            let outcome = folder.store(&file, &bytes);
+            failure.send_replace(outcome.as_ref().err().map(|why| why.root_cause().to_string()));
+            outcome
+        })
+        .await
+    }
+
+    fn hangs(&self) -> bool {
+        self.running.lock().expect("no holder panics").iter().any(|began| began.elapsed() >= HANGS_AFTER)
     }
 
     async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&DataFolder) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let folder = self.folder.clone();
+        let until_it_hangs = async {
+            while !self.hangs() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
         // The turn goes with the work, which carries on, and holds its blob, if the caller hangs up.
-        let turn = self.turns.clone().acquire_owned().await?;
-        spawn_blocking(move || {
-            let _turn = turn;
-            work(folder.claim()?)
-        })
-        .await?
+        let turn = tokio::select! {
+            biased;
+            turn = self.turns.clone().acquire_owned() => turn?,
+            () = until_it_hangs => bail!(HANGS),
+        };
+        // So a write that is tried again cannot overtake the one that was given up.
+        ensure!(!self.hangs(), HANGS);
+        let (folder, running, began) = (self.folder.clone(), self.running.clone(), Instant::now());
+        running.lock().expect("no holder panics").push(began);
+        let work = spawn_blocking(move || {
+            let (_turn, outcome) = (turn, folder.claim().and_then(work));
+            let mut running = running.lock().expect("no holder panics");
+            let at = running.iter().position(|it| *it == began).expect("it was put there above");
+            running.swap_remove(at);
+            outcome
+        });
+        timeout(HANGS_AFTER, work).await.map_err(|_| anyhow!(HANGS))??
     }
 }
 

@@ -11,14 +11,16 @@ use std::{
 
 use anyhow::ensure;
 use deployment::{Binaries, Cluster, Node, Options, Role, Service};
+use fleet::VolatileDisks;
 use host::{ClockPlan, real_ms};
+use power_cut::Syncs;
 use rustix::process::{Pid, Signal, kill_process};
 use rustls::{ClientConnection, StreamOwned};
 use transport::{Bytes, Client, Method, StatusCode};
 
 use crate::{
     prometheus::promtool_test,
-    running::{open, persist, start, to_front, wait_until_offered},
+    running::{self, open, persist, start, to_front, wait_until_offered},
     site::{PATIENCE, Site, TALLY, eventually, has_row, repository},
 };
 
@@ -192,6 +194,36 @@ async fn a_front_that_is_told_to_stop_first_answers_what_it_has_in_hand() {
     assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("connection: close"), "{answer}");
     persist(async || front.log_tail().contains("unanswered=\"0\"").then_some(()).ok_or(front.log_tail()))
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_front_whose_disk_hangs_goes_on_serving_and_revoking_and_the_status_names_it() {
+    let site = Site::empty();
+    let made = deployment::init(&running::topology(&site), site.path("tally-local"), Options::default());
+    let cluster = Cluster::new(made.unwrap(), Binaries::beside(TALLY)).unwrap();
+    let front = cluster.process("front-1").unwrap();
+    let disks = VolatileDisks::of([front]).unwrap();
+    cluster.start_all().unwrap();
+    open(&cluster).await;
+
+    disks.of_node(front).unwrap().set_syncs(Syncs::Hang);
+    let list =
+        format!("job list --token {}", eventually(|| site.run("token create stolen --role reader")).trim());
+    eventually(|| site.run(&list));
+    running::grow(&site, 1..2).await;
+    let path = format!("/v1/blobs/{}", protocol::Hash::of(running::WEIGHTS));
+    persist(async || running::fetch(&site, &path).await).await;
+    eventually(|| match site.run("status") {
+        Err(said) if said.contains("front-1: it cannot write") && said.contains("hangs") => Ok(()),
+        Ok(said) | Err(said) => Err(said),
+    });
+
+    // A front that has stopped following the directory reads it once a minute.
+    site.ok(&list);
+    site.ok("token revoke stolen");
+    let revoked = std::time::Instant::now();
+    eventually(|| site.run(&list).err().ok_or("it is still accepted".to_owned()));
+    assert!(revoked.elapsed() < Duration::from_secs(30), "it took {:?}", revoked.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]
