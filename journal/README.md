@@ -197,6 +197,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1s: a fleet's first steady days marked it for good](bug-h1s-the-first-steady-days-marked-a-fleet-for-good.md)
 - [H1t: an outage that recurred was judged by totals alone](bug-h1t-a-recurring-outage-was-judged-by-totals.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
+- [H2b: a quotient of check-ins was cut on each side alone](bug-h2b-a-quotient-of-check-ins-was-cut.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
 - [H6: a weekly rate's interval was too narrow](bug-h6-weekly-intervals-too-narrow.md)
@@ -319,6 +320,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N3b: a trial's true average was cut by the job's bounds](bug-n3b-a-trials-truth-was-cut-by-the-bounds.md)
 - [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
 - [N4b: retiring a name revived a job that had ended](bug-n4b-retiring-a-name-revived-a-job.md)
+- [N4c: a successor with a later start left a gap](bug-n4c-a-late-successor-left-a-gap.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
 - [N5b: a stranger could make TallyUploadsLate page](bug-n5b-a-stranger-could-page-for-late-uploads.md)
 - [N5c: a stranger could silence TallyUploadsLate](bug-n5c-copies-could-hide-late-uploads.md)

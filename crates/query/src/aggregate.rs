@@ -167,9 +167,7 @@ impl Table<'_> {
         };
         let (top, bottom) = (side(numerator)?, side(denominator)?);
         // Both sides must count the same rows, and those in full, or the bounds would cut one more than the other.
-        // In check_ins there is one row, and a bound is on its value.
         let whole_rows = |count: &Count, sql: &Sql| match i64::from(count.cap) / count.most_per_row {
-            _ if self.name == CHECK_INS => Ok(1),
             0 => {
                 let message = format!(
                     "one row can add {} to this sum, and its bounds would cut that",
@@ -182,10 +180,10 @@ impl Table<'_> {
         };
         let rows = whole_rows(&top, numerator)?.min(whole_rows(&bottom, denominator)?);
         let in_those_rows = |count: Count| {
-            let most = count.most_per_row.min(count.cap.into());
+            let most = count.most_per_row;
             // A count of every row is cut to the first ones by its cap alone.
             let adds = if count.is_plain() { count.adds } else { first(self.limit(rows), count.adds) };
-            Count { adds, cap: rows * most as u32, most_per_row: most, ..count }
+            Count { adds, cap: rows * most as u32, ..count }
         };
         let (numerator, denominator) = (in_those_rows(top), in_those_rows(bottom));
         let most_per_row = denominator.is_plain().then_some(numerator.most_per_row as u32);

@@ -211,3 +211,15 @@ async fn a_job_that_renews_cannot_be_put_before_a_later_one_of_its_name() {
         assert_eq!(jobs_offered_at(&stage, START.plus(24 * day)).await, 1);
     }
 }
+
+/// A successor ends the renewals, so nothing would be collected until it began.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_cannot_leave_a_gap_after_a_job_that_renews() {
+    let stage = Stage::start(Options::default()).await;
+    let (site, what) = (&stage.site, "COUNT(*) AS n FROM warnings");
+    write(&stage, "lasting", "epsilon = 0.1, days = 3, renew = TRUE", what);
+    eventually(|| site.run("job create lasting.sql"));
+    write(&stage, "lasting", "epsilon = 0.2, start = '2030-02-01'", what);
+    site.fails("job create lasting.sql", "nothing would be collected");
+    assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 1);
+}

@@ -105,7 +105,7 @@ fn a_files_events_meet_the_bounds_the_threshold_and_fresh_noise() {
 }
 
 #[test]
-fn a_true_average_quotient_or_sum_is_not_cut_by_the_jobs_bounds() {
+fn a_true_average_or_sum_is_not_cut_by_the_jobs_bounds() {
     let site = Site::empty();
     let schema = "table = [{ name = 'crashes' }]\n\
                   column = [{ name = 'uptime', of = 'crashes', from = 0, to = 1000000 }]";
@@ -116,7 +116,7 @@ fn a_true_average_quotient_or_sum_is_not_cut_by_the_jobs_bounds() {
         ("AVG(uptime, contribution_bounds_per_row => (0, 20))", "crashes", 100_010.0),
         ("AVG(uptime, contribution_bounds_per_row => (500000, 500100))", "crashes", 100_010.0),
         ("SUM(uptime, contribution_bounds_per_group => (0, 20))", "crashes", 400_040_000.0),
-        ("SUM(crashes_seen, contribution_bounds_per_group => (0, 5)) / COUNT(*)", "check_ins", 17.75),
+        ("AVG(crashes_seen, contribution_bounds_per_row => (0, 5))", "check_ins", 17.75),
     ] {
         write_job(&site, "epsilon = 1", &format!("{what} AS m FROM {table}"));
         let report = tried(&site, &format!("job.sql --schema schema.toml --events {table}.csv --scale 1000"));

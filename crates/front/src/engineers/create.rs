@@ -253,6 +253,15 @@ impl Neighbours {
             );
             return Err(conflict("name_taken", detail));
         }
+        // For the same reason, a successor ends the renewals at once, however late it starts.
+        if self.renewing.iter().any(|it| it.name == job.name && it.slots.end < job.slots.start) {
+            let detail = format!(
+                "this would end the renewals of {}, and nothing would be collected until it starts; \
+                 start it when the last term that is logged ends, or retire that job",
+                job.name
+            );
+            return Err(conflict("name_taken", detail));
+        }
         admission::check_with_renewals(&self.trust, job, &others, &self.renewing).map_err(|refusal| {
             match refusal {
                 Refusal::Declined(_) | Refusal::OnTheEdge => {
