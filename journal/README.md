@@ -382,6 +382,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O20: `tally status` passed while a witness or the only front could not write](bug-o20-a-disk-that-fails-unseen.md)
 - [O21: `tally group remove` removed a group that releases still needed](bug-o21-a-needed-group-was-removed.md)
 - [O22: an upgrade from an old copy of `admin/` left half the uploads with the old build](bug-o22-an-upgrade-missed-a-group.md)
+- [O22b: `tally group add` from an old copy of `admin/` put the old build back in service](bug-o22b-an-old-folder-added-the-old-build.md)
 - [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
 - [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)

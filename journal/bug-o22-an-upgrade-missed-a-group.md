@@ -8,6 +8,6 @@ Three days later, 15 of 30 uploads still went to the old build. `tally group lis
 **Fix.** An upgrade refuses, each time that it would make successors or drain, if the ledger knows of a group that is not drained and that the topology lacks.
 `tally status` fails if such a group is on offer, and `tally group list` says that its table is not whole. [The guide](../docs/changing.md#upgrade) says how to bring the group into the copy.
 
-**Test.** `a_copy_of_the_folder_that_lacks_a_group_says_so_and_upgrades_nothing` in `commands`, which failed before the fix. The tester's script no longer shows the bug.
+**Test.** `a_copy_of_the_folder_that_lacks_a_group_says_so_and_makes_no_group` in `commands`, which failed before the fix. The tester's script no longer shows the bug.
 
 **Cost.** An operator who has lost the newer copy must mend the topology by hand before he can upgrade.

@@ -47,6 +47,8 @@ impl Survey {
         timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
 
         let mut editing = self.begin_change().await?;
+        // A group that has given a key may run a newer build than any that this folder knows.
+        self.require_groups(|id| self.keys_of(id).next().is_some())?;
         let request = format!("at = {at:?}\nweight = {weight}\n");
         let is_unfinished = |group: &Group| {
             let is_unlisted =

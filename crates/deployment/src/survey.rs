@@ -124,12 +124,17 @@ impl Survey {
 
     /// Fails if the ledger knows of a group that is not drained and that the topology lacks, as in an old copy of `admin/`.
     pub fn require_every_group(&self) -> Result<()> {
+        self.require_groups(|_| true)
+    }
+
+    /// The same, for those that `matter`.
+    pub(crate) fn require_groups(&self, matter: impl Fn(GroupId) -> bool) -> Result<()> {
         let known = addresses(&self.deployment.topology()?);
         let offered = self.offer().into_iter().flat_map(|offer| offer.weights()).map(|(id, _)| id);
         let mut listed = self.directory.added.keys().copied().chain(offered);
         // A first group that the topology lacks has been removed.
         let is_settled = |id: &GroupId| self.directory.drained.contains(id) || self.first_groups.contains(id);
-        match listed.find(|id| !known.contains_key(id) && !is_settled(id)) {
+        match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {
             Some(id) => bail!(lacks_group(id)),
             None => Ok(()),
         }

@@ -678,7 +678,7 @@ async fn groups_that_are_added_from_two_copies_of_the_folder_get_different_numbe
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_of_the_folder_that_lacks_a_group_says_so_and_upgrades_nothing() {
+async fn a_copy_of_the_folder_that_lacks_a_group_says_so_and_makes_no_group() {
     let stage = Stage::serving(1);
     drop(stage.survey_from_a_copy().await);
     stage.finish(stage.begin("group add"));
@@ -686,13 +686,15 @@ async fn a_copy_of_the_folder_that_lacks_a_group_says_so_and_upgrades_nothing() 
     ClockPlan::starting_now(noon, 10.0).write(stage.site.path("clock.json")).unwrap();
     stage.wait_for("group list", "1 serving");
 
-    let mut upgrade = stage.site.start("upgrade new --commit two --dir copy/tally-local");
-    eventually(|| {
-        let said = upgrade.output();
-        assert!(!said.contains("Waiting for them"), "{said}");
-        said.contains("topology lacks group 1").then_some(()).ok_or(said)
-    });
-    assert!(!upgrade.ended().success());
+    for line in ["upgrade new --commit two", "group add"] {
+        let mut command = stage.site.start(&format!("{line} --dir copy/tally-local"));
+        eventually(|| {
+            let said = command.output();
+            assert!(!said.contains("Waiting for them"), "{said}");
+            said.contains("topology lacks group 1").then_some(()).ok_or(said)
+        });
+        assert!(!command.ended().success());
+    }
     for line in ["status", "group list"] {
         stage.wait_for(&format!("{line} --dir copy/tally-local"), "topology lacks group 1");
     }
