@@ -24,13 +24,14 @@ enum Row<'a> {
 
 /// The record for all the offer's jobs. Those that the phone does not answer get empty sections. If counting is not done
 /// by the cutoff, every section is empty: the upload must leave on time, and part of a count would be a wrong count.
+/// With the record comes whether it was done in time.
 pub(crate) fn record(
     verified: &Verified,
     agenda: &Agenda<'_>,
     state: &State,
     now: Slot,
     cutoff: &Cutoff<'_>,
-) -> Zeroizing<Vec<u8>> {
+) -> (Zeroizing<Vec<u8>>, bool) {
     let tables = tables(state, now);
     let mut sections = Vec::new();
     for Answered { section, job, question, .. } in &agenda.answered {
@@ -38,10 +39,11 @@ pub(crate) fn record(
             tables.get(question.from.as_str()).into_iter().flatten().take_while(|_| !cutoff.has_passed());
         sections.push((*section, question.cells(job, in_time, &*verified.known)));
     }
-    if cutoff.has_passed() {
+    let is_in_time = !cutoff.has_passed();
+    if !is_in_time {
         sections.clear();
     }
-    verified.offer.layout().pack_sections(sections)
+    (verified.offer.layout().pack_sections(sections), is_in_time)
 }
 
 /// Each table's rows, oldest first, for an upload that is sealed in the hour `now` by the clock that dated the events.

@@ -36,6 +36,8 @@ pub struct PaddedDisclosure {
 
 /// For some of a disclosure's answers: its place, whether it was held back, and its cohorts.
 type Told = Vec<(usize, bool, Vec<Cohort>)>;
+/// In a [`Told`], the place of no answer. It says that the counting was abandoned.
+const OUT_OF_TIME: usize = u32::MAX as usize;
 
 /// One upload, in the clear. It is read back from the record that was sealed, so it cannot differ from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,7 +61,8 @@ pub struct Answer {
     pub budget: Option<Budget>,
     /// The fewest phones that a published cohort may have.
     pub k: u64,
-    /// Why the phone told it nothing, if it did: the job passes a limit, or needs something that the app lacks.
+    /// Why the phone told it nothing, if it did: the job passes a limit or needs something that the app lacks, or the phone
+    /// could not finish counting in time.
     pub declined: Option<String>,
     /// Whether the phone had something to tell it, and held that back to stay within a privacy budget.
     pub held_back: bool,
@@ -109,7 +112,13 @@ impl Disclosure {
 
 impl PaddedDisclosure {
     /// Fills a [blank](Disclosure::blank) one in from the record that will be sealed.
-    pub(crate) fn fill(&mut self, metered: &Metered, verified: &Verified, agenda: &Agenda<'_>) {
+    pub(crate) fn fill(
+        &mut self,
+        metered: &Metered,
+        is_in_time: bool,
+        verified: &Verified,
+        agenda: &Agenda<'_>,
+    ) {
         let (mut told, mut room) = (Told::new(), ANSWER_BYTES);
         for Answered { item, section, job, question, .. } in &agenda.answered {
             let mut cohorts = Vec::new();
@@ -119,6 +128,9 @@ impl PaddedDisclosure {
             told.push((*item, metered.held_back.contains(&job.id()), cohorts));
             room += ANSWER_BYTES
                 + FIELD_BYTES * job.max_cohorts as usize * (job.dimensions.len() + job.columns());
+        }
+        if !is_in_time {
+            told = vec![(OUT_OF_TIME, false, Vec::new())];
         }
         self.told = pad(&told, room);
     }
@@ -132,6 +144,12 @@ impl PaddedDisclosure {
     pub fn read(&self) -> Option<Disclosure> {
         let mut disclosure: Disclosure = decode(&self.blank).ok()?;
         for (place, held_back, cohorts) in unpad::<Told>(&self.told)? {
+            if place == OUT_OF_TIME {
+                for answer in &mut disclosure.answers {
+                    answer.declined.get_or_insert_with(|| "it could not finish counting in time".into());
+                }
+                break;
+            }
             let answer = disclosure.answers.get_mut(place)?;
             (answer.held_back, answer.cohorts) = (held_back, cohorts);
         }

@@ -57,12 +57,13 @@ impl<S: Storage> Phone<S> {
         let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
         let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
-            let counted = count::record(verified, &agenda, &self.state, Slot::at(began.now), cutoff);
+            let (counted, is_in_time) =
+                count::record(verified, &agenda, &self.state, Slot::at(began.now), cutoff);
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
             meter.read_clock(Slot::at(began.now).day());
             let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());
             if let Some(disclosure) = &mut disclosure {
-                disclosure.fill(&metered, verified, &agenda);
+                disclosure.fill(&metered, is_in_time, verified, &agenda);
             }
             (metered.record, metered.meter)
         });

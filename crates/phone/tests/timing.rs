@@ -358,6 +358,55 @@ fn a_stall_in_the_middle_of_a_step_does_not_show_how_long_its_work_took() {
     assert_stalls_show_nothing(|config, work| config.in_fixed_time(Duration::from_millis(100), |_| work()));
 }
 
+/// It runs for a little at each look, and is stalled for five seconds at one of them.
+struct StalledAtALook(Stalling);
+
+impl Clock for StalledAtALook {
+    fn now(&self) -> Duration {
+        self.0.run_for(Duration::from_millis(1));
+        self.0.now()
+    }
+
+    fn sleep_until(&self, time: Duration) {
+        self.0.sleep_until(time);
+    }
+
+    fn processor_time(&self) -> Duration {
+        self.0.processor_time()
+    }
+}
+
+#[test]
+fn a_stall_at_any_moment_of_a_check_in_costs_no_warning() {
+    let world = World::new([world::job("a")]);
+    let check_in = |stall: Range<Duration>| {
+        let clock = Arc::new(StalledAtALook(Stalling { stall, times: Mutex::default() }));
+        let config = world.config().with_clock(clock.clone()).first_installation();
+        let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+        phone.record_all(vec![world::warning(7); 3]).unwrap();
+        (world.clone().collect(&mut phone), clock.0.now())
+    };
+    let (whole, lasts) = check_in(Duration::MAX..Duration::MAX);
+    assert_eq!(whole, [[(7, vec![3])]]);
+    for begins in (0..lasts.as_millis() as u64).map(Duration::from_millis) {
+        assert_eq!(check_in(begins..begins + Duration::from_secs(5)).0, whole, "stalled at {begins:?}");
+    }
+}
+
+#[test]
+fn a_phone_too_slow_to_count_its_warnings_tells_its_owner_so() {
+    let mut world = World::new([world::job("a")]);
+    let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::default());
+    let config = config.with_clock(Arc::new(Ticking)).first_installation();
+    let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+    phone.record_all(many(0)).unwrap();
+    GLANCE.set(Duration::from_millis(100));
+    world.check_in_via(&mut phone, drop_receipts).unwrap_err();
+    assert!(world.read(&world.posts()[0])[0].is_empty());
+    let answers = phone.disclosure().unwrap().read().unwrap().answers;
+    assert!(answers[0].declined.as_ref().is_some_and(|why| why.contains("in time")));
+}
+
 #[test]
 fn a_real_phone_keeps_its_thread_running_for_the_whole_of_a_fixed_time() {
     let (world, time) = (World::new([]), Duration::from_millis(20));
