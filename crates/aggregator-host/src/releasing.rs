@@ -55,7 +55,11 @@ pub(crate) async fn release(node: &Node) {
         node.lack_of_room.send_replace(None);
         Ok(())
     };
-    tokio::join!(repeat(quick_pass, &node.news), repeat(slow_pass, &large_is_due), keep_giving_back(node));
+    tokio::join!(
+        repeat(node, quick_pass, &node.news, &sorting),
+        repeat(node, slow_pass, &large_is_due, &sorting),
+        keep_giving_back(node)
+    );
 }
 
 async fn keep_giving_back(node: &Node) {
@@ -84,17 +88,27 @@ async fn give_back(node: &Node, numbers: Hash) -> Result<(), Setback> {
     Ok(())
 }
 
-/// Runs `pass` whenever `wake` is rung, and again after a pause if it fails.
-async fn repeat<F: Future<Output = Result<(), Setback>>>(pass: impl Fn() -> F, wake: &Notify) {
-    let mut pause = FIRST_PAUSE;
+/// Runs `pass` whenever `wake` is rung, and again after a pause if it fails. If it goes on failing, another replica may do
+/// better. But the lead is not passed on during a sort, which would have to begin again.
+async fn repeat<F: Future<Output = Result<(), Setback>>>(
+    node: &Node,
+    pass: impl Fn() -> F,
+    wake: &Notify,
+    sorting: &Mutex<()>,
+) {
+    let (mut pause, mut duty) = (FIRST_PAUSE, node.replica.duty("make a release"));
     loop {
         match pass().await {
             Ok(()) => {
+                duty.done();
                 pause = FIRST_PAUSE;
                 // Work can also come unannounced: with the time alone, or by a command that was applied late.
                 let _ = tokio::time::timeout(LONGEST_PAUSE, wake.notified()).await;
             }
             Err(why) => {
+                if sorting.try_lock().is_ok() {
+                    duty.failed(&why);
+                }
                 if pause < LONGEST_PAUSE && 2 * pause >= LONGEST_PAUSE {
                     tracing::warn!("a release is delayed, and will be tried until it works: {why}");
                 }

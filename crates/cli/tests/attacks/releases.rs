@@ -1,12 +1,12 @@
 //! Getting numbers that the budget has not paid for, by way of the ledger and the routes between groups.
 
-use std::thread;
+use std::{fs, thread};
 
 use deployment::{Service, Shape};
 use front::api::{self, ReleaseStanding};
 use privacy::Fraction;
 use protocol::{
-    Close, Closing, Entry, Hash, Job, Offer, OfferedKey, ReleaseEntry, ReleaseKind, Verdict,
+    Close, Closing, Entry, GroupId, Hash, Job, Offer, OfferedKey, ReleaseEntry, ReleaseKind, Verdict,
     service::KeyRequest,
 };
 
@@ -53,6 +53,23 @@ fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
         group.kill();
         group.launch();
     }
+    assert_eq!(uploads(&operator.census().unwrap()), once_each([0, 1]));
+}
+
+#[test]
+fn a_leader_that_alone_cannot_reach_another_group_makes_way_for_one_that_can() {
+    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.start();
+    for (number, group) in (0..).zip(&operator.groups) {
+        group.save(&operator.uploads_to(number, [vec![number.into()]]));
+    }
+    // Either group may coordinate.
+    for (number, other) in (0..).zip(operator.groups.iter().rev()) {
+        let leader = find("a leader", || wait(operator.cluster.leader(Some(GroupId(number)))));
+        let cut = other.replicas.iter().map(|it| format!("{} 127.0.0.1:1\n", it.address(Service::Partials)));
+        let folder = operator.cluster.deployment().machine(&leader.node().machine);
+        fs::write(folder.path().join(transport::MOVES_FILE), cut.collect::<String>()).unwrap();
+    }
+    operator.end_first_hour();
     assert_eq!(uploads(&operator.census().unwrap()), once_each([0, 1]));
 }
 
