@@ -447,6 +447,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U11: a stalling issuer chose the moment of an account's upload](bug-u11-a-stalling-issuer.md)
 - [V3: with two of five replicas gone, every restart stopped the group](bug-v3-two-of-five-gone.md)
 - [V4, K9: a leader that could not do its work kept leading](bug-v4-a-leader-that-could-not-work.md)
+- [V4c: a leader that alone could not reach another group kept leading, and its releases never came](bug-v4c-a-leader-that-could-not-release.md)
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
 - [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)
@@ -455,6 +456,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [V6e: a restart in the middle of an outage hid it](bug-v6e-a-restart-hid-an-outage.md)
 - [V6f: a slot's grace ran while the witnesses answered too slowly for any receipt](bug-v6f-grace-ran-while-witnesses-were-slow.md)
 - [V6g: a leader that was slow to begin forgot the outage before it](bug-v6g-a-slow-leader-forgot-an-outage.md)
+- [V6h: after an outage of the ledger, phones that had just sealed got two seconds of grace](bug-v6h-no-grace-after-an-outage-of-the-ledger.md)
 - [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)
@@ -483,6 +485,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [Y2: the console's link held a lasting token](bug-y2-lasting-token-in-the-link.md)
 - [Y3: `tally console` let the front read and set other local programs' cookies](bug-y3-cookies-through-the-console.md)
 - [Y4: a phone that was suspended before it sealed destroyed its warnings](bug-y4-suspended-before-sealing.md)
+- [Y4b: a pause of the app while it counted destroyed its warnings](bug-y4b-a-pause-while-counting-emptied-the-upload.md)
 - [Y5: an upload left after the user had opted out](bug-y5-an-upload-left-after-an-opt-out.md)
 - [Y6: Python's client reported a cut connection as cheating](bug-y6-a-cut-connection-was-reported.md)
 - [Y7: another site could swap the console's token for its own](bug-y7-token-swapped-by-another-site.md)

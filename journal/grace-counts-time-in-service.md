@@ -31,7 +31,8 @@ At first any front that could commit counted. A second reader showed that this m
 relay for three more, 46% of the check-ins of those hours were told `closed`. A front that is behind a relay now vouches only while a relay is reading its
 checkpoint. Committed uploads count as service too. They cannot be the only sign, since a quiet deployment would then hold its releases for a day.
 
-An outage of the ledger alone counts as service, since uploads are saved throughout.
+An outage of the ledger alone at first counted as service, since uploads are saved throughout. Since [V6h](bug-v6h-no-grace-after-an-outage-of-the-ledger.md) only a short one does.
+[V6d](bug-v6d-short-breaks-did-not-add-up.md) made short breaks add up.
 
 ## Measured
 

@@ -49,4 +49,14 @@ pub struct HostConfig {
     pub checkpoint_every_bytes: u64,
     /// Once fronts have been unable to commit for this much longer than they were able to, time stops counting towards slots' grace.
     pub outage_after_ms: u64,
+    /// Once witnessed time has stood still for this long, that is a break in service too.
+    #[serde(default = "HostConfig::usual_standstill_ms")]
+    pub standstill_after_ms: u64,
+}
+
+impl HostConfig {
+    /// Twice as long as an idle ledger waits between checkpoints.
+    pub fn usual_standstill_ms() -> u64 {
+        600_000
+    }
 }

@@ -180,6 +180,26 @@ impl Contact {
     }
 }
 
+/// Notices when witnessed time stands still. Phones then go on sealing for one slot, which for them has not ended. So when the
+/// time leaps, that slot has had none of its grace.
+pub(crate) struct Standstill {
+    after: Duration,
+    /// The witnessed time that this replica holds, and when it first saw that.
+    latest: Option<(u64, Instant)>,
+}
+
+impl Standstill {
+    pub fn new(after: Duration) -> Self {
+        Self { after, latest: None }
+    }
+
+    /// Notes the witnessed `time` at `now`. Returns whether it stands still.
+    pub fn note(&mut self, time: u64, now: Instant) -> bool {
+        self.latest.take_if(|(latest, _)| *latest != time);
+        now - self.latest.get_or_insert((time, now)).1 > self.after
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

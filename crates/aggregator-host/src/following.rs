@@ -134,6 +134,7 @@ async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setba
     let (service, recorded, awaits_ledger, steps) = node
         .replica
         .read(|state| (state.service(), state.deficit(), state.awaits_ledger(), state.steps()))?;
+    node.note_time(node.replica.read(|state| state.catalog().position().time())?);
     let now = Instant::now();
     if awaits_ledger {
         // The cold start has stopped the count of time in service already.
@@ -153,7 +154,9 @@ async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setba
         (contact.is_lost(now), contact.has_outage_to_record(now), contact.deficit(now).as_secs())
     };
     if was_lost && service != Service::Interrupted {
-        tracing::warn!("no front could commit for a while; open slots will stay open that much longer");
+        tracing::warn!(
+            "no front could commit for a while, or time stood still; open slots will stay open that much longer"
+        );
         node.replica.propose(Command::InterruptService).await?;
     }
     if !is_lost && (was_lost || service == Service::Interrupted) {

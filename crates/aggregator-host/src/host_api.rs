@@ -94,6 +94,7 @@ async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>
     } else if has_quorum {
         node.contact().note(Instant::now());
     }
+    node.note_time(time);
     Ok(encode(&ReminderAnswer { has_quorum, time }))
 }
 

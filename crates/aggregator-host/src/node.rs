@@ -23,7 +23,7 @@ use transport::{health_routes, listen, serve};
 
 use crate::{
     HostConfig,
-    contact::Contact,
+    contact::{Contact, Standstill},
     enclave::Enclave,
     endorsements, following, host_api,
     intake::Intake,
@@ -70,6 +70,7 @@ pub(crate) struct Node {
     /// Rung when new ledger entries have reached the state.
     pub news: tokio::sync::Notify,
     contact: Mutex<Contact>,
+    standstill: Mutex<Standstill>,
 }
 
 /// Runs one replica, for the enclave at the other end of `socket`, until SIGTERM or SIGINT. `trust` is the enclave's own.
@@ -117,6 +118,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         lack_of_room: Default::default(),
         news: tokio::sync::Notify::new(),
         contact: Mutex::new(Contact::new(Duration::from_millis(config.outage_after_ms), Instant::now())),
+        standstill: Mutex::new(Standstill::new(Duration::from_millis(config.standstill_after_ms))),
         enclave,
         chip,
         keyring,
@@ -223,6 +225,15 @@ impl Node {
     /// How fronts have been reaching this replica.
     pub fn contact(&self) -> MutexGuard<'_, Contact> {
         self.contact.lock().expect("no holder panics")
+    }
+
+    /// Notes the witnessed `time` that the state holds. A standstill of it is a break in service. Followers watch for one too,
+    /// since the lead goes round while the ledger is down.
+    pub fn note_time(&self, time: u64) {
+        let now = Instant::now();
+        if self.standstill.lock().expect("no holder panics").note(time, now) {
+            self.contact().note_refusal(now);
+        }
     }
 
     /// What keeps this replica from giving receipts, apart from its group's being out of reach, in words.

@@ -175,6 +175,7 @@ impl Editing {
             callers,
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
             outage_after_ms: Options::default().outage_after_ms,
+            standstill_after_ms: aggregator_host::HostConfig::usual_standstill_ms(),
         };
         let chip = chip.install(&folder, &deployment.trust()?, host)?;
         write_toml(&folder.config(node.role), &chip)?;

@@ -294,6 +294,7 @@ impl<'a> Writer<'a, '_> {
             callers: self.secrets.operator.callers_of(Party::Aggregator),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
             outage_after_ms: self.options.outage_after_ms,
+            standstill_after_ms: aggregator_host::HostConfig::usual_standstill_ms(),
         };
         if let Some(binary) = &self.options.build {
             write(&folder.own_build(), PROGRAM, binary)?;

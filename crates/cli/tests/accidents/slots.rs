@@ -290,6 +290,33 @@ async fn a_slot_keeps_its_grace_although_the_leader_after_an_outage_is_slow_to_b
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
 }
 
+/// Phones seal for the hour in which witnessed time stopped, so for them that hour ends only when the ledger returns.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_has_its_grace_after_a_long_outage_of_the_ledger() {
+    let (is_a_standstill, is_an_outage) = (Duration::from_secs(5), Duration::from_secs(10));
+    let stage = Stage::with_outages_after(is_an_outage).await;
+    for replica in stage.all(Role::Aggregator) {
+        let folder = stage.cluster.deployment().machine(&replica.node().machine);
+        let path = folder.path().join("aggregator-host.json");
+        let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        config["standstill_after_ms"] = (is_a_standstill.as_millis() as u64).into();
+        fs::write(path, config.to_string()).unwrap();
+        replica.restart().unwrap();
+    }
+    stage.save_some().await;
+    cut_power(stage.all(Role::Ledger));
+    sleep(is_a_standstill + is_an_outage + Duration::from_secs(5)).await;
+    stage.save_some().await;
+    let upload = stage.seal().await;
+    stage.set_clock(4);
+    stage.cluster.start_all().unwrap();
+    let_three_hours_pass(&stage).await;
+
+    // A slot that was due would have closed by then.
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+}
+
 /// From hour 1. It needs no front.
 async fn let_three_hours_pass(stage: &Stage) {
     stage.set_clock(4);
