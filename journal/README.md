@@ -196,6 +196,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H1r: the median hour was taken for a 24th of the fleet](bug-h1r-the-median-hour-was-taken-for-a-24th.md)
 - [H1s: a fleet's first steady days marked it for good](bug-h1s-the-first-steady-days-marked-a-fleet-for-good.md)
 - [H1t: an outage that recurred was judged by totals alone](bug-h1t-a-recurring-outage-was-judged-by-totals.md)
+- [H1u: an outage on every evening lowered whole days, with no mark](bug-h1u-an-evening-outage-lowered-whole-days.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H2b: a quotient of check-ins was cut on each side alone](bug-h2b-a-quotient-of-check-ins-was-cut.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)

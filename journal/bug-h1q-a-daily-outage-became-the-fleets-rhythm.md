@@ -38,6 +38,8 @@ Of those from earlier outages about half are, and all the others have the caveat
 We modelled healthy fleets for 40 days, and left out the first. Even ones with 400 uploads an hour or more had the caveat on at most 0.6% of their hourly and six-hourly releases, with 30 on under 5%, and with 5 on under 20%.
 A fleet that is 20% busier by day, with 400 or more, has it on every such release that is not marked as uneven. It is true there too, since those counts follow when phones upload. A daily release never has it.
 
+An independent tester then attacked this fix on real processes, and found whole days that were too low with no caveat, which is [H1u](bug-h1u-an-evening-outage-lowered-whole-days.md).
+
 ## What is left
 
 If the outage begins before three days were alike, its hours stop being uneven once most of the full days have had it. So do those of an outage that worsens by under about 1% of an hour's uploads a day. They keep the caveat.

@@ -12,6 +12,7 @@ But an outage can leave the total as it was, and still move events, as [H1b](bug
 **Tests.** `a_count_of_events_is_marked_after_a_long_outage_although_that_came_on_three_days_running` and `a_pile_that_comes_every_day_stays_marked_in_a_release_of_several_hours` failed without the fix.
 The model ran 1,728 outages: of 1 to 12 hours, at six times of day, on 1 to 30 days running, of the whole fleet or of two fifths. It took counts of check-ins and of events over 1, 6 and 24 hours.
 If the outage began after the third day, every count that was over 6% off is now marked as uneven. If it began earlier, each has that mark or the caveat of [H1q](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md).
+That was true of the model alone, whose phones have only two moments each. It missed [H1u](bug-h1u-an-evening-outage-lowered-whole-days.md).
 
 **Cost.** A daily outage of over ten minutes or so keeps daily releases, and all releases of events, marked for as long as it recurs, as it marked them on its first days.
 So does a sudden, lasting change in a sharp rhythm, until a job gives `fleet_since`. A smooth rhythm of 20% that moved by an hour left no lasting mark.

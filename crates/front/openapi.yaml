@@ -717,7 +717,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [may_hold_back, shared_limit, time_of_day, older_apps, may_be_outgrown, outgrown] }
+              kind: { enum: [may_hold_back, shared_limit, time_of_day, skipped_days, older_apps, may_be_outgrown, outgrown] }
               column: { type: string, description: The column that is outgrown }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }

@@ -202,7 +202,7 @@ browse("a sum over a CASE or a test is marked once the schema lets it come out a
 });
 
 browse("each of a release's caveats is shown", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "time_of_day" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "time_of_day" }, { kind: "skipped_days" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
@@ -212,6 +212,7 @@ browse("each of a release's caveats is shown", async (page) => {
   await see(page, "time of day The log does not show that phones upload evenly");
   await see(page, "may be too low This job asked for less noise");
   await see(page, "may be too low Other jobs");
+  await see(page, "may be too low The last hours of the day");
   await inspect(page, "widened");
 });
 

@@ -29,7 +29,7 @@ pub use crate::{
         renewing, term_to_resume, terms_of,
     },
     size::{TooLarge, check_size},
-    uneven::{EVEN_WITHIN, Evenness, follows_time_of_day, hours_uneven},
+    uneven::{EVEN_WITHIN, Evenness, follows_time_of_day, hours_uneven, may_skip_days},
 };
 
 /// Why a job cannot join others.

@@ -64,6 +64,32 @@ fn may_have_a_rhythm<I: Iterator<Item = (Slot, u64)>>(slots: Slots, until: impl 
         && !latest.is_some_and(|it| are_even_around_the_clock(it.0.day(), slots, uploads))
 }
 
+/// Whether the release of `job` over `slots` is of whole days, and may lack phones that waited over midnight. It is false
+/// until the release is charged, and then never changes.
+///
+/// Such a phone uses the next day's upload, and so skips a day. If that has happened on every day, none shows the whole fleet.
+pub fn may_skip_days(catalog: &Catalog, job: &Hash, slots: Slots) -> bool {
+    charged_at(catalog, job, slots)
+        .is_some_and(|size| end_short(slots, catalog.uploads_until(slots.end, size)))
+}
+
+/// Phones fall due evenly, so the uploads that a day's last hours lack are those that are still waiting at midnight.
+/// `uploads` are those of the slots up to the end of `slots` that had any, latest first.
+fn end_short(slots: Slots, uploads: impl Iterator<Item = (Slot, u64)>) -> bool {
+    let mut hours = [0.0; 24];
+    for (slot, count) in uploads.take_while(|it| it.0 >= slots.start).filter(|it| slots.contains(it.0)) {
+        hours[slot.0 as usize % 24] += count as f64;
+    }
+    let (all, mut waiting): (f64, _) = (hours.iter().sum(), 0.0);
+    // Chance moves a part of the day by at most half as much as it would move a number of the whole day's size.
+    let allowed = EVEN_WITHIN * all + by_chance(all as u64) / 2.0;
+    slots.len().is_multiple_of(24)
+        && hours.iter().rev().any(|count| {
+            waiting += all / 24.0 - count;
+            waiting > allowed
+        })
+}
+
 impl<'a> Evenness<'a> {
     /// For the releases in `catalog`.
     pub fn of(catalog: &'a Catalog) -> Self {
@@ -579,6 +605,47 @@ mod tests {
             }
             let mark = marker(job(Question::of(CHECK_INS)), &uploads);
             assert_eq!((24 * 20..24 * 60).find(|hour| mark(Slots::starting(Slot(*hour), 1)) > 0), None);
+        }
+    }
+
+    fn has_the_caveat_of_whole_days(uploads: &[u64], slots: Slots) -> bool {
+        end_short(slots, (0..uploads.len()).rev().map(|at| (Slot(at as u32), uploads[at])))
+    }
+
+    /// From the first day on, the phones that are due in a day's last hours get through only after midnight.
+    #[test]
+    fn whole_days_that_lack_the_phones_that_waited_over_midnight_are_marked_or_have_a_caveat() {
+        const FLEET: f64 = 24e6;
+        for (hours, share, until) in [(2, 1.0, 0), (5, 1.0, 0), (8, 1.0, 3), (6, 0.4, 7), (12, 0.2, 0)] {
+            let (mut uploads, mut waiting) = (Vec::new(), 0.0);
+            for _ in 0..30 {
+                let due = (FLEET - waiting) / 24.0;
+                for hour in 0..24 {
+                    let held = if hour < until || hour >= 24 - hours { share * due } else { 0.0 };
+                    let arrived = if hour == until { std::mem::take(&mut waiting) } else { 0.0 };
+                    waiting += held;
+                    uploads.push((due - held + arrived) as u64);
+                }
+            }
+            let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+            for (start, days) in (0..20).flat_map(|day| [(24 * day, 1), (24 * day + 5, 1), (24 * day, 7)]) {
+                let slots = Slots::starting(Slot(start), 24 * days);
+                let counted = slots.iter().map(|it| uploads[it.0 as usize]).sum::<u64>() as f64;
+                assert!(
+                    counted > 0.94 * FLEET * f64::from(days)
+                        || mark(slots) > 0
+                        || has_the_caveat_of_whole_days(&uploads, slots),
+                    "{slots:?} has {counted} uploads, if {share} of the last {hours} hours' phones wait"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn whole_days_have_no_caveat_if_every_phone_gets_through_by_midnight() {
+        let after_a_bad_morning: Vec<_> = fleet(120..132).iter().map(|it| it.0).collect();
+        for uploads in [vec![1_000_000; 24 * 10], busier_by_day(|_| 1.0), after_a_bad_morning] {
+            assert!((0..10).all(|day| !has_the_caveat_of_whole_days(&uploads, Day(day).slots())));
         }
     }
 

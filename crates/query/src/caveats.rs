@@ -25,6 +25,8 @@ pub enum Caveat {
     SharedLimit,
     /// The release is of part of a day, and uploads may not be even around the clock, by habit or through a daily outage.
     TimeOfDay,
+    /// The release is of whole days whose last hours lack uploads, so phones may have waited over midnight and skipped a day.
+    SkippedDays,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -96,6 +98,10 @@ impl Caveat {
                                 these counts and estimates may be too high or too low for their hours. Phones' habits \
                                 do that, and so does an outage that comes every day. Compare whole days."
                 .into(),
+            Self::SkippedDays => "May be too low: the last hours of the day had far fewer uploads than their share. \
+                                  Phones that wait over midnight, by habit or through an outage that comes every day, \
+                                  skip a day, and that day's counts lack them."
+                .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
                  left out, or count as having none of the new values, until it is updated."
@@ -127,6 +133,7 @@ impl fmt::Display for Caveat {
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::TimeOfDay => f.write_str("time_of_day"),
+            Self::SkippedDays => f.write_str("skipped_days"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),

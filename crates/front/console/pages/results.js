@@ -5,7 +5,7 @@ import { aside, complaint, field, h, heading, notice, page, redraw, select } fro
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
-import { HOLDING_BACK, TIME_OF_DAY, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
+import { TIME_OF_DAY, TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
@@ -203,7 +203,7 @@ function inOneRelease(view, choose) {
       ),
     ),
     release.report && marksOf(release).map((mark) => h("p", {}, markChip(mark, mark.words), ` ${mark.meaning}`)),
-    Object.entries(HOLDING_BACK)
+    Object.entries(TOO_LOW)
       .filter(([kind]) => release.report && caveats(release, kind).length > 0)
       .map(([, meaning]) => h("p", {}, markChip({ meaning }, "may be too low"), ` ${meaning}`)),
     release.report && caveats(release, "time_of_day").length > 0 && h("p", {}, markChip(TIME_OF_DAY, TIME_OF_DAY.words), ` ${TIME_OF_DAY.meaning}`),

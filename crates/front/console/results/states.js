@@ -45,12 +45,14 @@ export const OUTGROWN = {
   meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
 };
 
-/** Why phones may have held answers back, by the kind of caveat. These hold for weeks on end, so the chart has no stripes for them. */
-export const HOLDING_BACK = {
+/** Why the counts may be too low, by the kind of caveat. These hold for weeks on end, so the chart has no stripes for them. */
+export const TOO_LOW = {
   may_hold_back:
     "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
   shared_limit:
     "Other jobs could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
+  skipped_days:
+    "The last hours of the day had far fewer uploads than their share. Phones that wait over midnight, by habit or through an outage that comes every day, skip a day, and that day’s counts lack them.",
 };
 
 /** The mark of a part of a day, if uploads are not even around the clock. That can hold for good, so it has no stripes either. */

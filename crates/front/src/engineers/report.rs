@@ -88,7 +88,9 @@ pub fn label(
 pub fn logged_caveats(catalog: &Catalog, job: &CheckedJob, slots: Slots, hours_uneven: u32) -> Vec<Caveat> {
     let shared_limit = Caveat::shared_limit(job, slots, catalog.jobs().values().map(|logged| &*logged.job));
     let time_of_day = hours_uneven == 0 && admission::follows_time_of_day(catalog, &job.id(), slots);
-    shared_limit.into_iter().chain(time_of_day.then_some(Caveat::TimeOfDay)).collect()
+    let skipped_days = hours_uneven == 0 && admission::may_skip_days(catalog, &job.id(), slots);
+    let of_uploads = [time_of_day.then_some(Caveat::TimeOfDay), skipped_days.then_some(Caveat::SkippedDays)];
+    shared_limit.into_iter().chain(of_uploads.into_iter().flatten()).collect()
 }
 
 impl ReleaseReport {
