@@ -12,3 +12,8 @@ No day has shown the fleet's size on a deployment's first day. Those estimates c
 **Test.** `an_hour_that_is_not_a_24th_of_the_fleet_gives_no_estimate_although_most_hours_are_like_it` fails without the fix, with 283 to 320 such hours in three of its four fleets. H1q's second fix marks the other too.
 
 **Cost.** A fleet with a daily rhythm gets estimates only in the hours that have a 24th of it. If a deployment's first day had only part of the fleet, its second day gets none. Jobs that do not read `hours_ago` are judged as before.
+
+## The attempt to break it
+
+An independent tester ran a week of a fleet with 20 quiet hours and 4 busy ones, on real processes. From the fifth day, the earlier programs left 19 quiet hours a day unmarked for a job that reads `hours_ago`.
+The fixed ones marked every hour after the first day, whose unmarked hours had `time_of_day`.

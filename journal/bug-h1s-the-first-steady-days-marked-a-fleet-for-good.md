@@ -11,3 +11,7 @@ Found by reading the code, in a review of the fix of [H1q](bug-h1q-a-daily-outag
 **Tests.** `chance_in_a_small_pilot_does_not_mark_the_fleet_that_follows_it` and `the_marks_end_with_an_outage_that_came_on_each_of_an_even_fleets_first_days` failed without the fix.
 
 **Cost.** A small pilot says little about the rhythm, so a daily outage that begins with the large fleet is like one that begins with the deployment.
+
+## The attempt to break it
+
+An independent tester read the fix and found no fault in it. It was not played on real processes.

@@ -17,3 +17,7 @@ That was true of the model alone, whose phones have only two moments each. It mi
 **Cost.** A daily outage of over ten minutes or so keeps daily releases, and all releases of events, marked for as long as it recurs, as it marked them on its first days.
 So does a sudden, lasting change in a sharp rhythm, until a job gives `fleet_since`. A smooth rhythm of 20% that moved by an hour left no lasting mark.
 In healthy fleets, H1q's second fix, H1s and this added marks to at most 3% of releases with 5 uploads an hour, 0.7% with 30, and 0.2% with 400 or more.
+
+## The attempt to break it
+
+An independent tester paused the only front from 19:00 to midnight on every day, with 960 phones on the SDK's schedule. When that began on the fifth day, all five daily releases that it touched were marked. When it began on the first, it showed H1u.

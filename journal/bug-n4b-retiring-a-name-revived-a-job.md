@@ -12,3 +12,8 @@ In case such a pair was logged earlier or by hand, retiring a name also retires 
 **Tests.** `a_job_that_renews_cannot_be_put_before_a_later_one_of_its_name`, in `commands`, and `retiring_a_name_revives_none_of_its_jobs_that_have_ended`, in `front`. Both failed without the fix.
 
 **Cost.** A job that fills the days before a scheduled one must leave out `renew`.
+
+## The attempt to break it
+
+An independent tester created a renewing job, a filler and a later job on real processes, in 15 orders, some with early retirements, and then retired the name or the later job's id.
+The earlier programs revived a job in 6 of these 30 cases, and the fixed ones in none. Renewals that should go on did so.
