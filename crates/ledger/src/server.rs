@@ -415,7 +415,7 @@ fn json(value: impl serde::Serialize) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/json")], json)
 }
 
-/// A replica that is cut off would go on serving an old checkpoint, and its callers would never move on.
+/// A replica that is cut off, or that gets no entries, would go on serving an old checkpoint, and its callers would never move on.
 fn require_in_touch(node: &Node) -> Result<(), Problem> {
     let status = node.replica.status();
     if status.in_touch {

@@ -25,6 +25,7 @@ pub(crate) struct Member<S: StateMachine> {
     pub store: Arc<Store<S>>,
     campaigns: AtomicBool,
     is_stuck: AtomicBool,
+    is_stale: AtomicBool,
 }
 
 impl<S: StateMachine> Member<S> {
@@ -50,6 +51,7 @@ impl<S: StateMachine> Member<S> {
             store,
             campaigns: true.into(),
             is_stuck: false.into(),
+            is_stale: false.into(),
         })
     }
 
@@ -81,6 +83,15 @@ impl<S: StateMachine> Member<S> {
 
     pub fn set_stuck(&self, is_stuck: bool) {
         self.is_stuck.store(is_stuck, Ordering::Relaxed);
+    }
+
+    /// Whether it follows, and has for seconds lacked what its leader says is committed. Heartbeats may arrive where entries do not.
+    pub fn is_stale(&self) -> bool {
+        self.is_stale.load(Ordering::Relaxed) && self.store.is_caught_up() && !self.raft.is_leader()
+    }
+
+    pub fn set_stale(&self, is_stale: bool) {
+        self.is_stale.store(is_stale, Ordering::Relaxed);
     }
 
     /// Whether it campaigns when its leader falls silent.

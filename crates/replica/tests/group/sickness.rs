@@ -79,6 +79,23 @@ async fn a_rolling_restart_works_while_a_replacement_takes_no_entries() {
     group.check_nothing_lost().await;
 }
 
+/// The ledger answers from a replica's own state for as long as that replica is in touch.
+#[tokio::test]
+async fn a_follower_that_hears_heartbeats_and_takes_no_entries_is_out_of_touch() {
+    let group = Group::running(3, RARELY).await;
+    let [a, _, c] = group.by_role().await;
+    group.ailments[c].takes_no_command.store(true, Ordering::Relaxed);
+    group.write(a, 1).await;
+    let says_so = || {
+        let status = group.status(c);
+        !status.in_touch && status.waiting_for.is_some_and(|what| what.contains("its group has committed"))
+    };
+    group.until("it says that it lags", says_so).await;
+    group.ailments[c].takes_no_command.store(false, Ordering::Relaxed);
+    group.until("it serves again", || group.status(c).is_serving()).await;
+    group.check_nothing_lost().await;
+}
+
 #[tokio::test]
 async fn a_leader_that_can_commit_nothing_stops_adding_to_its_log() {
     let group = Group::running(3, RARELY).await;
