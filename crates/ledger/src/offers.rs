@@ -19,7 +19,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use transport::{Client, Method, Replicas};
+use transport::{CallError, Client, Method, Replicas};
 
 use crate::{
     Config, Group,
@@ -34,6 +34,9 @@ const ASK_EVERY: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// For each of a group's replicas.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A group that is down is silent to every replica, and each new leader begins its wait for that group's key afresh. So a replica
+/// that has found a group silent, and leads again within this time, keeps the lead until then.
+const GIVE_WAY_EVERY: Duration = Duration::from_secs(300);
 const MAX_ANSWER_BYTES: usize = protocol::MAX_ENTRY_BYTES - 1;
 
 /// Calls the groups whose keys are offered.
@@ -43,6 +46,8 @@ pub(crate) struct Offering {
     gateway: Option<PublicKey>,
     tokens: bool,
     trial_endorsers: Vec<Signer>,
+    /// When this replica last failed in its duty to reach a group.
+    failed_at: watch::Sender<Option<Instant>>,
 }
 
 /// Where the planner and those who call the groups leave things for each other.
@@ -51,6 +56,8 @@ struct Desk {
     requests: watch::Sender<Vec<(GroupId, KeyRequest)>>,
     answers: watch::Sender<Answers>,
     chips: watch::Sender<Chips>,
+    /// Until then a silent group is no reason to pass the lead on.
+    stays_until: Option<Instant>,
 }
 
 impl Offering {
@@ -63,12 +70,14 @@ impl Offering {
             gateway: config.gateway,
             tokens: config.tokens,
             trial_endorsers,
+            failed_at: watch::Sender::new(None),
         }
     }
 
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
-        let desk = Desk::default();
+        let stays_until = self.failed_at.borrow().map(|at| at + GIVE_WAY_EVERY);
+        let desk = Desk { stays_until, ..Desk::default() };
         loop {
             if let Err(error) = self.follow_directory(node, &desk).await {
                 tracing::debug!("offers cannot be logged just now: {error}");
@@ -111,6 +120,7 @@ impl Offering {
     async fn keep_asking(&self, node: &Node, Group { id, addresses, .. }: Group, desk: &Desk) {
         let group = &Replicas::new(self.client.clone(), addresses);
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
+        let mut duty = node.replica.duty("reach a group of aggregators");
         loop {
             let wanted = requests.borrow_and_update().clone();
             let wanted = wanted.iter().filter(|(asked, _)| *asked == id);
@@ -123,6 +133,14 @@ impl Offering {
                 _ => {}
             }
             failing = failure.is_some();
+            let may_give_way = desk.stays_until.is_none_or(|until| until <= Instant::now());
+            match failure.filter(|error| may_give_way && error.is::<CallError>()) {
+                Some(silence) => {
+                    self.failed_at.send_replace(Some(Instant::now()));
+                    duty.failed(format_args!("group {id}: {silence}"));
+                }
+                None => duty.done(),
+            }
             let _ = timeout(if failing { RETRY_AFTER } else { ASK_EVERY }, requests.changed()).await;
         }
     }

@@ -100,3 +100,28 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
     let (log, _) = cluster.log(&ledger, |log| keys(log, tomorrow.plus(24)).len() == 1).await;
     assert_eq!(log.current_offer(now).unwrap().slots().start, now);
 }
+
+/// Each replica reaches the group at an address of its own.
+#[tokio::test]
+async fn a_leader_that_alone_cannot_reach_a_group_passes_the_lead_on() {
+    let (mut cluster, ports) = (Cluster::new(), [(); 3].map(|()| Port::reserve()));
+    let mut ways = ports.each_ref().map(|port| Some(start_group(&cluster, port, 0, 0)));
+    (0..4).for_each(|n| cluster.start_witness(n));
+    for (n, port) in ports.iter().enumerate() {
+        let addresses = vec![port.address.clone()];
+        cluster.groups = vec![Group { id: GroupId(0), weight: Default::default(), addresses }];
+        cluster.start_replica(n);
+    }
+    ways[cluster.leader().await] = None;
+
+    let now = Slot::at(START);
+    let endorse = |signer: endorsing::Signer| {
+        Entry::Endorsement(signer.endorse(&cluster.trust, [Subject::Build(BUILD)].into(), now.day()))
+    };
+    let [one, another, _] = crate::rig::endorsers().map(endorse);
+    let build = Build { measurement: BUILD, commit: "first".into(), compilers: Vec::new() };
+    cluster.append(&[Entry::Build(build), one, another]).await;
+    cluster.log(&cluster.ledger(), |log| keys(log, now).len() == 1).await;
+    cluster.set_clock(START + 86_400, 1.0);
+    cluster.log(&cluster.ledger(), |log| keys(log, now.plus(48)).len() == 1).await;
+}
