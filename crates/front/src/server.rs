@@ -66,8 +66,14 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
+    let served = phones.clone();
     let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, move || {
-        spares.problem().into_iter().chain(groups.problems(&given)).collect()
+        spares
+            .problem()
+            .into_iter()
+            .chain(groups.problems(&given))
+            .chain(crate::gateway::problem(&served))
+            .collect()
     });
     tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));

@@ -4,7 +4,7 @@ use std::fs;
 
 use deployment::{Binaries, Cluster, Role};
 use fleet::https::Dialer;
-use host::{ClockPlan, real_ms};
+use host::{ClockPlan, Seed, real_ms};
 use phone::{Config, Limits, MemoryStorage, Outcome, Phone, Step};
 use protocol::{Slot, Verdict};
 use rustix::process::Signal;
@@ -117,4 +117,22 @@ fn the_relay_can_be_turned_off() {
     let ledger: ledger::Config =
         deployment::read_toml(&site.deployment().machine("ledger-1").config(Role::Ledger)).unwrap();
     assert_eq!((site.deployment().relays().unwrap().len(), ledger.gateway), (0, None));
+}
+
+#[test]
+fn the_status_names_a_front_that_lacks_the_gateway_key_on_offer() {
+    let (site, runtime) = (Site::empty(), Runtime::new().unwrap());
+    site.ok(&format!("init --address {} --tokens off", site.loopback.address()));
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    let config =
+        front::Config { gateway_seeds: vec![Seed::generate()], ..deployment::read_toml(&path).unwrap() };
+    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    runtime.block_on(cluster.wait_until_ready(PATIENCE)).unwrap();
+    eventually(|| site.run("build publish --commit test"));
+    eventually(|| {
+        let (said, status) = site.output("status");
+        let said = String::from_utf8(said).unwrap();
+        (status == 1 && said.contains("lacks the gateway key that is on offer")).then_some(()).ok_or(said)
+    });
 }
