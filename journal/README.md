@@ -153,6 +153,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G2: two fast clocks carried witnessed time ahead without limit](bug-g2-fast-witnesses-carried-time-ahead.md)
 - [G2b: fast witnesses gained 20 minutes at each election](bug-g2b-fast-witnesses-gained-at-each-election.md)
 - [G3: a ledger replica whose disk hung froze whoever followed it](bug-g3-a-hung-ledger-replica-froze-its-followers.md)
+- [G3b: a ledger replica that got heartbeats and no entries served its old state for ever](bug-g3b-a-ledger-replica-that-got-no-entries.md)
 - [G4: a job's validity depended on the machine's logarithm](bug-g4-validity-depended-on-the-logarithm.md)
 - [G4b: a job on the edge of its check could still be offered](bug-g4b-a-job-on-the-edge-was-offered.md)
 - [G5, K21: one endorser could fill the log, and past 1 GiB no front could start](bug-g5-one-endorser-could-fill-the-log.md)
@@ -366,6 +367,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O7o: a lost directory forgot the powers that a node had gained](bug-o7o-a-lost-directory-forgot-later-powers.md)
 - [O7p: a front with stricter endorsers called a genuine release gone for good](bug-o7p-a-genuine-release-was-called-gone.md)
 - [O7q: a power that a node gained was shown as revoked](bug-o7q-a-gained-power-was-shown-as-revoked.md)
+- [O7r: a ledger replica with an old configuration offered a retired gateway key](bug-o7r-an-old-file-offered-a-retired-gateway-key.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -413,10 +415,12 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [R8g: after a wipe whose generation had the number of an old one, a late watermark cost the open slots a second time](bug-r8g-a-wipe-with-an-equal-number.md)
 - [R8h: a disk that a cold start passes over gives no evidence of a loss](bug-r8h-a-passed-over-disk-showed-no-loss.md)
 - [R8i: one disk of a copy that took no upload costs the open slots](bug-r8i-an-idle-copys-disk-costs-the-open-slots.md)
+- [R8j: the disk of an idle copy won a cold start, if a good disk was behind](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [R12: a later leader's uncommitted entry passed for an earlier commit, so a loss went unreported](bug-r12-a-later-term-passed-for-a-commit.md)
 - [R12b: every report grew with each election, until no cold start could finish](bug-r12b-reports-grew-with-every-election.md)
+- [R12c: every report grows with each cold start](bug-r12c-reports-grow-with-every-cold-start.md)
 - [T1: after a long stall the keyring was too large to pass on](bug-t1-keyring-grew-during-a-stall.md)
 - [T3: one closed port on the leader stopped the whole group at midnight](bug-t3-one-closed-port-stopped-the-group.md)
 - [T4: a group that waited for its chips' endorsers filled its leader's disk](bug-t4-a-waiting-group-filled-its-disk.md)
@@ -448,6 +452,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U11: a stalling issuer chose the moment of an account's upload](bug-u11-a-stalling-issuer.md)
 - [V3: with two of five replicas gone, every restart stopped the group](bug-v3-two-of-five-gone.md)
 - [V4, K9: a leader that could not do its work kept leading](bug-v4-a-leader-that-could-not-work.md)
+- [V4b: a leader of the ledger that alone could not reach a group kept leading](bug-v4b-a-ledger-leader-that-could-not-reach-a-group.md)
 - [V4c: a leader that alone could not reach another group kept leading, and its releases never came](bug-v4c-a-leader-that-could-not-release.md)
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)

@@ -16,7 +16,21 @@ The order of a cold start is unchanged, as are the formats, the ledger and the w
 `f13_a_new_group_gives_receipts_though_it_has_never_reached_one_witness` in `attacks` passes with and without it. The planted bug is `held-up-start-refills-a-register`, which the first of these tests caught. The older planted bugs of the register have not been run again since this fix.
 
 **Cost.** A new group that starts while a witness is silent gives its first receipt about a second later, and logs up to one nonce for each register. A group that has lost all its own disks is no longer taken for new.
-If it finds two registers empty, it waits for the fourth witness as any other does. So does one whose first start was interrupted after it had logged its first watermark, even if it had made no key.
+If it finds two registers empty, it waits for the fourth witness as any other does. So does one whose first start was interrupted after it had logged its first watermark and before it had read that back, even if it had made no key.
 
 **Other runs.** With the fix, the tests of rollbacks in `accidents` and `aggregator-host` and of clones in `attacks` passed, as did 30 new seeds of the simulator's deployment: 22741 to 22760, and 22761 to 22770 with `--round lost-majority --any-peers`.
-Nobody else has tried to break this fix yet.
+
+## The attempts to break it
+
+There were two, by a reviewer and by an independent tester of rollbacks, both on real processes. Neither found a fault.
+
+- **Other ways to hold up a first start.** It was frozen when it had reached no witness, when it had reached two, and with its nonce held back. Each time it woke to two emptied registers, the restored copy waited for the fourth witness, and reported the hour lost.
+- **A rollback of the ledger.** Just before the first start woke, the ledger was emptied, or restored to before the copy's first watermark. In some of four cases the two witnesses lost their whole disks, or the fourth was silent.
+  The registers stayed empty. The ledger refuses a fenced append until a quorum of witnesses has confirmed its log, and by then it has taken back the copy's watermark.
+- **A ledger that is down at a first start**, with one witness out of reach. The group gave no receipt until the ledger or the fourth witness came, and then started within seconds. So it did across a power cut of the group, the death of its leader, and a ledger that returned empty.
+  `f13_a_new_group_that_lacks_a_witness_waits_for_the_ledger_and_then_gives_receipts`, in `attacks`, keeps one of these cases.
+- **Restarts during a first start**, with one witness down. Nine new groups were ready within three seconds. A tenth, whose replicas all restarted 0.3 s into the start, waited for the fourth witness, which is the cost above.
+- **The copy is the one that is held up.** It descends from the first start, so it reads no other's watermark, and it does fill the empty registers. That hides nothing. The first start and its backups lack the copy's generation, so the restored group reported the hour lost.
+
+**With [K2l](bug-k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md)**, by reading. A refill writes the cleared watermark, read after a barrier that follows the blank, so it covers every receipt that the witness can have lost.
+A group that is still new has cleared nothing but its first watermark. While it waits for the ledger, the loop of that one witness stands still, but no receipt can be waiting for it yet.

@@ -17,7 +17,7 @@ Shortening can only turn an answer of `holds` from no to yes, so it cannot cause
 **Test.** `a_report_does_not_grow_with_elections_and_still_tells_which_commits_its_log_holds` gives a real store 10,100 leaders. It failed without the shortening, and passes with it. The models have no commands, and so never shorten a lineage.
 The tests of `replica` and `model`, and 64 seeds of the simulator, passed in a build that also had [the fix of R8h](bug-r8h-a-passed-over-disk-showed-no-loss.md).
 
-**Cost.** No format changes. The lineage still grows with each cold start, as it did before R12, now by up to 17 positions and one for each leader after the generation's last command.
+**Cost.** No format changes. The lineage still grows with each cold start, as it did before R12, now by up to 17 positions and one for each leader after the generation's last command. That is [R12c](bug-r12c-reports-grow-with-every-cold-start.md).
 
 One answer is no longer exact. An entry that its own generation never committed can be inherited by a copy of the group that runs beside it. If a disk of that copy stops after applying the entry and before the copy's first, and returns over 16 elections later, it is not set aside.
 No such entry was acknowledged. This was so before R12 too, after any number of elections.

@@ -7,13 +7,13 @@ That is against P1. No number was wrong.
 
 **Cause.** A cold start learned which generations committed something that the winner lacks, and not whether any of that was an upload. A copy that started before the group always had this effect, and since R8h one that started later had it too.
 
-**Fix.** A disk now reports its last *vital* entry, which is a command that `StateMachine::is_vital` picks out, or a cold start that reported a loss. The aggregator picks out `Count`, and other state machines every command.
+**Fix.** A disk now reports its last *vital* entry, which is a command that `StateMachine::is_vital` picks out, or a cold start that reported a loss. The aggregator picks out `Count` (and since [R8j](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md) two more), and other state machines every command.
 The entry is looked for in the whole log, whether or not it is applied or known to be committed, and a checkpoint remembers it. A cold start leaves a disk out of `Loss::Of` only if both of these hold.
 
 1. The winner's history has the disk's last vital entry, and so all its earlier ones. A disk with any upload that the winner lacks therefore names exactly the generations that it named before.
 2. A majority of the group's machines have whole disks, all of whose commits the winner has. So an empty disk in its place would have shown no loss either. Without this, an idle copy's disk beside an empty one would hide what two empty disks report.
 
-Who wins, who is awaited and which disks are set aside have not changed. The state's watermark was not used, because it knows nothing of entries that are not applied, and also moves without uploads.
+This fix did not change who wins, who is awaited or which disks are set aside. The state's watermark was not used, because it knows nothing of entries that are not applied, and also moves without uploads.
 
 **Tests.**
 
@@ -32,3 +32,28 @@ The models in `crates/model` report no vital entry, and so do not exercise the n
 
 **Runs.** With the fix, all 20 tests of `clones` passed, two of them as known issues. So did the two `p6_` tests of `rollbacks`, the replica's `restarts`, and the unit tests of `cold_start` and of a store's reports.
 The new test of `cold_start` fails with the planted bug. The test on real processes was not run again without the fix; it was expected to fail until now.
+
+## The attempts to break it
+
+There were two, by a reviewer and by an independent tester of rollbacks. Neither found a short release within the README's conditions. The tester found the fix incomplete, which became [R8j](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md).
+
+**On real processes, under load.** An idle copy's disks replaced a minority of a group's in ten cases: of three and five replicas, with and without the ledger, and with cold starts before and after. No hour was lost.
+In four rollbacks of which only one disk knew, and no witness, each loss was still reported.
+
+**On real stores.** `no_mix_of_rival_disks_hides_the_loss_of_a_vital_entry_that_one_of_them_holds` grows random trees of five generations, with up to 60 leaders each, so that lineages are shortened.
+It has `decide` judge mixes of three and of five of those disks. Every acknowledged vital entry that a disk has applied and the winner lacks must be named, and no disk that holds one may be left out. It passed 300 seeds, of 400 mixes each.
+
+**What is not vital.**
+
+- *An upload without a `Count`.* The only receipt that the enclave writes without one is `refused`, for a bad token. A repeated upload has a `Count`, so a clone that took only repeats still cost the hour.
+- *A close.* A clone's close that the group lacked, once it reached the ledger, had the hour reported lost. Closes are now vital all the same.
+  In `a22_a_release_that_only_a_clones_disk_holds_is_not_drawn_again` the clone also releases the hour, and the group draws no second numbers.
+- *A key.* One that only the clone's disk held was logged as lost, and the group's own hour was released whole.
+- *A draft* matters once it is charged, and the ledger then shows it. *`ClearWatermark`* follows the `Count` that it clears. Both were only read.
+- *The ledger* takes every command for vital, and ignores `Loss`: it asks the witnesses after every cold start. This too was only read.
+
+**The cost above was confirmed.** Two disks went over to a clone's history, and the third back to just before an upload. The cold start reported nothing. With the witnesses' registers intact the hour was reported lost,
+which `f13_a_rollback_is_reported_although_the_odd_disk_stops_short_of_the_upload` checks. With all four registers emptied too, it was released short. That is K22c: no disk and no witness held anything of the upload.
+Before this fix the third disk raised the alarm by luck. It cannot be told from the disk of an idle copy, so no rule can report the one and spare the other.
+
+**A copy that takes over the group's own register** still costs the open slots when the group restarts, even on its own disks, as the operator's guide warns. Its first watermark has replaced the group's, and must stand for whatever receipts it inherited.

@@ -304,7 +304,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     Ok(held.generation == ours.generation && !only_asks)
 }
 
-/// Whether no generation but `ours` had started, and ours had given no receipt, when the blank that is `held` was written.
+/// Whether no generation outside the history of `ours` had started, and ours had given no receipt, when the blank that is `held`
+/// was written. One that ours came from may still be running, but it and its backups lack ours, and so take that for a loss.
 async fn is_only_start(node: &Node, ours: Generation, held: Option<Watermark>) -> bool {
     let read = node.replica.read(|state| {
         let is_new = state.watermark().generation == ours && !state.must_hear_the_witnesses();

@@ -60,7 +60,8 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>);
 
     /// Whether the loss of this encoded command must be reported, as by default. A disk that holds nothing of the kind besides
-    /// what the kept history has is no cause for a [`Loss`], so long as a majority of whole disks vouch for that history.
+    /// what the kept history has is no cause for a [`Loss`], so long as a majority of whole disks vouch for that history. Nor does
+    /// it win a cold start against such a history, if that would undo commits and lose such a command.
     fn is_vital(_encoded: &[u8]) -> bool {
         true
     }
@@ -166,7 +167,8 @@ pub struct Status {
     /// The machines that vote. One that has restarted is left out from when it asks to rejoin until its new process
     /// has the vote.
     pub voters: Vec<String>,
-    /// Whether it has heard from a leader, or as leader from a quorum, within about a second.
+    /// Whether it has heard from a leader, or as leader from a quorum, within about a second. A follower that had caught up must
+    /// also have applied, within a few seconds, what its leader says is committed.
     pub in_touch: bool,
     /// What it is waiting for, in words, unless it is serving normally.
     pub waiting_for: Option<String>,

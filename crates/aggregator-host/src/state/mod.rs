@@ -276,9 +276,10 @@ impl StateMachine for State {
         Ok(())
     }
 
-    /// Only uploads earn receipts. A key, a close or a charge matters once the ledger has it, and then the ledger shows its loss.
+    /// `Count`, `Close` and `GiveUpDoubtfulSlots`, whose loss costs open slots. A copy that is sent no upload and has not taken
+    /// over the register commits none of them. A key or a charge matters once the ledger has it, and then the ledger shows its loss.
     fn is_vital(encoded: &[u8]) -> bool {
-        encoded.starts_with(&[1])
+        matches!(encoded, [1 | 3 | 9, ..])
     }
 
     fn writing_since(context: &Context) -> Option<std::time::Instant> {

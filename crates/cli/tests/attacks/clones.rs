@@ -209,6 +209,79 @@ fn p1_a_disk_of_a_clone_that_took_no_upload_costs_nothing() {
     assert_eq!(census, Ok(once_each([1, 2])));
 }
 
+/// The copy's disk is the most advanced, and of the two good disks only one has a commit that it lacks.
+#[test]
+fn p1_a_disk_of_an_idle_copy_costs_nothing_although_a_good_disk_is_behind() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
+    group.kill();
+    let (copy, broken) =
+        (group.duplicate(), impostor(async |_, _, _| (StatusCode::BAD_GATEWAY, Bytes::new())));
+    copy.gateway.hold(Held::Everything);
+    group.start();
+    group.save(&sealed[..1]);
+
+    group.replicas[2].process.kill();
+    group.replicas[..2].iter().for_each(|replica| replica.process.pause());
+    for (to, from) in copy.replicas.iter().zip(&group.replicas) {
+        to.set_disk(&from.disk());
+        to.edit_host(|host| host.witnesses.values_mut().for_each(|to| *to = broken.address.clone()));
+    }
+    group.replicas[..2].iter().for_each(|replica| replica.process.resume());
+    sealed[1..].chunks(1).for_each(|upload| group.save(upload));
+    group.kill();
+    copy.start_voting();
+    for replica in &copy.replicas {
+        replica.wait_for("it to wait for the witnesses", lacks_the_witnesses);
+    }
+
+    group.replicas[1].set_disk(&copy.back_up()[1]);
+    group.start();
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2, 3])));
+    assert_eq!(group.replicas.iter().map(Replica::disks_refused).collect::<Vec<_>>(), [0, 1, 0]);
+}
+
+/// The clone closes and releases what it inherited. It takes no upload, and the group's two disks know nothing of it.
+#[test]
+fn a22_a_release_that_only_a_clones_disk_holds_is_not_drawn_again() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
+    group.save(&sealed[..1]);
+    let clone = split(group, Later::Group);
+    let mut spliced = group.back_up();
+    clone.gateway.hold(Held::Nothing);
+    operator.end_first_hour();
+    let first = operator.census().unwrap();
+    assert_eq!(uploads(&first), once_each([1]));
+
+    spliced[0] = clone.back_up().remove(0);
+    operator.roll_back(&spliced);
+    group.start();
+    group.expect(&sealed[1..], Verdict::Closed);
+    assert!(group.gateway.drafts().is_empty() && group.gateway.numbers().is_empty());
+    assert!(operator.census() == Ok(first));
+}
+
+/// Two disks go over to a clone's history, and the third goes back to just before an upload. Only the witnesses can show it.
+#[test]
+fn f13_a_rollback_is_reported_although_the_odd_disk_stops_short_of_the_upload() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1]));
+    let clone = split(group, Later::Clone);
+    let mut spliced = clone.back_up();
+    spliced[0] = group.back_up().remove(0);
+    group.start();
+    group.save(&sealed);
+    group.kill();
+
+    group.replicas.iter().zip(&spliced).for_each(|(replica, disk)| replica.set_disk(disk));
+    group.start();
+    assert!(!group.replicas.iter().any(|it| it.output().contains("acknowledged commands may be lost")));
+    operator.advance_to(26);
+    assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+}
+
 /// An accident. The abandoned disks start once more, out of the ledger's reach, and so are numbered above the recovery, as a
 /// slow clock would have left them.
 #[test]
@@ -459,6 +532,52 @@ fn f13_a_new_group_gives_receipts_though_it_has_never_reached_one_witness() {
     group.save(&operator.uploads([1]));
     operator.advance_to(26);
     assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1])));
+}
+
+/// Three registers are empty and the fourth is out of reach, so only the ledger can say that the group is new.
+#[test]
+fn f13_a_new_group_that_lacks_a_witness_waits_for_the_ledger_and_then_gives_receipts() {
+    let operator = Setup::default().prepare();
+    let others = operator.cluster.processes().iter().filter(|it| it.node().role != Role::Aggregator);
+    others.for_each(|process| process.start().unwrap());
+    let (group, is_open) = (operator.group(), Arc::new(AtomicBool::new(false)));
+    let link = |(place, witness): (usize, String)| {
+        let (client, is_open) = (Client::plain(), is_open.clone());
+        impostor(move |method, path, body| {
+            let (client, witness, is_open) = (client.clone(), witness.clone(), is_open.load(SeqCst));
+            async move {
+                if is_open
+                    && place < 3
+                    && let Ok(answer) = client.call(method, &witness, &path, body, TIMEOUT).await
+                {
+                    return (answer.status, answer.body);
+                }
+                (StatusCode::BAD_GATEWAY, Bytes::new())
+            }
+        })
+    };
+    let links: Vec<_> = group.replicas[0].host().witnesses.into_values().enumerate().map(link).collect();
+    for replica in &group.replicas {
+        replica.edit_host(|host| {
+            host.witnesses.values_mut().zip(&links).for_each(|(to, link)| *to = link.address.clone())
+        });
+    }
+    group.start_voting();
+    group.replicas[0].wait_for("it to wait for the witnesses", lacks_the_witnesses);
+
+    operator.cluster.with_role(Role::Ledger).for_each(|ledger| ledger.kill());
+    is_open.store(true, SeqCst);
+    group.replicas[0].wait_for("it to leave the registers empty", |status| {
+        status["lacks"].as_str().is_some_and(|lacks| lacks.contains("its register is empty"))
+    });
+    operator.open();
+    group.save(&operator.uploads([1]));
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1])));
+}
+
+fn lacks_the_witnesses(status: &serde_json::Value) -> bool {
+    status["lacks"].as_str().is_some_and(|lacks| lacks.contains("the witnesses"))
 }
 
 /// `earlier` is paused. Three witnesses learn of an upload that `later` saves. Two of them lose their disks, and `earlier` runs for

@@ -1,16 +1,20 @@
-//! openraft's own tests of a log and a state machine, run on ours, and a test of what a store reports.
+//! openraft's own tests of a log and a state machine, run on ours, and tests of what a store reports.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use openraft::storage::RaftStateMachine;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StorageError};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
 use super::{RaftLog, RaftMachine, Site, Store};
+use crate::cold_start::{Decision, Loss, Report, decide};
 use crate::disk::folder::Folder;
 use crate::ids::{Generation, NodeId};
+use crate::net::wire::MAX_FRAME_BYTES;
 use crate::raft::{Action, Entry, LeaderId, LogId, Term, Types, Vote, position};
 use crate::{Part, StateMachine};
 
@@ -152,4 +156,155 @@ async fn a_report_does_not_grow_with_elections_and_still_tells_which_commits_its
     assert!(!(4999..5101).any(|term| history.holds(position(id(1, term, 20_000)))));
     assert!(![id(0, 1, 1), id(3, 0, 1)].iter().any(|id| history.holds(position(*id))));
     assert_eq!(store.progress.borrow().ordinal(), 2);
+}
+
+/// A log, and how many of its entries are applied.
+#[derive(Clone, Default)]
+struct Disk {
+    log: Vec<Entry>,
+    applied: usize,
+}
+
+impl Disk {
+    fn has(&self, id: LogId) -> bool {
+        self.log.get(id.index as usize).is_some_and(|entry| entry.log_id == id)
+    }
+
+    async fn report(&self) -> Report {
+        let (_root, _, RaftMachine { store, me }) = Fresh.build().await.unwrap();
+        store.log.append(me, self.log.clone()).await.unwrap();
+        self.log[..self.applied].iter().for_each(|entry| _ = store.apply(Some(me), entry.clone()).unwrap());
+        let mut report = store.report();
+        report.standing.whole = self.applied > 0;
+        report
+    }
+}
+
+/// Disks from generations that each start from any earlier disk, under any clock, and have up to 60 leaders. Also returns the
+/// vital entries that their own generation committed, since only those can have been acknowledged.
+fn rival_disks(rng: &mut StdRng) -> (Vec<Disk>, BTreeSet<LogId>) {
+    let (mut disks, mut acknowledged) = (vec![Disk::default()], BTreeSet::new());
+    for tag in 0..5 {
+        let Disk { mut log, applied } = disks[rng.random_range(tag.min(1) as usize..disks.len())].clone();
+        let above = log.last().map_or(0, |entry| entry.log_id.leader_id.term.generation.number);
+        let generation = Generation { number: above + rng.random_range(1..4), tag };
+        let write = |log: &mut Vec<Entry>, number, payload| {
+            let leader = LeaderId { term: Term { generation, number }, node_id: NodeId::default() };
+            log.push(Entry { log_id: LogId::new(leader, log.len() as u64), payload });
+        };
+        let (inherited, loss) =
+            (log.len(), (log.is_empty() || rng.random_bool(0.1)).then_some(Loss::Anything));
+        write(&mut log, 0, EntryPayload::Normal(Action::ColdStart { loss }));
+        let (mut logs, mut committed) = (vec![log], applied);
+        let (terms, busy) = ([2, 6, 60][rng.random_range(0..3)], [0.0, 0.05, 0.5][rng.random_range(0..3)]);
+        for term in 1..=terms {
+            // A leader has all that is committed, and any part of what an earlier one wrote after that.
+            let mut log = logs[rng.random_range(0..logs.len())].clone();
+            log.truncate(rng.random_range(committed.max(inherited + 1)..=log.len()));
+            write(&mut log, term, EntryPayload::Blank);
+            if rng.random_bool(0.6) {
+                let first = log.len();
+                for _ in 0..rng.random_range(0..4) {
+                    let bytes = Bytes::from_static(if rng.random_bool(busy) { b"vital" } else { b"" });
+                    write(&mut log, term, EntryPayload::Normal(Action::Command(bytes)));
+                }
+                committed = rng.random_range(first..=log.len());
+                let vital = log[inherited..committed].iter().filter(|it| Store::<Stateless>::is_vital(it));
+                acknowledged.extend(vital.map(|entry| entry.log_id));
+                logs.clear();
+            }
+            if term == terms || rng.random_range(0..terms) < 2 {
+                let applied = committed.saturating_sub([0, 0, 1, 5][rng.random_range(0..4)]);
+                disks.push(Disk { log: log.clone(), applied });
+            }
+            logs.push(log);
+        }
+    }
+    (disks, acknowledged)
+}
+
+/// `SEEDS=1000` tries more.
+#[tokio::test]
+async fn no_mix_of_rival_disks_hides_the_loss_of_a_vital_entry_that_one_of_them_holds() {
+    let (mut spared, mut reported, mut overruled) = (0, 0, 0);
+    for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let ((disks, acknowledged), mut reports) = (rival_disks(&mut rng), Vec::new());
+        for disk in &disks {
+            reports.push(disk.report().await);
+        }
+        for size in [3, 5].repeat(200) {
+            let usual = rng.random_range(0..disks.len());
+            let pick = |_| if rng.random_bool(0.4) { usual } else { rng.random_range(0..disks.len()) };
+            let picked: Vec<_> = (0..size).map(pick).collect();
+            let plan_with = |report: &dyn Fn(usize) -> Report| {
+                let reports: BTreeMap<_, _> = (0..).zip(picked.iter().map(|disk| report(*disk))).collect();
+                let Decision::Start(plan) = decide(size, &reports) else { panic!("no cold start") };
+                plan
+            };
+            let plan = plan_with(&|disk| reports[disk].clone());
+            let kept = &disks[picked[plan.winner as usize]];
+            let lacking = |entries: &[Entry]| -> Vec<LogId> {
+                entries.iter().map(|entry| entry.log_id).filter(|id| !kept.has(*id)).collect()
+            };
+            let story = format!("seed {seed}, disks {picked:?}, {:?}", plan.loss);
+
+            for disk in picked.iter().map(|disk| &disks[*disk]) {
+                for id in lacking(&disk.log[..disk.applied]).iter().filter(|id| acknowledged.contains(id)) {
+                    let generation = id.leader_id.term.generation;
+                    let names_it =
+                        |loss: &Loss| !matches!(loss, Loss::Of(lost) if !lost.contains(&generation));
+                    assert!(plan.loss.as_ref().is_some_and(names_it), "{story}: {id} is lost");
+                    reported += 1;
+                }
+            }
+            // Disks that name no vital entry are judged by their commits alone, and the most advanced wins.
+            let strict = plan_with(&|disk| Report { last_vital: None, ..reports[disk].clone() });
+            if plan == strict {
+                continue;
+            }
+            let is_vital = |entry: &&Entry| Store::<Stateless>::is_vital(entry);
+            let is_acknowledged = |entry: &&Entry| acknowledged.contains(&entry.log_id);
+            let has_all = |disk: &Disk| disk.log.iter().filter(is_acknowledged).all(|it| kept.has(it.log_id));
+            let vouches = |disk: &&Disk| {
+                disk.applied > 0
+                    && !lacking(&disk.log[..disk.applied]).iter().any(|id| acknowledged.contains(id))
+            };
+            assert!(picked.iter().map(|disk| &disks[*disk]).filter(vouches).count() > size / 2, "{story}");
+            if plan.winner == strict.winner {
+                // No disk is left out that holds a lost entry, even one that it has not applied.
+                let names = |disk: usize| Report {
+                    last_vital: reports[disk].last_vital.filter(|_| has_all(&disks[disk])),
+                    ..reports[disk].clone()
+                };
+                assert_eq!(plan, plan_with(&names), "{story}");
+                spared += 1;
+            } else {
+                let passed_over = &disks[picked[strict.winner as usize]];
+                assert!(has_all(passed_over), "{story}");
+                assert!(kept.log.iter().filter(is_vital).any(|it| !passed_over.has(it.log_id)), "{story}");
+                overruled += 1;
+            }
+        }
+    }
+    assert!(spared > 0 && reported > 0 && overruled > 0, "the runs did too little");
+}
+
+/// Replicas that crash as soon as they serve, and are restarted each second, get this far in a week or two.
+#[tokio::test]
+#[should_panic(expected = "no peer would accept its report")]
+async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_starts() {
+    let (_root, _, RaftMachine { store, .. }) = Fresh.build().await.unwrap();
+    let (me, mut indices) = (NodeId { machine: 0, incarnation: u64::MAX }, 0..);
+    store.hand_to(Some(me)).await.unwrap();
+    for second in 0..600_000 {
+        let generation = Generation { number: 1_800_000_000_000 + second * 1000, tag: u64::MAX };
+        for (number, action) in [(0, Action::ColdStart { loss: None }), (1, Action::Command(Bytes::new()))] {
+            let leader = LeaderId { term: Term { generation, number }, node_id: me };
+            let log_id = LogId::new(leader, indices.next().unwrap());
+            store.apply(Some(me), Entry { log_id, payload: EntryPayload::Normal(action) }).unwrap();
+        }
+    }
+    let bytes = postcard::to_stdvec(&store.report()).unwrap().len();
+    assert!(bytes <= MAX_FRAME_BYTES, "no peer would accept its report, of {bytes} bytes");
 }

@@ -92,7 +92,9 @@ impl Group {
     /// Applies `command` as it would come out of the Raft log. Returns the verdicts, if it counted anything.
     pub fn apply(&mut self, command: Command) -> Option<api::Sealed> {
         let encoded = encode(&command);
-        assert_eq!(State::is_vital(&encoded), matches!(command, Command::Count { .. }));
+        let is_vital =
+            matches!(command, Command::Count { .. } | Command::Close { .. } | Command::GiveUpDoubtfulSlots);
+        assert_eq!(State::is_vital(&encoded), is_vital);
         self.state.apply(postcard::from_bytes(&encoded).unwrap()).unwrap().verdicts
     }
 

@@ -1,4 +1,4 @@
-# V4c: a leader of the ledger that alone could not reach a group kept leading
+# V4b: a leader of the ledger that alone could not reach a group kept leading
 
 Found by an independent tester of the servers.
 
