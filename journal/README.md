@@ -310,6 +310,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K23c: a front that started did not always give the ledger its releases back](bug-k23c-a-front-kept-its-copies-to-itself.md)
 - [K23d: a front that was frozen while the ledger lost its disks gave nothing back](bug-k23d-a-frozen-front-gave-nothing-back.md)
 - [M2: a machine that was declared lost came back on its old disk, and counted](bug-m2-a-lost-machine-came-back.md)
+- [M2b: a replacement that was marked as lost stayed so for good](bug-m2b-a-replacement-stayed-marked-as-lost.md)
 - [M4: five machines reported a loss with only two bad disks](bug-m4-a-replacement-still-counted-as-lost.md)
 - [N1: the measured share of answers held back was wrong in both directions](bug-n1-held-back-mismeasured.md)
 - [N1b: in a wave, phones held back a third of a job's answers, and nothing warned of it](bug-n1b-a-wave-was-held-back-unmarked.md)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use deployment::{
     Deployment, MachineFolder, Node, Operator, Role, admit_chip, move_machine, replace_machine,
-    set_written_off, update_machine,
+    set_written_off, update_machine, written_off_but_back,
 };
 use protocol::{Catalog, LogPosition};
 use transport::{CallError, MOVES_FILE};
@@ -23,6 +23,8 @@ pub enum Command {
         folder: Folder,
     },
     /// Ready a lost machine's folder for new hardware, which takes over its name
+    ///
+    /// If the machine counts as lost but has caught up and votes, it only ceases to count as lost.
     Replace {
         /// The machine's name
         name: String,
@@ -126,6 +128,16 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     let machine =
         machine.with_context(|| format!("no machine is named {name}; `tally status` lists them"))?;
     let has_replicas = machine.nodes().iter().any(|node| node.role.is_replicated());
+    if has_replicas && address.is_none() {
+        let nodes = machine.nodes();
+        let answers = Operator::new(deployment)?.patient_statuses(&nodes).await;
+        if written_off_but_back(deployment, &nodes, &answers)?.contains(name) {
+            set_written_off(deployment, name, false)?;
+            say!("{name} has caught up and votes, so it is left as it is, and no longer counts as lost.");
+            say!("Copy admin/{MOVES_FILE} into the folder of every machine that runs elsewhere.");
+            return Ok(());
+        }
+    }
     if has_replicas {
         silent_replicas(deployment, name).await?;
         let kept = replace_machine(deployment, name)?;

@@ -79,6 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
         witness_quorum: policy.quorum,
     }
     .causes();
+    let back = deployment::written_off_but_back(&deployment, &nodes, &answers).unwrap_or_default();
     if args.json {
         output::json(&json!({
             "deployment": name,
@@ -86,6 +87,7 @@ pub async fn run(args: Args) -> Result<()> {
             "weights": weights,
             "missing_releases": missing.ok(),
             "missing_builds": missing_builds,
+            "lost_but_back": back,
             "problems": causes,
         }))?;
     } else {
@@ -99,6 +101,11 @@ pub async fn run(args: Args) -> Result<()> {
             say!(
                 "\nThe ledger lacks the binary of build {}: run `tally build publish` with it again.",
                 build.short()
+            );
+        }
+        for machine in back {
+            say!(
+                "\n{machine} votes, but still counts as lost, so a cold start would wait for every machine: run `tally machine replace {machine}`."
             );
         }
         match missing {

@@ -61,7 +61,7 @@ pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
-pub use moves::{move_machine, set_written_off};
+pub use moves::{move_machine, set_written_off, written_off_but_back};
 pub use node::{Node, Role, Service};
 pub use outside_witness::{join_as_witness, make_witness_key, witness_addresses};
 pub use process::{Binaries, Process};

@@ -2,7 +2,7 @@
 //! instead by a [`MOVES_FILE`].
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, Permissions},
     io::ErrorKind,
     os::unix::fs::PermissionsExt,
@@ -13,7 +13,7 @@ use host::replace_file;
 use transport::{MOVES_FILE, WRITTEN_OFF};
 
 use crate::{
-    Deployment, Machine, Node, Role, Service, Topology,
+    Deployment, Machine, Node, NodeStatus, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
     files::{PUBLIC, edit},
@@ -71,6 +71,26 @@ pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool
         moves.write(deployment, &editing.topology)?;
     }
     Ok(is_news)
+}
+
+/// The machines that stand declared lost, although by these `answers` of the `nodes` all their replicas have caught up and vote.
+/// Their disks are no longer old, so the mark only makes a cold start wait.
+pub fn written_off_but_back(
+    deployment: &Deployment,
+    nodes: &[Node],
+    answers: &[Result<NodeStatus>],
+) -> Result<BTreeSet<String>> {
+    let moves = Moves::read(deployment)?;
+    let (mut marked, mut absent) = (BTreeSet::new(), BTreeSet::new());
+    for (node, answer) in nodes.iter().zip(answers).filter(|(node, _)| node.role.is_replicated()) {
+        if moves.0.get(&node.address(Service::Peers)).is_some_and(|now| now == WRITTEN_OFF) {
+            marked.insert(node.machine.clone());
+        }
+        if !answer.as_ref().is_ok_and(|status| status.replica.as_ref().is_some_and(|it| it.is_serving())) {
+            absent.insert(node.machine.clone());
+        }
+    }
+    Ok(&marked - &absent)
 }
 
 /// It is no secret, and a copy that root makes must be readable by the user that the roles run as.

@@ -401,6 +401,34 @@ async fn a_machine_that_was_declared_lost_and_returns_on_its_old_disk_excuses_no
     stage.assert_whole(1).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_that_was_declared_lost_before_it_started_need_not_count_as_lost_for_good() {
+    let stage = Stage::start().await;
+    stage.recover().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    let [lost, replace] = ["lost", "replace"].map(|verb| format!("machine {verb} {}", c.node().machine));
+    for line in [&lost, &replace, &lost] {
+        eventually(line, async || stage.tally(line)).await;
+    }
+    stage.recover().await;
+    eventually("the status to name the remedy", async || {
+        stage.tally("status").and_then(|said| if said.contains(&replace) { Ok(()) } else { Err(said) })
+    })
+    .await;
+    eventually(&replace, async || stage.tally(&replace)).await;
+    assert!(c.data_folder().exists(), "a machine that runs was replaced");
+    assert!(stage.tally(&replace).unwrap_err().contains("still answers"));
+
+    // With the mark, this cold start would wait for A.
+    a.kill();
+    stage.until_two_vote([b, c]).await;
+    stage.save_some().await;
+    b.restart().unwrap();
+    stage.save_some().await;
+}
+
 /// How soon is a bar of `tools/bars`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_leader_is_known_to_have_ended_and_a_frozen_one_is_only_timed_out() {
