@@ -387,7 +387,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O21: `tally group remove` removed a group that releases still needed](bug-o21-a-needed-group-was-removed.md)
 - [O22: an upgrade from an old copy of `admin/` left half the uploads with the old build](bug-o22-an-upgrade-missed-a-group.md)
 - [O22b: `tally group add` from an old copy of `admin/` put the old build back in service](bug-o22b-an-old-folder-added-the-old-build.md)
+- [O22c: an old copy of `admin/` missed a drained group, and mending it changed a weight](bug-o22c-an-old-folder-missed-a-drained-group.md)
 - [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
+- [O23b: the same, where the other role was a witness or a relay](bug-o23b-an-update-refused-a-witnesss-machine.md)
 - [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)

@@ -9,4 +9,8 @@ Three of a phone's four warnings were in no cohort. The SDK reported no error, a
 
 **Test.** `a_schema_must_give_action_the_values_that_the_library_records` in `commands`, which failed before the fix.
 
-**Cost.** Such a schema must be corrected before a deployment can be made with it.
+**Cost.** Such a schema must be corrected before a deployment can be made with it. This changes a format: a deployment that an earlier commit made with such a schema must be made again. None exists outside tests.
+
+## The attempt to break it
+
+An independent tester found no way past the check, and showed that cost. The fronts of such a deployment no longer start, and if a schema was ever applied to it, no command mends it.

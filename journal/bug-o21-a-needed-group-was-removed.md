@@ -14,3 +14,8 @@ Before `remove` acts, it has a nonce logged, follows the log as far as that, and
 The tester's runs are `called-off`, `called-off-tokens` and `remove-after-restore` in `promises/changes.py`, and all three hold with the fix. The condition on the lineup closes a race that was found by reading, and has no test of its own.
 
 **Cost.** Both commands add an entry to the log, and fail after 30 s while two witnesses are down or the ledger is being refilled.
+
+## The attempt to break it
+
+Another independent tester called off 16 new groups under load, just as they started, with and without tokens, and gave `remove` six times for each, while two witnesses, the ledger's leader, a follower or nothing was paused.
+It succeeded at once for two groups, and refused the others until they had finished. Every saved upload was counted once.

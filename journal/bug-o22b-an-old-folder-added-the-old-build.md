@@ -5,7 +5,7 @@ The group ran the old build, and three days later 12 of 30 uploads went to it.
 
 **Cause.** The only group that the copy knew was drained, so the command took every group for drained, and chose the last build that it knew to have served.
 
-**Fix.** It refuses if a group that the topology lacks is not drained and has given a key. One that has given none does not count, so two copies can still add groups at once ([O4c](bug-o4c-two-groups-with-one-number.md)).
+**Fix.** It refuses if a group that the topology lacks is not removed and has given a key. One that has given none does not count, so two copies can still add groups at once ([O4c](bug-o4c-two-groups-with-one-number.md)).
 
 **Test.** `a_copy_of_the_folder_that_lacks_a_group_says_so_and_makes_no_group` in `commands`, whose case of `group add` failed before the fix. The tester's script no longer shows the bug.
 

@@ -10,3 +10,7 @@ On a machine that had run an aggregator and one other role, `tally machine updat
 **Test.** `a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role` in `commands`, which failed before the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+Another independent tester removed a group and rotated the roles' tokens, with each machine in a folder of its own. Other machines' folders were still refused. The attempt found [O23b](bug-o23b-an-update-refused-a-witnesss-machine.md).

@@ -491,7 +491,8 @@ impl Survey {
             came_later.filter_map(|machine| Some(machine.aggregator?.group)).collect();
         let added = addresses(&topology).into_iter().filter(|(id, _)| came_later.contains(id)).collect();
         let first = |id| (id, Weighing { serial: 0, weight: topology.weight(id) });
-        let weights = came_later.into_iter().map(first).collect();
+        let unweighed = came_later.into_iter().filter(|id| !self.directory.weights.contains_key(id));
+        let weights = unweighed.map(first).collect();
         let drained = self.removed_first_groups()?;
         // One that still ran may have been offered again, and must be left to close its slots.
         let removed = drained.iter().copied().filter(|id| self.open_keys(*id).next().is_none()).collect();

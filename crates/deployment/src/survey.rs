@@ -122,7 +122,7 @@ impl Survey {
         Ok(groups.into_values().collect())
     }
 
-    /// Fails if the ledger knows of a group that is not drained and that the topology lacks, as in an old copy of `admin/`.
+    /// Fails if the ledger knows of a group that is not removed and that the topology lacks, as in an old copy of `admin/`.
     pub fn require_every_group(&self) -> Result<()> {
         self.require_groups(|_| true)
     }
@@ -133,7 +133,7 @@ impl Survey {
         let offered = self.offer().into_iter().flat_map(|offer| offer.weights()).map(|(id, _)| id);
         let mut listed = self.directory.added.keys().copied().chain(offered);
         // A first group that the topology lacks has been removed.
-        let is_settled = |id: &GroupId| self.directory.drained.contains(id) || self.first_groups.contains(id);
+        let is_settled = |id: &GroupId| self.directory.removed.contains(id) || self.first_groups.contains(id);
         match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {
             Some(id) => bail!(lacks_group(id)),
             None => Ok(()),

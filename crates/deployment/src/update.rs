@@ -25,16 +25,17 @@ pub fn update_machine(
     source: &MachineFolder,
 ) -> Result<Vec<(PathBuf, Vec<String>)>> {
     let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
+    let stays = |own: &Node| offered.iter().any(|node| node.machine == own.machine && node.role == own.role);
+    let keeps_a_role = nodes.iter().any(stays);
     nodes.retain(|node| !node.role.is_outside());
     let mut files = Vec::new();
-    for Node { role, name, machine, .. } in &nodes {
+    for own @ Node { role, name, .. } in &nodes {
         // The operator has removed its group.
-        if *role == Role::Aggregator && offered.iter().all(|node| node.role != *role) && nodes.len() > 1 {
+        if *role == Role::Aggregator && offered.iter().all(|node| node.role != *role) && keeps_a_role {
             continue;
         }
         ensure!(
-            offered.iter().any(|node| node.machine == *machine && node.role == *role)
-                && trust_of(installed, *role)? == trust_of(source, *role)?,
+            stays(own) && trust_of(installed, *role)? == trust_of(source, *role)?,
             "{} is the folder of another machine or deployment than {name}'s",
             source.path().display()
         );

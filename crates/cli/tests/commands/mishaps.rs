@@ -701,6 +701,35 @@ async fn a_copy_of_the_folder_that_lacks_a_group_says_so_and_makes_no_group() {
     stage.site.fails("status --dir copy/tally-local", "topology lacks group 1");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_folder_misses_a_drained_group_until_that_is_removed() {
+    let stage = Stage::serving(1);
+    let mut old = stage.survey_from_a_copy().await;
+    drop(stage.begin("group add"));
+    stage.site.ok("group drain 1");
+    stage.site.ok("role-tokens add --dir copy/tally-local");
+    eventually(|| {
+        let said = stage.site.run("role-tokens switch --dir copy/tally-local").unwrap_err();
+        said.contains("topology lacks group 1").then_some(()).ok_or(said)
+    });
+    let refusal = old.begin_upgrade(new_build().into(), "two").await.unwrap_err();
+    assert!(refusal.to_string().contains("topology lacks group 1"), "{refusal}");
+    eventually(|| stage.site.run("group remove 1"));
+    old.begin_upgrade(new_build().into(), "two").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_keeps_its_weight_although_the_topology_does_not_name_it() {
+    let stage = Stage::serving(1);
+    drop(stage.begin("group add --weight 5"));
+    // As when its machines were copied into an older topology by hand.
+    edit(&stage.site.path("tally-local/admin/topology.toml"), |topology| drop(topology.remove("weights")));
+    drop(stage.begin("group add"));
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let directory = persist(async || ledger.amend(&Directory::default()).await).await.directory;
+    assert_eq!(directory.weights[&GroupId(1)].weight.to_string(), "5");
+}
+
 #[test]
 fn a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role() {
     let site = Site::empty();
@@ -716,6 +745,19 @@ fn a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role() {
     site.ok("machine update tally-local/machines/server-c --dir installed");
     site.fails(
         "machine update tally-local/machines/server-b --dir installed",
+        "another machine or deployment",
+    );
+
+    // The other role may be one that has no tokens to update.
+    for path in [site.path("installed/machine.toml"), source.join("machine.toml")] {
+        edit(&path, |machine| {
+            let port = machine.remove("ledger").unwrap();
+            machine.insert("witness".into(), port);
+        });
+    }
+    site.ok("machine update tally-local/machines/server-c --dir installed");
+    site.fails(
+        "machine update tally-local/machines/witness-1 --dir installed",
         "another machine or deployment",
     );
 }
