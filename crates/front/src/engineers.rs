@@ -221,7 +221,7 @@ fn ledger_down(error: LedgerError) -> Problem {
 #[cfg(test)]
 mod tests {
     use std::{
-        future::poll_fn,
+        future::{poll_fn, ready},
         pin::pin,
         sync::atomic::{AtomicUsize, Ordering::SeqCst},
         task::Poll,
@@ -276,12 +276,80 @@ mod tests {
         query::compile("weekly", &sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap()
     }
 
-    /// A ledger that takes any retirement.
+    /// A ledger that takes any retirement, and is never ahead of a front.
     fn retiring_ledger() -> Router {
-        let copy = |directory| encode(&DirectoryCopy { directory, tag: Vec::new() });
-        let directory = get(async move || copy(Directory::default()))
-            .post(async move |changes: Bytes| copy(decode(&changes).unwrap()));
-        Router::new().route("/v1/directory", directory)
+        ledger_with(|| (0, Directory::default()), || ())
+    }
+
+    /// A ledger whose witnessed size and directory are `latest`, and that calls `on_retiring` as it takes any retirement.
+    fn ledger_with(
+        latest: impl Fn() -> (u64, Directory) + Clone + Send + Sync + 'static,
+        on_retiring: impl Fn() + Clone + Send + Sync + 'static,
+    ) -> Router {
+        let copy = |directory| DirectoryCopy { directory, tag: Vec::new() };
+        let directory = get(async move || encode(&copy(Directory::default()))).post(move |changes: Bytes| {
+            on_retiring();
+            ready(encode(&copy(decode(&changes).unwrap())))
+        });
+        let latest = get(move || {
+            let (size, directory) = latest();
+            ready(encode(&(size, 0u64, copy(directory))))
+        });
+        Router::new().route("/v1/directory", directory).route("/v1/latest", latest)
+    }
+
+    fn hear_of(mirror: &Mirror, job: &Job) -> Hash {
+        mirror.hear_of(vec![encode(&Entry::Job(job.clone())).into()], START.time());
+        job.clone().check(&test_trust()).unwrap().id()
+    }
+
+    /// Runs `request` on a front that hears of `job` only half a second later.
+    async fn while_behind<T>(shared: &Shared, job: &Job, request: impl Future<Output = T>) -> (T, Hash) {
+        tokio::join!(request, async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            hear_of(&shared.mirror, job)
+        })
+    }
+
+    #[tokio::test]
+    async fn a_front_that_is_behind_retires_every_job_of_a_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(ledger_with(|| (2, Directory::default()), || ()), &folder).await;
+        let first = hear_of(&shared.mirror, &job(0.5, START));
+        let caller = Extension(auth::Caller("engineer".into()));
+        let retiring = jobs::retire(State(shared.clone()), caller, Path("weekly".into()));
+        let (outcome, successor) = while_behind(&shared, &job(0.25, START.plus(7 * 24)), retiring).await;
+        _ = outcome.unwrap();
+        assert_eq!(shared.groups.directory().retired, [first, successor].into());
+    }
+
+    #[tokio::test]
+    async fn a_term_that_is_logged_just_before_a_retirement_is_retired_too() {
+        static RENEWAL: Mutex<Option<(Mirror, Job)>> = Mutex::new(None);
+        let renew = || _ = RENEWAL.lock().unwrap().take().map(|(mirror, term)| hear_of(&mirror, &term));
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(ledger_with(|| (0, Directory::default()), renew), &folder).await;
+        hear_of(&shared.mirror, &job(0.5, START));
+        let last_day = START.plus(6 * 24).day();
+        let due = shared.read(|catalog| Ok(admission::renewals_due(catalog, &[].into(), last_day)));
+        *RENEWAL.lock().unwrap() = Some((shared.mirror.clone(), due.unwrap().remove(0)));
+        let caller = Extension(auth::Caller("engineer".into()));
+        _ = jobs::retire(State(shared.clone()), caller, Path("weekly".into())).await.unwrap();
+        assert_eq!(shared.groups.directory().retired.len(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_front_that_is_behind_does_not_say_that_it_has_created_a_retired_job() {
+        let job = job(0.5, START.plus(24));
+        let id = job.clone().check(&test_trust()).unwrap().id();
+        let latest = move || (2, Directory { retired: [id].into(), ..Directory::default() });
+        let folder = tempfile::tempdir().unwrap();
+        let routes = ledger_with(latest, || ()).route("/v1/jobs/{count}", post(async || ()));
+        let shared = front_before(routes, &folder).await;
+        shared.mirror.hear_of(vec![vec![0].into()], START.time());
+        let caller = auth::Caller("engineer".into());
+        let (outcome, _) = while_behind(&shared, &job, create::log(&shared, job.clone(), &caller)).await;
+        assert_eq!(outcome.err().map(|problem| problem.code.to_string()), Some("retired".into()));
     }
 
     /// No front admits jobs in this order, but the operator can log them.

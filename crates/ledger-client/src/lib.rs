@@ -18,6 +18,7 @@
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
+//! | `GET /v1/latest` | The size and time of the newest witnessed checkpoint, and a [`DirectoryCopy`]. None is older than the request |
 //! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above once what it withdraws is witnessed |
 //! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
 //! | `POST /v1/powers` | Records a front's [`Powers`], and answers with a [`DirectoryCopy`] |
@@ -230,6 +231,11 @@ impl Ledger {
     /// The same, in the form in which it can be [given back](Self::give_back).
     pub async fn directory_copy(&self) -> Result<DirectoryCopy, LedgerError> {
         Ok(decode(&self.0.call(Method::GET, "/v1/directory", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// The size and time of the newest witnessed checkpoint, and the directory. They hold all that was acknowledged before this call.
+    pub async fn latest(&self) -> Result<(u64, u64, DirectoryCopy), LedgerError> {
+        Ok(decode(&self.0.call(Method::GET, "/v1/latest", Bytes::new(), MARGIN).await?.ok()?.body)?)
     }
 
     /// Adds `changes` to the directory, for good, and returns a copy that includes them.

@@ -62,6 +62,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/directory", get(directory).post(amend));
     let for_groups = Router::new().route("/v1/entries/{group}/{read}", post(append_fenced));
     let for_fronts = Router::new()
+        .route("/v1/latest", get(latest))
         .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
         .route("/v1/directory/copies", post(take_back))
@@ -300,6 +301,20 @@ async fn record_powers(node: Shared, Extension(caller): Caller, body: Body) -> R
     require_withdrawals(&node)?;
     powers::record(&node, &powers).await?;
     directory_copy(&node)
+}
+
+/// Whatever any replica had acknowledged before this call is within what it answers.
+async fn latest(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    node.replica.barrier().await.map_err(unavailable)?;
+    require_withdrawals(&node)?;
+    let look = |state: &State| state.published.as_ref().map(|it| (it.size, it.time, state.directory.clone()));
+    let (size, time, directory) = node
+        .replica
+        .read(look)
+        .map_err(unavailable)?
+        .ok_or_else(|| Problem::unavailable("behind", "this replica has no witnessed checkpoint yet"))?;
+    Ok(encode(&(size, time, node.copy_key.copy(directory))))
 }
 
 fn directory_copy(node: &Node) -> Result<Vec<u8>, Problem> {

@@ -160,6 +160,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Ledger, "/v1/registers", &[Issuer]),
         post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),
         post(Ledger, "/v1/withdrawals/0", encode(&Directory::default()), &[]),
+        get(Ledger, "/v1/latest", &[Front]),
         post(Ledger, "/v1/jobs/1", encode(job), &[Front]),
         append(&[&build], &[Front]),
         append(&[&Entry::Model(Model { version: 1, files: [].into() })], &[Front]),

@@ -76,8 +76,8 @@ pub(super) async fn log(
 ) -> Result<Json<JobReport>, Problem> {
     let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
     let (job, lists) = compute(move || prepare(job, &trust)).await?;
+    shared.catch_up().await?;
     if let Ok(report) = shared.describe(&job.id().to_string()) {
-        shared.read_directory().await?;
         if shared.groups.is_retired(&job) {
             let detail =
                 "this very job was logged and retired, which is for good; give it another start or name";

@@ -86,15 +86,39 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
 }
 
 impl Shared {
-    /// Takes in the ledger's directory, in which another front may just have retired something.
-    pub(super) async fn read_directory(&self) -> Result<(), Problem> {
-        let _turn = ASKING.acquire().await;
-        self.groups.learn(self.ledger.directory_copy().await.map_err(ledger_down)?);
-        Ok(())
+    /// Waits until this front knows all that the ledger had acknowledged, through any front, before the call. Without it, a
+    /// change would be worked out from a log and a directory that may be of any age.
+    pub(super) async fn catch_up(&self) -> Result<(), Problem> {
+        let mut obstacle = Problem::unavailable(
+            "ledger_unavailable",
+            "this front is behind the ledger; it is safe to try again",
+        );
+        let catching_up = async {
+            let latest = loop {
+                let turn = ASKING.acquire().await;
+                match self.ledger.latest().await {
+                    Ok((size, time, directory)) => {
+                        self.groups.learn(directory);
+                        break (size, time);
+                    }
+                    Err(error) => obstacle = ledger_down(error),
+                }
+                drop(turn);
+                sleep(RETRY_PAUSE).await;
+            };
+            loop {
+                let changed = self.mirror.changed();
+                if self.mirror.read(|it| (it.position().size(), it.position().time())) >= Some(latest) {
+                    break;
+                }
+                changed.await;
+            }
+        };
+        timeout(LOG_TIMEOUT, catching_up).await.or(Err(obstacle))
     }
 
     async fn require_unretired(&self, id: &Hash, what: &str) -> Result<(), Problem> {
-        self.read_directory().await?;
+        self.catch_up().await?;
         let refusal =
             || Problem::new(StatusCode::CONFLICT, "retired", format!("the operator has retired {what}"));
         (!self.groups.directory().retired.contains(id)).then_some(()).ok_or_else(refusal)
