@@ -39,7 +39,8 @@ impl JobFile {
 /// A schema, and its text.
 pub fn read_schema(path: &Path) -> Result<(String, Schema)> {
     let text = read_text(path)?;
-    let schema = text.parse().with_context(|| format!("{} is not a usable schema", path.display()))?;
+    let schema = text.parse().and_then(|schema: Schema| schema.check_row_sizes().map(|()| schema));
+    let schema = schema.with_context(|| format!("{} is not a usable schema", path.display()))?;
     Ok((text, schema))
 }
 

@@ -56,6 +56,12 @@ impl<S: Storage> Phone<S> {
             // It takes effect even if it cannot be written, and the next opening tries again.
             phone.opt_out().ok();
         }
+        if phone.state.names_domains
+            && File::NoDomains.read(&mut phone.storage)?.is_some_and(|file| file.is_empty())
+        {
+            // So does this.
+            phone.name_domains(false).ok();
+        }
         let our_log = phone.config.trust().ledger.log.name();
         if phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.origin != our_log) {
             phone.leave_earlier_deployment()?;
@@ -149,18 +155,34 @@ impl<S: Storage> Phone<S> {
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
     /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, whatever
     /// that holds: to drop only one that names a domain would tell the operator so (P7).
+    ///
+    /// Turning it off takes effect at once even if a write fails, and on a full disk it outlasts a restart. After an error the
+    /// old domains may still be on the disk, though they are never sent; call again until it succeeds.
     // Off by default, since a domain says more about its reader than a listed value does. Turn it on once the user has
     // agreed. With it, a domain that 900 phones named was found on 3,000 of 3,000 simulated days. See
     // journal/questions.md.
     pub fn name_domains(&mut self, is_on: bool) -> Result<(), StorageError> {
-        let config = self.config.clone();
-        self.configure(|state| {
-            if state.names_domains && !is_on {
-                state.pending = None;
-            }
-            state.names_domains = is_on;
-            state.keep_to_consent(&config);
-        })
+        if self.state.opted_out {
+            return Ok(());
+        }
+        let (config, was_on) = (self.config.clone(), self.state.names_domains);
+        if is_on {
+            // The mark goes last, since the old state may still hold domains that the user withdrew.
+            self.commit(|state| state.names_domains = true)?;
+            let unmarked = File::NoDomains.write(&mut self.storage, Bytes::from_static(b"no"));
+            self.state.names_domains = was_on || unmarked.is_ok();
+            return unmarked;
+        }
+        config.in_fixed_time(STATE_TIME, |_| {
+            self.state.names_domains = false;
+            self.state.keep_to_consent(&config);
+        });
+        if was_on {
+            self.state.pending = None;
+        }
+        // Commit point, which needs no room.
+        let marked = File::NoDomains.write(&mut self.storage, Bytes::new());
+        self.commit(|_| ()).and(marked)
     }
 
     /// Whether it may.

@@ -45,11 +45,13 @@ pub enum File {
     CheckpointCopy,
     /// It is empty while the user has opted out. So it can be written on a full disk, and outlasts the loss of the state.
     OptOut,
+    /// It is empty while the user has turned domains off, for the same reasons.
+    NoDomains,
 }
 
 /// Storage for simulated phones. A clone shares the bytes of every file until it rewrites them.
 #[derive(Clone, Default)]
-pub struct MemoryStorage([Option<Bytes>; 6]);
+pub struct MemoryStorage([Option<Bytes>; 7]);
 
 /// The phone's storage let it down.
 #[derive(Debug, thiserror::Error)]
@@ -80,6 +82,7 @@ impl File {
             Self::Evidence => "evidence",
             Self::CheckpointCopy => "checkpoint-copy",
             Self::OptOut => "opt-out",
+            Self::NoDomains => "no-domains",
         }
     }
 

@@ -3,9 +3,9 @@
 //! Jobs leave out a row whose value they do not know, or that lacks a column that they use. Nobody can see that
 //! happen, since nobody sees a phone's counts. So a mistake has to be refused here, when the row is recorded.
 
-use question::{CHECK_INS, Value};
+use question::{CHECK_INS, Value, domain_name};
 
-use crate::{Column, Columns, MAX_COLUMNS_BYTES, Schema, Subject, Values};
+use crate::{Column, Columns, MAX_COLUMNS_BYTES, Schema, SchemaError, Subject, Values};
 
 /// Why the schema does not allow what the app tried to record. It names columns, and never repeats a value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +26,24 @@ pub enum ColumnError {
 }
 
 impl Schema {
+    /// Fails if a row that the schema allows would not fit in [`MAX_COLUMNS_BYTES`], so that a phone would drop some of its columns.
+    pub fn check_row_sizes(&self) -> Result<(), SchemaError> {
+        const RULE: &str = "may have rows that do not fit in a phone's 1,024 bytes; use fewer columns, or shorter names and values";
+        let longest = |column: &Column| match &column.values {
+            Values::Names(names) => Value::Name("x".repeat(names.iter().map(String::len).max().unwrap_or(0))),
+            Values::Range { from, .. } => Value::Integer(*from),
+            Values::Domains => Value::Name("x".repeat(domain_name::MAX_LENGTH)),
+        };
+        let is_too_wide = |table: &&str| {
+            let mut given = self.columns(table).filter(|column| !column.is_built_in());
+            let row: Columns = given.clone().map(|column| (&column.name, longest(column))).collect();
+            given.any(|column| row.get(&column.name).is_none())
+        };
+        self.table_names()
+            .find(is_too_wide)
+            .map_or(Ok(()), |table| Err(SchemaError::Table(table.into(), RULE)))
+    }
+
     /// The columns that describe the phone, if `given` has all that are required and nothing that is not allowed.
     pub fn check_description(&self, given: &[(String, Value)]) -> Result<Columns, ColumnError> {
         check(self.columns(CHECK_INS).filter(|column| !column.is_built_in()), given, None)
@@ -96,14 +114,15 @@ fn check<'a>(
             }
             None => return Err(ColumnError::Missing(name())),
         };
-        if let (Values::Domains, Value::Name(link)) = (&column.values, value) {
-            row = row.domain(&column.name, link);
-            continue;
-        }
-        if !allows(&column.values, value) {
-            return Err(ColumnError::Value { column: name(), allowed: in_words(&column.values) });
-        }
-        row = row.with(&column.name, value.clone());
+        let kept = match (&column.values, value) {
+            (Values::Domains, Value::Name(link)) => match domain_name::registrable(link) {
+                Some(domain) => Value::Name(domain),
+                None => continue,
+            },
+            (values, value) if allows(values, value) => value.clone(),
+            (values, _) => return Err(ColumnError::Value { column: name(), allowed: in_words(values) }),
+        };
+        row = row.with(&column.name, kept);
         row.get(&column.name).ok_or_else(|| ColumnError::TooLarge(name()))?;
     }
     Ok(row)

@@ -83,6 +83,7 @@ impl Tally {
 
     /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is
     /// off, as it is at first and after an opt-out, a column of domains is not kept and jobs that read one get no answer.
+    /// Turning it off takes effect even if this throws; call it again, so that the old domains are wiped from the disk.
     // Off by default, since a domain says more about its reader than a listed value does. Turn it on once the user has
     // agreed. It lets jobs find new scam domains: one that 900 phones named was found on 3,000 of 3,000 simulated days.
     // See journal/questions.md.

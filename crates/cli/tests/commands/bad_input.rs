@@ -232,3 +232,20 @@ async fn bad_tokens_and_bad_requests() {
     site.fails("release list anything", "TALLY_TOKEN");
     site.ok(&format!("job list --token {reader}"));
 }
+
+#[test]
+fn a_schema_whose_rows_do_not_fit_on_a_phone_is_refused() {
+    let site = Site::empty();
+    let write = |bytes: usize| {
+        let schema = format!(
+            "column = [{{ name = 'note', of = 'phone', values = ['a', '{}'] }},
+                       {{ name = 'link', of = 'warnings', domains = true }}]",
+            "x".repeat(bytes)
+        );
+        std::fs::write(site.path("wide.toml"), schema).unwrap();
+    };
+    write(943);
+    site.fails("init --schema wide.toml", "table warnings may have rows that do not fit");
+    write(942);
+    site.ok("init --schema wide.toml");
+}

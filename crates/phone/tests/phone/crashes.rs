@@ -297,7 +297,7 @@ fn an_opt_out_outlasts_the_loss_of_any_one_file_and_so_does_opting_in_again() {
 }
 
 /// A disk that takes only empty files.
-struct Full(MemoryStorage);
+pub struct Full(pub MemoryStorage);
 
 impl Storage for Full {
     fn read(&mut self, file: File) -> io::Result<Option<Bytes>> {

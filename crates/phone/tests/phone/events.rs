@@ -6,7 +6,10 @@ use phone::{
 };
 use protocol::{Dimension, Domain, Job};
 
-use crate::world::{World, drop_receipts, job, job_with, warning};
+use crate::{
+    crashes::Full,
+    world::{World, drop_receipts, job, job_with, warning},
+};
 
 const SCHEMA: &str = "
     table = [{ name = 'scans' }]
@@ -383,4 +386,45 @@ fn turning_domains_off_drops_an_upload_that_may_name_one() {
         assert_eq!(world.posts().len() - posts, usize::from(!was_on));
         world.pass(24);
     }
+}
+
+#[test]
+fn turning_domains_off_takes_effect_on_a_full_disk_and_outlasts_a_restart() {
+    let mut world = World::new([domains()]);
+    let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::for_tests())
+        .unhidden()
+        .with_schema(schema());
+    let mut phone = app(&world);
+    phone.name_domains(true).unwrap();
+    world.check_in_via(&mut phone, drop_receipts).unwrap_err();
+    warn_about(&mut phone, "https://parcel-fee.com/");
+
+    let mut phone = Phone::open(config.clone(), Full(phone.into_storage())).unwrap();
+    phone.name_domains(false).unwrap_err();
+    for _restart in 0..2 {
+        assert!(!phone.names_domains() && phone.pending().is_none());
+        assert!(phone.events().map(|event| event.columns.get("link")).eq([None]));
+        phone.name_domains(true).unwrap_err();
+        phone = Phone::open(config.clone(), phone.into_storage()).unwrap();
+    }
+
+    let mut phone = Phone::open(config.clone(), phone.into_storage().0).unwrap();
+    assert!(!phone.names_domains() && !holds(&phone, "parcel-fee"), "with room, they are wiped");
+    phone.name_domains(true).unwrap();
+    assert!(Phone::open(config, phone.into_storage()).unwrap().names_domains());
+}
+
+#[test]
+fn a_domain_that_does_not_fit_in_its_row_is_an_error() {
+    let note = "x".repeat(phone::MAX_COLUMNS_BYTES - 20);
+    let schema = format!(
+        "column = [{{ name = 'note', of = 'warnings', values = ['{note}'] }},
+                   {{ name = 'link', of = 'warnings', domains = true }}]"
+    );
+    let check = |link: &str| {
+        let given = [("note".into(), Value::Name(note.clone())), ("link".into(), Value::Name(link.into()))];
+        schema.parse::<Schema>().unwrap().check_event(WARNINGS, &given, &Columns::default()).err()
+    };
+    assert_eq!(check("https://parcel-fee.com/"), Some(phone::ColumnError::TooLarge("link".into())));
+    assert_eq!(check("http://192.0.2.1/"), None);
 }
