@@ -173,6 +173,27 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
   await inspect(page, "outgrown");
 });
 
+browse("a sum over a list that is too long for the job's entry is marked once the schema has more names", async (page) => {
+  const isMarked = async (names, question) => {
+    const dimensions = job.dimensions.with(2, { column: "platform", domain: { listed: { count: 2 } } });
+    const listed = { ...job, dimensions, question: JSON.stringify({ from: "warnings", ...question }) };
+    await serve(page, listed, report, [{ name: "os", values: { names } }, { name: "platform", values: { names } }]);
+    await page.goto("about:blank");
+    await page.goto(link);
+    await page.locator(".chart svg").waitFor();
+    return (await page.locator(".legend").textContent()).includes("outgrown");
+  };
+  const where = { not: { in: [{ column: "platform" }, [{ name: "web" }]] } };
+  const isLow = { between: [{ column: "score" }, null, 8] };
+  const select = { platform: { case: [[isLow, { column: "os" }], [{ value: { integer: 1 } }, { value: { name: "ios" } }]] } };
+  assert.equal(await isMarked(["android", "ios"]), false);
+  assert.equal(await isMarked(["android", "ios", "web"]), true);
+  assert.equal(await isMarked(["android", "ios", "web"], { where }), false);
+  assert.equal(await isMarked(["android", "ios", "web", "watch"], { where }), true);
+  assert.equal(await isMarked(["android"], { select }), false);
+  assert.equal(await isMarked(["android", "web"], { select }), true);
+});
+
 browse("a sum over a CASE or a test is marked once the schema lets it come out as something that the job lacks", async (page) => {
   const [platform, score, always] = [{ column: "platform" }, { column: "score" }, { value: { integer: 1 } }];
   const named = (...names) => ({ name: "platform", values: { names } });

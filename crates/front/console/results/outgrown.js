@@ -1,15 +1,26 @@
 // A job keeps the values that it was made with. If the schema has gained others, rows that have them are in no cohort.
 
 import { parsed } from "../words.js";
+import { size } from "./totals.js";
 
 /** For each of the job's dimensions, whether `schema` allows rows that pass the job's filter and have no place in it. */
 export function outgrown(job, schema) {
   const { where, select = {}, rollup } = parsed(job.question);
-  return job.dimensions.map(({ column: name, domain }) => {
+  return job.dimensions.map(({ column: name, domain }, at) => {
     const expression = Object.hasOwn(select, name) ? select[name] : { column: name };
+    // A long list is not in the job, but its length is, and a schema never loses a name.
+    if (domain.listed && new Set(namesOf(expression, schema, where)).size > size(job, at)) return true;
     const lacking = (column, tests) => unlisted(column.values, domain, rollup, tests);
     return domain !== "opaque" && mayLack(expression, schema, lacking, where ? [where] : [], []);
   });
+}
+
+/** The names that a new job would list for `expression`. A filter narrows only those of a bare column. See `compile.rs`. */
+function namesOf(expression, schema, where) {
+  if (expression.case) return expression.case.flatMap(([, result]) => namesOf(result, schema));
+  if (expression.value?.name !== undefined) return [expression.value.name];
+  const names = schema.columns.find((it) => it.name === expression.column)?.values.names ?? [];
+  return names.filter((name) => !where || mayGive(true, where, expression.column, name));
 }
 
 /**
