@@ -258,3 +258,23 @@ async fn a_front_runs_one_trial_at_a_time_in_a_process_that_yields_to_it() {
     assert_eq!(serde_json::from_slice::<Value>(&answer.body).unwrap()["source"]["fleet"], 1000);
     assert_eq!(children(), [0; 0]);
 }
+
+#[test]
+fn a_date_without_hyphens_is_not_taken_for_unix_time() {
+    let site = Site::empty();
+    write_job(&site, "epsilon = 3, noise = 10", BY_SENDER);
+    fs::write(site.path("events.csv"), "sender,confidence,time\ngroup,600,20300131\n").unwrap();
+    let words = site.ok("job try job.sql --events events.csv");
+    assert!(words.contains("2030-01-31 00:00 to 2030-02-01 00:00"), "{words}");
+    fs::write(site.path("events.csv"), "sender,confidence,time\ngroup,600,20300131093000\n").unwrap();
+    site.fails("job try job.sql --events events.csv", "write it as 2030-01-31T09:30:00Z");
+}
+
+#[test]
+fn rows_whose_phone_is_empty_are_not_taken_for_one_phones() {
+    let site = Site::empty();
+    write_job(&site, "epsilon = 3, noise = 10", BY_SENDER);
+    fs::write(site.path("events.csv"), "phone,sender,confidence\na,group,600\n,group,600\n,group,600\n")
+        .unwrap();
+    site.fails("job try job.sql --events events.csv", "in row 2: phone is empty");
+}

@@ -80,6 +80,10 @@ impl Sample {
                 continue;
             }
             let event = Event::of(&row, time, &mut wanted).with_context(|| format!("in row {number}"))?;
+            ensure!(
+                phone.is_none_or(|at| !row[at].is_empty()),
+                "in row {number}: phone is empty; say whose each row is, or leave the column out"
+            );
             let new = sample.phones.len();
             match phone.map_or(new, |at| *numbers.entry(std::mem::take(&mut row[at])).or_insert(new)) {
                 known if known < new => sample.phones[known].push(event),
@@ -188,12 +192,13 @@ fn hour(text: &str) -> Result<Slot> {
         while number > 10_000_000_000 {
             number /= 1000;
         }
-        number
+        // Anything before 2001 is a date without its hyphens, such as 20300131, or a mistake.
+        Some(number).filter(|seconds| *seconds >= 1_000_000_000)
     };
     let in_utc = || text.parse::<DateTime>().ok()?.to_zoned(TimeZone::UTC).ok().map(|time| time.timestamp());
     let written = || text.parse::<Timestamp>().ok().or_else(in_utc).map(Timestamp::as_second);
     let seconds =
-        text.parse().ok().map(unix).or_else(written).and_then(|seconds| u64::try_from(seconds).ok());
+        text.parse().ok().and_then(unix).or_else(written).and_then(|seconds| u64::try_from(seconds).ok());
     seconds
         .map(Slot::at)
         .with_context(|| format!("time is {text:?}; write it as 2030-01-31T09:30:00Z, or in Unix seconds"))
