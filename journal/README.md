@@ -222,6 +222,8 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H13b: the console's totals left out new values](bug-h13b-a-sum-that-lacked-new-values.md)
 - [H13c: a sum over a `CASE` was never marked as outgrown](bug-h13c-a-case-was-never-outgrown.md)
 - [H13d: a schema could list other values for `action`, and warnings then fell in no cohort](bug-h13d-other-values-for-action.md)
+- [H13e: a sum over a long list was never marked as outgrown](bug-h13e-a-long-list-was-never-outgrown.md)
+- [H13f: a schema could allow rows that a phone cannot hold](bug-h13f-rows-that-did-not-fit.md)
 - [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
 - [H14b: a rate chose the cohorts for which a count was kept](bug-h14b-a-rate-chose-the-cohorts-of-a-count.md)
 - [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
@@ -321,9 +323,12 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N2: the console showed equal models as different](bug-n2-equal-models-looked-different.md)
 - [N3: the plan said that bounds cut nothing when they cut a third](bug-n3-plan-missed-what-bounds-cut.md)
 - [N3b: a trial's true average was cut by the job's bounds](bug-n3b-a-trials-truth-was-cut-by-the-bounds.md)
+- [N3c: a trial misread dates without hyphens, and empty phones](bug-n3c-a-trial-misread-dates-and-phones.md)
 - [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
 - [N4b: retiring a name revived a job that had ended](bug-n4b-retiring-a-name-revived-a-job.md)
 - [N4c: a successor with a later start left a gap](bug-n4c-a-late-successor-left-a-gap.md)
+- [N4e: a front that was behind retired a name, and a job of that name went on](bug-n4e-a-front-that-was-behind-missed-a-job.md)
+- [N4f: a mistyped name was taken for the start of an id](bug-n4f-a-mistyped-name-was-taken-for-an-id.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
 - [N5b: a stranger could make TallyUploadsLate page](bug-n5b-a-stranger-could-page-for-late-uploads.md)
 - [N5c: a stranger could silence TallyUploadsLate](bug-n5c-copies-could-hide-late-uploads.md)
@@ -335,6 +340,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N9: the example script added subtotals to cohorts](bug-n9-subtotals-added-to-cohorts.md)
 - [N10: the demo's estimates for each hour missed their intervals](bug-n10-demo-hourly-estimates.md)
 - [N11: an export's `--from` dropped a time's offset](bug-n11-export-dropped-an-offset.md)
+- [N11b: an export left out an earlier job whose releases had another length](bug-n11b-an-export-left-out-an-earlier-job.md)
 - [N12: a short last week was charted among whole ones](bug-n12-a-short-last-week.md)
 - [N15: the audit's worst case left out coming renewals](bug-n15-the-worst-case-left-out-renewals.md)
 - [O1, M3: the old process of a replaced machine still spoke for it](bug-o1-a-replaced-machine-woke-up.md)
@@ -496,6 +502,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [Y4: a phone that was suspended before it sealed destroyed its warnings](bug-y4-suspended-before-sealing.md)
 - [Y4b: a pause of the app while it counted destroyed its warnings](bug-y4b-a-pause-while-counting-emptied-the-upload.md)
 - [Y5: an upload left after the user had opted out](bug-y5-an-upload-left-after-an-opt-out.md)
+- [Y5b: domains stayed on when the disk was full](bug-y5b-domains-stayed-on-when-the-disk-was-full.md)
 - [Y6: Python's client reported a cut connection as cheating](bug-y6-a-cut-connection-was-reported.md)
 - [Y7: another site could swap the console's token for its own](bug-y7-token-swapped-by-another-site.md)
 - [Z1: `make planted-bugs` stopped after 14 of its 54 bugs](bug-z1-planted-bugs-stopped-early.md)

@@ -317,7 +317,7 @@ paths:
       parameters:
         - name: hours
           in: query
-          description: The releases' length. By default, the job's shortest
+          description: The releases' length. By default, each job's shortest
           schema: { $ref: "#/components/schemas/U32" }
         - name: from
           in: query

@@ -105,9 +105,13 @@ pub async fn find(client: &Client, wanted: &str) -> Result<String> {
     if !looks_like_id(wanted) && jobs.iter().any(|job| job.name == wanted) {
         return Ok(wanted.to_owned());
     }
-    match jobs.iter().filter(|job| job.id.to_string().starts_with(wanted)).collect::<Vec<_>>()[..] {
+    // A mistyped name, such as `ab`, may well be the start of some id.
+    let is_wanted = |id: String| looks_like_id(wanted) && id.starts_with(wanted);
+    match jobs.iter().filter(|job| is_wanted(job.id.to_string())).collect::<Vec<_>>()[..] {
         [job] => Ok(job.id.to_string()),
-        [] => bail!("no job is named {wanted} or has such an id; `tally job list` shows them"),
+        [] => bail!(
+            "no job is named {wanted} or has such an id; `tally job list` shows them. Give at least 8 digits of an id"
+        ),
         _ => bail!("several jobs' ids start with {wanted}; give more digits"),
     }
 }

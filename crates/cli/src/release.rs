@@ -80,7 +80,7 @@ pub struct Export {
     /// csv, jsonl or parquet
     #[arg(long, default_value = "csv")]
     format: api::Format,
-    /// The releases' length. An export has one, so that no hour is in it twice [default: the job's shortest]
+    /// The releases' length. Jobs of the name that have no such releases are left out [default: each job's shortest]
     #[arg(long)]
     hours: Option<u32>,
     /// Only releases that start then or later, such as 2027-01-31 or 2027-01-31T06:00. It is UTC unless it gives an offset
@@ -166,7 +166,6 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
     let client = target.client(Role::Reader)?;
     let series = job::find(&client, &job).await?;
     let mut job = client.job(&series).await?;
-    let hours = hours.or(job.job.releases.first().map(|kind| kind.length));
     let selection = Selection { hours, from, to };
     let verifying = target.verifying_client().await?;
     let (table, latest) = verifying.export(&series, selection).await?;

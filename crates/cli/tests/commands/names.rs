@@ -18,8 +18,12 @@ const SCHEMA: &str = "column = [{ name = 'model_version', of = 'warning', from =
 
 /// Logs a day of a job named `sites`. It has no noise, so that two phones are enough to give a row.
 async fn create(stage: &Stage, start: Slot, counter: &str) -> protocol::Hash {
+    create_releasing(stage, start, counter, 12).await
+}
+
+async fn create_releasing(stage: &Stage, start: Slot, counter: &str, hours: u32) -> protocol::Hash {
     let sql = format!(
-        "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, threshold = 1, days = 1, releases = '12h') \
+        "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, threshold = 1, days = 1, releases = '{hours}h') \
          site, COUNT(*, contribution_bounds_per_group => (0, 2)) AS {counter} FROM warnings GROUP BY site"
     );
     let job = query::compile("sites", &sql, &SCHEMA.parse().unwrap(), start).unwrap();
@@ -102,4 +106,38 @@ async fn a_name_has_one_job_at_a_time_and_retiring_it_retires_them_all() {
         serde_json::from_str(&site.ok("release list phones --json")).unwrap();
     let newest = stage.api.jobs().await.unwrap()[2].id.to_string();
     assert!(releases.len() == 7 && releases.iter().all(|release| release["job"] == newest), "{releases:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_covers_an_earlier_job_whose_releases_have_another_length() {
+    let stage =
+        Stage::start(Options { no_noise_jobs: true, schema: SCHEMA.into(), ..Options::default() }).await;
+    let site = &stage.site;
+    let first = create(&stage, START, "warnings").await;
+    let second = create_releasing(&stage, START.plus(24), "warnings", 6).await;
+    check_in(&stage, first, START).await;
+    stage.advance_to(START.plus(13)).await;
+    site.ok("release get sites 1 --wait");
+    check_in(&stage, second, START.plus(24)).await;
+    stage.advance_to(START.plus(31)).await;
+    site.ok("release get sites 3 --wait");
+    let jobs_in = |csv: &str| [first, second].map(|id| csv.contains(&id.to_string()));
+    let exported = site.ok("release export sites");
+    assert_eq!(jobs_in(&exported), [true, true], "{exported}");
+    let (csv, all) = (front::api::Format::Csv, front::api::Selection::default());
+    let served = persist(async || stage.api.export("sites", all, csv).await).await;
+    assert_eq!(jobs_in(&String::from_utf8_lossy(&served)), [true, true]);
+    assert_eq!(jobs_in(&site.ok("release export sites --hours 6")), [false, true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistyped_name_is_not_taken_for_the_start_of_an_id() {
+    let stage =
+        Stage::start(Options { no_noise_jobs: true, schema: SCHEMA.into(), ..Options::default() }).await;
+    let id = create(&stage, START, "warnings").await.to_string();
+    for digits in [2, 7] {
+        stage.site.fails(&format!("job retire {}", &id[..digits]), "no job is named");
+    }
+    assert!(!stage.site.ok("job list").contains("retired"));
+    assert!(stage.site.ok(&format!("job show {}", &id[..8])).contains(&id));
 }

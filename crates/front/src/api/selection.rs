@@ -3,10 +3,10 @@
 use protocol::{Job, Slots};
 use transport::Problem;
 
-/// Releases of one length. They never overlap, so an export's rows can be summed.
+/// Releases of one length from each job. They never overlap, so an export's rows can be summed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Selection {
-    /// Their length. By default, the job's shortest.
+    /// Their length. By default, each job's shortest.
     pub hours: Option<u32>,
     /// Only those that start in this slot or later.
     pub from: Option<u32>,
@@ -23,6 +23,11 @@ impl Selection {
                 && slots == Slots::starting(slots.start, kind.length).within(job.slots)
         });
         is_of_kind && (self.from.unwrap_or(0)..self.to.unwrap_or(u32::MAX)).contains(&slots.start.0)
+    }
+
+    /// Whether `job` has releases of the chosen length.
+    pub(crate) fn suits(self, job: &Job) -> bool {
+        self.hours.is_none_or(|hours| job.releases.iter().any(|kind| kind.length == hours))
     }
 
     /// The selection in an export's query string.

@@ -143,22 +143,19 @@ impl VerifyingClient {
         selection: Selection,
     ) -> Result<(Table, Option<ReleaseSummary>), Error> {
         let current = self.client.job(series).await?.job;
-        let hours = selection.hours.or(current.releases.first().map(|kind| kind.length));
-        let (selection, mut releases) =
-            (Selection { hours, ..selection }, self.client.releases(series).await?);
+        let mut releases = self.client.releases(series).await?;
 
         let (mut table, mut jobs) = (Table::default(), BTreeMap::new());
-        let has_length = |job: &CheckedJob| job.releases.iter().any(|kind| Some(kind.length) == hours);
         for release in &releases {
             if let Entry::Vacant(place) = jobs.entry(release.job) {
                 let verified = self.job(series, release.job).await?;
-                if has_length(&verified.job) {
+                if selection.suits(&verified.job) {
                     table.add_columns(&verified.job);
                 }
                 place.insert(verified);
             }
         }
-        if !jobs.values().any(|verified| has_length(&verified.job)) {
+        if !jobs.values().any(|verified| selection.suits(&verified.job)) {
             return Err(Selection::no_such_length(&current).into());
         }
 

@@ -62,10 +62,8 @@ pub(super) async fn export(
 /// The series' jobs that have releases of the chosen length, and the chosen releases.
 fn select(series: &Series<'_>, selection: Selection) -> Result<(Vec<Arc<CheckedJob>>, Vec<Listed>), Problem> {
     let current = &series.current().job;
-    let hours = selection.hours.unwrap_or(current.window());
-    let selection = Selection { hours: Some(hours), ..selection };
     let jobs = series.jobs.iter().map(|logged| logged.job.clone());
-    let jobs: Vec<_> = jobs.filter(|job| job.releases.iter().any(|kind| kind.length == hours)).collect();
+    let jobs: Vec<_> = jobs.filter(|job| selection.suits(job)).collect();
     if jobs.is_empty() {
         return Err(Selection::no_such_length(current));
     }
