@@ -402,14 +402,14 @@ fn a_front_cannot_log_another_job_than_an_engineer_wrote() {
 #[test]
 fn a_front_cannot_change_an_engineers_job_by_serving_a_narrower_schema() {
     const SQL: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1) \
-                       action, COUNT(*) AS warnings FROM warnings GROUP BY action";
+                       sender, COUNT(*) AS warnings FROM warnings GROUP BY sender";
     let operator = Operator::start();
     let (engineer, liar) =
         (operator.cluster.deployment().api(api::Role::Engineer).unwrap(), LyingFront::start(&operator));
     let folder = liar.engineers_folder.path();
     fs::copy(folder.join("admin/reader.token"), folder.join("admin/engineer.token")).unwrap();
     let whole = query::Schema::EXAMPLE;
-    let narrow = whole.replace(", \"reported\"]\nexpect = [55, 15, 20, 10]", "]");
+    let narrow = whole.replace(", \"business\"]\nexpect = [55, 25, 15, 5]", "]");
 
     for (name, own, served, is_honest) in
         [("old-copy", &*narrow, whole, true), ("narrow", whole, &narrow, false)]
