@@ -168,6 +168,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G6h: two votes that outlive their entries stop the ledger](bug-g6h-votes-that-outlive-their-entries.md)
 - [G6i: a disk that failed during a replacement left a witness's vote without its entries, or its disk full](bug-g6i-a-draft-and-a-failing-disk.md)
 - [G7: the audit passed a log with withheld entries if no witness answered](bug-g7-silent-witnesses-passed-an-audit.md)
+- [G7b: an audit called a genuine release unlogged, if the front was behind](bug-g7b-a-front-that-was-behind-failed-a-release.md)
 - [G8: replacing an endorser made an honest log fail every audit](bug-g8-a-replaced-endorser-failed-the-past.md)
 - [G9: a later job crowded out a renewal](bug-g9-a-later-job-crowded-out-a-renewal.md)
 - [G10: a key that an unendorsed chip quoted first was never offered](bug-g10-a-key-from-an-unendorsed-chip.md)
@@ -394,9 +395,12 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O22: an upgrade from an old copy of `admin/` left half the uploads with the old build](bug-o22-an-upgrade-missed-a-group.md)
 - [O22b: `tally group add` from an old copy of `admin/` put the old build back in service](bug-o22b-an-old-folder-added-the-old-build.md)
 - [O22c: an old copy of `admin/` missed a drained group, and mending it changed a weight](bug-o22c-an-old-folder-missed-a-drained-group.md)
+- [O22d: an old copy of `admin/` missed a group once the directory was lost](bug-o22d-an-old-folder-and-a-lost-directory.md)
 - [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
 - [O23b: the same, where the other role was a witness or a relay](bug-o23b-an-update-refused-a-witnesss-machine.md)
 - [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md)
+- [O24b: after an early schema was given back, the next one took columns away](bug-o24b-an-early-schema-was-built-upon.md)
+- [O25: `tally group add --at` took over the group of an interrupted upgrade](bug-o25-an-add-took-over-an-upgrades-group.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)
 - [Q3: a few exports of one large release ended a front](bug-q3-large-exports.md)

@@ -10,3 +10,7 @@ The group ran the old build, and three days later 12 of 30 uploads went to it.
 **Test.** `a_copy_of_the_folder_that_lacks_a_group_says_so_and_makes_no_group` in `commands`, whose case of `group add` failed before the fix. The tester's script no longer shows the bug.
 
 **Cost.** As for O22.
+
+## The attempt to break it
+
+Another independent tester gave the command from an old copy at five moments of two upgrades. It was refused at four, and the fifth is [O22d](bug-o22d-an-old-folder-and-a-lost-directory.md).

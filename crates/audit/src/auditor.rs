@@ -113,10 +113,26 @@ impl Auditor {
     /// build produced them as that release's coordinator.
     pub async fn check_release(&mut self, bytes: &[u8]) -> Result<(Arc<CheckedJob>, CheckedRelease), Error> {
         self.catch_up().await?;
-        let quoted = QuotedRelease::check(bytes, self.catalog.trust());
-        let checked = quoted.and_then(|it| it.require_charged(&self.catalog, &self.endorsers));
+        let check = |auditor: &Self| {
+            let quoted = QuotedRelease::check(bytes, auditor.catalog.trust())?;
+            quoted.require_charged(&auditor.catalog, &auditor.endorsers)
+        };
+        let mut checked = check(self);
+        // A server that is behind shows no charge either. Only the witnesses can say that the log is whole.
+        if matches!(checked, Err(ReleaseError::NotCharged(_))) {
+            let witnesses = self.witnesses.ask().await;
+            let size = self.catch_up_with(&witnesses).await?.checkpoint().size;
+            let level = witnesses.iter().filter(|it| it.size.is_some_and(|theirs| theirs <= size)).count();
+            checked = check(self);
+            let quorum = self.catalog.trust().ledger.quorum;
+            if let (Err(ReleaseError::NotCharged(why)), true) = (&checked, level < quorum) {
+                return Err(Error::Unreachable(format!(
+                    "{why}, but this server may be behind: {level} witnesses confirm that it shows the whole log, and {quorum} must"
+                )));
+            }
+        }
         let checked = checked.map_err(|why| match why {
-            ReleaseError::NotCharged(_) => Fault::UnloggedRelease.because(why),
+            ReleaseError::NotCharged(_) | ReleaseError::OtherNumbers => Fault::UnloggedRelease.because(why),
             ReleaseError::Malformed => Fault::UnattestedRelease
                 .because(format!("{why}; `tally release get --format raw` writes one")),
             _ => Fault::UnattestedRelease.because(why),

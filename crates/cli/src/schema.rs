@@ -52,8 +52,8 @@ async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> 
     let additions =
         schema.additions_to(&before).context("jobs and apps may rely on all that the schema has")?;
     let path = deployment.schema_path();
-    // A ledger that has none may have lost it with its disks.
-    if let (None, Ok((_, last))) = (newest, read_schema(&path)) {
+    // A ledger that has lost its disks may have none, or have been given an early one back.
+    if let Ok((_, last)) = read_schema(&path) {
         schema
             .additions_to(&last)
             .with_context(|| format!("jobs and apps may rely on all that {} has", path.display()))?;

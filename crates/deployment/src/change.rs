@@ -50,10 +50,13 @@ impl Survey {
         // A group that has given a key may run a newer build than any that this folder knows.
         self.require_groups(|id| self.keys_of(id).next().is_some())?;
         let request = format!("at = {at:?}\nweight = {weight}\n");
+        // A request with no particulars is also how the groups are listed anew, after the ledger has lost them.
+        let is_bare = at.is_empty() && weight == Weight::default();
         let is_unfinished = |group: &Group| {
             let is_unlisted =
                 group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id);
-            is_unlisted || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
+            is_unlisted && is_bare
+                || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
         };
         let id = match self.undrained_groups()?.into_iter().find(is_unfinished) {
             Some(interrupted) => interrupted.id,

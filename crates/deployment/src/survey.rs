@@ -130,8 +130,11 @@ impl Survey {
     /// The same, for those that `matter`.
     pub(crate) fn require_groups(&self, matter: impl Fn(GroupId) -> bool) -> Result<()> {
         let known = addresses(&self.deployment.topology()?);
-        let offered = self.offer().into_iter().flat_map(|offer| offer.weights()).map(|(id, _)| id);
-        let mut listed = self.directory.added.keys().copied().chain(offered);
+        // The directory can be lost with the ledger's disks, and the log cannot.
+        let in_use = self.catalog.keys().filter(|key| {
+            key.slots.start.day() >= self.today() && self.open_keys(key.group).next().is_some()
+        });
+        let mut listed = self.directory.added.keys().copied().chain(in_use.map(|key| key.group));
         // A first group that the topology lacks has been removed.
         let is_settled = |id: &GroupId| self.directory.removed.contains(id) || self.first_groups.contains(id);
         match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {

@@ -35,9 +35,12 @@ pub enum ReleaseError {
     /// The quoted build, or the chip, is not endorsed.
     #[error("no endorsed build produced it: {0}")]
     Unendorsed(#[from] Unendorsed),
-    /// The log has no charge for exactly these bytes, for the reason given.
+    /// The log, as far as it was read, has no charge for this job and range, for the reason given.
     #[error("{0}")]
     NotCharged(&'static str),
+    /// See the message.
+    #[error("the log charged its job and hours for other numbers")]
+    OtherNumbers,
     /// See the message.
     #[error("it is not the coordinator's sum over the keys that the log calls for")]
     NotTheCoordinators,
@@ -111,7 +114,7 @@ impl QuotedRelease {
             catalog.jobs().get(&release.job).ok_or(ReleaseError::NotCharged("its job is not in the log"))?;
         let entry = match logged.releases.get(&release.slots) {
             Some(entry) if (entry.numbers, entry.is_too_large) == (self.hash, terms.is_too_large) => entry,
-            Some(_) => Err(ReleaseError::NotCharged("the log charged its job and hours for other numbers"))?,
+            Some(_) => Err(ReleaseError::OtherNumbers)?,
             None => Err(ReleaseError::NotCharged("the log has charged its job nothing for its hours"))?,
         };
         let checked = self.require_endorsed(endorsers, catalog.endorsements().values())?;

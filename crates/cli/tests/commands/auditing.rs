@@ -122,6 +122,7 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     assert_eq!(first["jobs"][0]["spending"]["epsilon_left"], 2.0);
     assert_eq!((&first["loss_now"]["jobs"], &first["loss_worst"]["jobs"]), (&0.into(), &1.into()));
 
+    let early = fetch(&site, "/log/checkpoint").await.unwrap();
     ClockPlan::starting_now(eve + 3600, 10.0).write(&clock).unwrap();
     wait_until_offered(&site, job).await;
     ClockPlan::starting_now(now, 10.0).write(&clock).unwrap();
@@ -143,6 +144,13 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
         outsider.expect(status, "audit release release")
     };
     assert_eq!(check(0, &raw)["release"]["numbers"], Hash::of(&raw).to_string());
+    // A front that is behind shows no charge, which is no proof that there is none.
+    let (behind, between) = Outsider::through_a_go_between(&site).await;
+    between.lie("/log/checkpoint", StatusCode::OK, early);
+    fs::write(behind.home.path("release"), &raw).unwrap();
+    behind.expect(3, "audit release release");
+    let witnesses = site.path("tally-local/public/witnesses.toml");
+    behind.expect(3, &format!("audit release release --witnesses {}", witnesses.display()));
     let AttestedRelease { release: true_one, attestation } = decode(&raw).unwrap();
     let invented = Release { rows: vec![Row { cohort: 0.into(), values: vec![1000] }], ..true_one.clone() };
     let invented = AttestedRelease { release: invented, attestation };
@@ -172,6 +180,17 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     let data = redrawn.attestation.terms.digest(&Hash::of(&encode(&redrawn.release)));
     redrawn.attestation.quote = chip.chip.quote(identity, &data);
     assert_eq!(check(1, &encode(&redrawn))["findings"][0]["fault"], "unlogged-release");
+    // Once the witnesses confirm that the log is whole, a release that has no charge at all fails too.
+    let mut uncharged = redrawn.clone();
+    uncharged.release.job = Hash::of(b"another job");
+    let its_data = uncharged.attestation.terms.digest(&Hash::of(&encode(&uncharged.release)));
+    uncharged.attestation.quote = chip.chip.quote(identity, &its_data);
+    fs::write(outsider.home.path("release"), encode(&uncharged)).unwrap();
+    let line = format!("audit release release --witnesses {} {}", witnesses.display(), outsider.options);
+    eventually(|| match outsider.home.output(&line) {
+        (said, 1) if String::from_utf8_lossy(&said).contains("unlogged-release") => Ok(()),
+        (_, status) => Err(format!("it exits with {status}")),
+    });
     // A chip that nobody vouches for cannot speak for the build at all.
     redrawn.attestation.quote = site.deployment().vendor().unwrap().make_chip().quote(identity, &data);
     let stolen = endorsing::QuotedRelease::check(&encode(&redrawn), &trust).unwrap();

@@ -719,6 +719,33 @@ async fn a_copy_of_the_folder_misses_a_drained_group_until_that_is_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows() {
+    let stage = Stage::serving(1);
+    drop(stage.survey_from_a_copy().await);
+    stage.finish(stage.begin("group add"));
+    stage.lose_the_directory();
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
+    let old = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
+    let mut survey = persist(async || Survey::of(&old).await).await;
+    let refusal = survey.add_group(&[], Default::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("topology lacks group 1"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
+    let stage = Stage::serving(1);
+    drop(stage.begin("upgrade new --commit two"));
+    // Now its group is in the topology alone, as when the upgrade is killed just after it has written that.
+    stage.lose_the_directory();
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
+    stage.wait_for("group list", "0 serving");
+    let group = stage.survey().await.add_group(&[], "3".parse().unwrap()).await.unwrap();
+    assert_eq!((group.id, group.build), (GroupId(2), Some(Hash::of(&old_build()))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_group_keeps_its_weight_although_the_topology_does_not_name_it() {
     let stage = Stage::serving(1);
     drop(stage.begin("group add --weight 5"));
@@ -787,7 +814,9 @@ async fn a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old
         site.run("schema apply schema.toml")
     };
     let columns = ["one", "two", "three", "four"];
-    (1..=3).for_each(|count| drop(eventually(|| apply(&columns[..count]))));
+    eventually(|| apply(&columns[..1]));
+    let older = persist(async || ledger.amend(&Directory::default()).await).await;
+    (2..=3).for_each(|count| drop(eventually(|| apply(&columns[..count]))));
     let old = persist(async || ledger.amend(&Directory::default()).await).await;
     stage.lose_the_directory();
     stage.cluster.process("front-1").unwrap().start().unwrap();
@@ -796,6 +825,12 @@ async fn a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old
     let refusal =
         eventually(|| apply(&columns[3..]).err().filter(|it| it.contains("column one")).ok_or("no".into()));
     assert!(refusal.contains("cannot be removed"), "{refusal}");
+    // A front that had been down gives back an early schema.
+    persist(async || ledger.give_back(&older).await).await;
+    eventually(|| match apply(&["one", "four"]) {
+        Ok(said) => panic!("two columns were taken away: {said}"),
+        Err(said) => said.contains("column two cannot be removed").then_some(()).ok_or(said),
+    });
     eventually(|| apply(&columns));
     persist(async || ledger.give_back(&old).await).await;
     let current = persist(async || ledger.amend(&Directory::default()).await).await.directory;
