@@ -73,7 +73,7 @@ P1, P5 and P6 promise nothing then, and [the threat model](../docs/threat-model.
 
 **Two copies, under load.** An independent tester of rollbacks played eight rounds in which a later copy took over at three witnesses, while the earlier was still sent uploads and alone reached the fourth.
 Some had an emptied witness, a killed leader, late answers or closing hours. No hour was lost or short. But with one witness down and another's answers 2.2 s late, the added round of calls outlasted the front's six seconds.
-Almost no receipt was given, and the group took that time for service. That is the fault of [V6f](bug-v6f-grace-ran-while-witnesses-were-slow.md).
+Almost no receipt was given, and the group took that time for service. [V6f](bug-v6f-grace-ran-while-witnesses-were-slow.md) and [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md) have since mended that.
 
 **Overload.** One run of `tally bench` with this fix had timed out with no output, so a hang was looked for, and none was found. Every wait in `store` has a limit, and a clearing queues with the counts and is never refused in their favour.
 In a release build on a busy machine, `--overload` offered 60,000 check-ins a second for ten seconds to servers on two cores, and on one. They went on saving 11,800 and 9,500 a second, and refused the rest.

@@ -94,6 +94,9 @@ async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>
     } else if has_quorum {
         node.contact().note(Instant::now());
     }
+    if reminder.serves_phones && reminder.lacks_receipts {
+        node.contact().note_refusal(Instant::now());
+    }
     node.note_time(time);
     Ok(encode(&ReminderAnswer { has_quorum, time }))
 }

@@ -34,7 +34,7 @@ use crate::{entrance::Entrance, lateness::Timings};
 
 /// Long enough for an election. After it, phones are told to retry, unless a live replica has their batch.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// A replica gives up on a batch sooner than this, however slow its disks.
+/// A replica with slow disks or witnesses may take longer. The group is then told that it is not in service.
 const LONGEST_CALL: Duration = Duration::from_secs(6);
 const REMIND_EVERY: Duration = Duration::from_millis(250);
 const REMINDER_PATIENCE: Duration = Duration::from_secs(1);
@@ -61,7 +61,13 @@ pub struct Dispatcher {
     reminders: JoinSet<()>,
     /// When any replica last answered a reminder with the news that it has a quorum.
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
+    failure: Arc<Failure>,
 }
+
+/// Until when the group is told that its batches get no receipts, unless one does. A failure speaks for as long as it took,
+/// since the next may take as long to show.
+#[derive(Default)]
+struct Failure(Mutex<Option<Instant>>);
 
 struct Replica {
     client: Client,
@@ -72,6 +78,8 @@ struct Replica {
     had_quorum: Mutex<Option<Instant>>,
     /// The witnessed time in its last answer to a reminder.
     time: AtomicU64,
+    /// The group's.
+    failure: Arc<Failure>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,7 +105,7 @@ enum Rank {
 
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
-        let now = Instant::now();
+        let (now, failure) = (Instant::now(), Arc::<Failure>::default());
         let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
         let replica = |address| {
             Arc::new(Replica {
@@ -107,6 +115,7 @@ impl Dispatcher {
                 timings: Mutex::default(),
                 had_quorum: Mutex::default(),
                 time: 0.into(),
+                failure: failure.clone(),
             })
         };
         Self {
@@ -114,6 +123,7 @@ impl Dispatcher {
             turn: AtomicUsize::new(0),
             reminders: JoinSet::new(),
             heard_of_quorum: Arc::default(),
+            failure,
         }
     }
 
@@ -147,12 +157,17 @@ impl Dispatcher {
             let (replica, body) = (replica.clone(), body.clone());
             tokio::spawn(async move { replica.call_until(body, Instant::now() + PATIENCE).await });
         }
-        let deadline = Instant::now() + PATIENCE;
+        let (began, had_quorum) = (Instant::now(), self.reaches_quorum());
+        let deadline = began + PATIENCE;
         while Instant::now() < deadline {
             if let Some(outcomes) = self.round(&body, deadline).await {
                 return Some(outcomes);
             }
             sleep(REFUSAL_PAUSE).await;
+        }
+        // A group that has no quorum, or hears no front, knows that it is not in service.
+        if had_quorum && self.reaches_quorum() {
+            self.failure.note(began.elapsed());
         }
         None
     }
@@ -193,6 +208,21 @@ impl Dispatcher {
     }
 }
 
+impl Failure {
+    fn note(&self, took: Duration) {
+        let mut until = self.0.lock().expect("no holder panics");
+        *until = until.max(Some(Instant::now() + took.min(LONGEST_CALL)));
+    }
+
+    fn end(&self) {
+        *self.0.lock().expect("no holder panics") = None;
+    }
+
+    fn lasts(&self) -> bool {
+        self.0.lock().expect("no holder panics").is_some_and(|until| Instant::now() < until)
+    }
+}
+
 impl Replica {
     /// Each replica has a task of its own for this, so a frozen one delays nothing.
     async fn keep_reminding(
@@ -202,7 +232,7 @@ impl Replica {
     ) {
         let mut complained = false;
         loop {
-            let answer = self.remind(entrance.reminder(), &mut complained).await;
+            let answer = self.remind(entrance.reminder(self.failure.lasts()), &mut complained).await;
             if let Some(answer) = &answer {
                 self.time.store(answer.time, Relaxed);
             }
@@ -253,6 +283,7 @@ impl Replica {
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.
         if committed {
             self.timings().answered(timed, now);
+            self.failure.end();
         }
         self.set(match &outcomes {
             Some(outcomes) if !(follows && is_behind(outcomes)) => {

@@ -59,8 +59,9 @@ impl Entrance {
     }
 
     /// What groups are to be told.
-    pub fn reminder(&self) -> Reminder {
-        Reminder { serves_phones: self.is_open(), offer: *self.offer.lock().expect("no holder panics") }
+    pub fn reminder(&self, lacks_receipts: bool) -> Reminder {
+        let offer = *self.offer.lock().expect("no holder panics");
+        Reminder { serves_phones: self.is_open(), offer, lacks_receipts }
     }
 
     pub fn is_open(&self) -> bool {

@@ -74,6 +74,8 @@ pub struct Reminder {
     pub serves_phones: bool,
     /// The offer that it shows them. A group that has not read that one refuses their uploads, and so is not in service.
     pub offer: Option<Hash>,
+    /// Whether its latest batch for this group got no answer. Reminders need no disk and no large packet, and may pass where batches do not.
+    pub lacks_receipts: bool,
 }
 
 /// A replica's answer to a [`Reminder`]. It does not wait for the disk.

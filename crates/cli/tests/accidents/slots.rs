@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     stage::{PATIENCE, Stage, cut_power, eventually, hours, job, slot},
-    tap::{Link, delaying},
+    tap::{Link, delaying, losing_batches},
 };
 
 /// Twice what a group waits before it closes a slot that is due.
@@ -315,6 +315,39 @@ async fn a_slot_has_its_grace_after_a_long_outage_of_the_ledger() {
     // A slot that was due would have closed by then.
     sleep(OUTAGE).await;
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+}
+
+/// Reminders are answered throughout, as they are when disks are slow, or when a link loses only large packets.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer() {
+    let is_an_outage = Duration::from_secs(10);
+    let stage = Stage::with_outages_after(is_an_outage).await;
+    let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
+    let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
+    stage.divert(&fronts, addresses.map(|it| (it.clone(), losing_batches(it, loses.subscribe()))));
+    // So that they dial again.
+    fronts.iter().for_each(|front| front.restart().unwrap());
+    stage.save_some().await;
+    let (upload, late) = (stage.seal().await, stage.seal().await);
+
+    loses.send_replace(true);
+    let keep_trying = async |after| {
+        sleep(Duration::from_secs(after)).await;
+        loop {
+            assert_eq!(stage.send(&upload).await, None);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let outage = async {
+        sleep(3 * is_an_outage).await;
+        let_three_hours_pass(&stage).await;
+    };
+    tokio::select! { () = outage => {}, _ = join_all([0, 2, 4].map(keep_trying)) => {} }
+
+    // A slot that was due would have closed by then.
+    loses.send_replace(false);
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&late).await, Verdict::Saved);
 }
 
 /// From hour 1. It needs no front.

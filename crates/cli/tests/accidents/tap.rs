@@ -137,3 +137,21 @@ pub fn delaying(address: String, delay: watch::Receiver<Duration>) -> String {
     tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
     ours
 }
+
+/// Stands before the aggregator at `address`, and returns its own. While `loses` says so, batches of uploads get no answer.
+pub fn losing_batches(address: String, loses: watch::Receiver<bool>) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let (ours, client) = (listener.local_addr().unwrap().to_string(), Client::plain());
+    let relay = async move |head: Parts, body: Body| {
+        let body = read_body(body, 1 << 20, PATIENCE).await?;
+        if head.uri.path() == protocol::service::UPLOADS_PATH && *loses.borrow() {
+            std::future::pending::<()>().await;
+        }
+        let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;
+        let answer = answer.map_err(|error| Problem::unavailable("no_answer", error))?;
+        Ok::<_, Problem>((answer.status, answer.headers, answer.body))
+    };
+    tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
+    ours
+}
