@@ -330,6 +330,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N4c: a successor with a later start left a gap](bug-n4c-a-late-successor-left-a-gap.md)
 - [N4e: a front that was behind retired a name, and a job of that name went on](bug-n4e-a-front-that-was-behind-missed-a-job.md)
 - [N4f: a mistyped name was taken for the start of an id](bug-n4f-a-mistyped-name-was-taken-for-an-id.md)
+- [N4g: retiring the middle one of three jobs left a gap](bug-n4g-retiring-a-middle-job-left-a-gap.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
 - [N5b: a stranger could make TallyUploadsLate page](bug-n5b-a-stranger-could-page-for-late-uploads.md)
 - [N5c: a stranger could silence TallyUploadsLate](bug-n5c-copies-could-hide-late-uploads.md)

@@ -10,3 +10,7 @@ No list or export had a line for those days. Found by an independent tester of t
 **Test.** `a_successor_cannot_leave_a_gap_after_a_job_that_renews`, in `commands`, failed without the fix.
 
 **Cost.** A successor can be created only during the term before it. To schedule it earlier, first replace the renewing job with one that does not renew and lasts until then.
+
+## The attempt to break it
+
+An independent tester brought the gap back by retiring a job between the two. That is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).

@@ -52,7 +52,8 @@ pub fn renewing<'a>(catalog: &'a Catalog, retired: &BTreeSet<Hash>) -> Vec<&'a A
     last.into_values().filter(|job| can_renew(job) && !is_retired(job, retired)).collect()
 }
 
-/// The next term of a job that was to be replaced by `successor`, if it is still running and only that has been retired.
+/// The next term of a job that was to be replaced by `successor`, if it is still running and nothing now follows it
+/// at once. A job that is scheduled for later does not count here, though it keeps the term from being admitted.
 pub fn term_to_resume(
     catalog: &Catalog,
     retired: &BTreeSet<Hash>,
@@ -61,7 +62,14 @@ pub fn term_to_resume(
     let (successor, now) = (&catalog.jobs().get(successor)?.job, Slot::at(catalog.position().time()));
     let namesakes =
         catalog.jobs().values().map(|logged| &logged.job).filter(|job| job.name == successor.name);
-    let last = namesakes.filter(|job| !is_retired(job, retired)).max_by_key(|job| job.slots.start)?;
+    let live = namesakes.filter(|job| !is_retired(job, retired));
+    let last = live
+        .clone()
+        .filter(|job| job.slots.start < successor.slots.start)
+        .max_by_key(|job| job.slots.start)?;
+    if live.clone().any(|job| job.slots.start == last.slots.end) {
+        return None;
+    }
     let was_replaced = can_renew(last) && now < last.slots.end && last.slots.end <= successor.slots.start;
     next_term(catalog.trust(), last).filter(|term| was_replaced && catalog.index_of(&term.id()).is_none())
 }

@@ -197,11 +197,11 @@ fn show(JobReport { summary, job, running_cost }: &JobReport) {
             );
         }
     }
-    show_question(job);
+    show_question(job, summary.renews);
     show_noise(job);
 }
 
-fn show_question(job: &Job) {
+fn show_question(job: &Job, renews: bool) {
     say!("name       {}", one_line(&job.name));
     let notes = Notes::of(job);
     for (label, words) in [("owner", &notes.owner), ("about", &notes.description)] {
@@ -210,7 +210,7 @@ fn show_question(job: &Job) {
         }
     }
     say!("collects   {}", period(job.slots));
-    if notes.renews {
+    if renews {
         say!(
             "renews     every {}, with a fresh budget, until it is retired or replaced",
             length(job.slots.len())

@@ -77,7 +77,7 @@ pub struct JobSummary {
     pub owner: String,
     /// What it is for. It may be empty.
     pub description: String,
-    /// Whether the last job of its name will be followed by another term.
+    /// Whether it is a term of a job that will go on renewing itself. One that is retired or replaced will not.
     pub renews: bool,
     /// The term before, if the ledger logged this one as a renewal.
     pub renewal_of: Option<Hash>,

@@ -367,6 +367,46 @@ mod tests {
         assert_eq!(due.unwrap(), 0);
     }
 
+    /// Logs a job in each of three weeks in a row.
+    fn three_in_a_row(shared: &Shared) -> [Hash; 3] {
+        [0, 7, 14].map(|day| hear_of(&shared.mirror, &job(0.5, START.plus(24 * day))))
+    }
+
+    #[tokio::test]
+    async fn a_retirement_cannot_leave_a_gap_after_a_job_that_renews() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(retiring_ledger(), &folder).await;
+        let [_, middle, last] = three_in_a_row(&shared);
+        let caller = Extension(auth::Caller("engineer".into()));
+        let outcome = jobs::retire(State(shared.clone()), caller, Path(middle.to_string())).await;
+        let refusal = outcome.expect_err("it is refused");
+        assert!(refusal.status == 409 && refusal.detail.contains(&last.short()), "{refusal:?}");
+        assert!(shared.groups.directory().retired.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_retirement_that_races_with_a_later_job_says_that_the_renewals_have_ended() {
+        static MIRROR: std::sync::OnceLock<Mirror> = std::sync::OnceLock::new();
+        let race = || _ = hear_of(MIRROR.get().unwrap(), &job(0.5, START.plus(24 * 14)));
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(ledger_with(|| (0, Directory::default()), race), &folder).await;
+        MIRROR.get_or_init(|| shared.mirror.clone());
+        let [_, middle] = [0, 7].map(|day| hear_of(&shared.mirror, &job(0.25, START.plus(24 * day))));
+        let caller = Extension(auth::Caller("engineer".into()));
+        let outcome = jobs::retire(State(shared.clone()), caller, Path(middle.to_string())).await;
+        let problem = outcome.expect_err("it tells of the gap");
+        assert!(problem.status == 409 && problem.detail.contains("is not renewed"), "{problem:?}");
+    }
+
+    #[tokio::test]
+    async fn a_job_that_is_replaced_is_not_said_to_renew() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = front_before(retiring_ledger(), &folder).await;
+        let renews =
+            three_in_a_row(&shared).map(|id| shared.describe(&id.to_string()).unwrap().summary.renews);
+        assert_eq!(renews, [false, false, true]);
+    }
+
     #[tokio::test]
     async fn a_retirement_that_resumes_a_renewal_ends_though_only_one_turn_is_free() {
         let folder = tempfile::tempdir().unwrap();

@@ -60,7 +60,7 @@ pub async fn run(
     print(&Report { only, jobs: &jobs, together: query::together(&all) }, json, |report| {
         match only {
             Some(plan) => {
-                show_question(&all[0]);
+                show_question(&all[0], question::Notes::of(&all[0]).renews);
                 say!("\n{plan}");
             }
             None => say!(

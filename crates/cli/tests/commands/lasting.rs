@@ -194,6 +194,34 @@ async fn a_job_goes_on_renewing_when_only_its_successor_is_retired() {
     assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_successors_of_a_job_that_renews_are_retired_from_the_last_one_back() {
+    let stage = Stage::start(Options::default()).await;
+    let site = &stage.site;
+    for options in ["renew = TRUE", "start = '2030-01-04'", "start = '2030-01-07', renew = TRUE"] {
+        write(
+            &stage,
+            "lasting",
+            &format!("epsilon = 0.1, days = 3, {options}"),
+            "COUNT(*) AS n FROM warnings",
+        );
+        eventually(|| site.run("job create lasting.sql"));
+    }
+    let ids: Vec<_> = persist(async || {
+        let jobs = stage.api.jobs().await?;
+        anyhow::ensure!(jobs.len() == 3, "the front is behind");
+        Ok(jobs.iter().map(|job| job.id).collect())
+    })
+    .await;
+    site.fails(&format!("job retire {}", ids[1]), "nothing would be collected");
+    let shown = site.ok(&format!("job show {}", ids[0]));
+    assert!(!shown.contains("renews"), "{shown}");
+    for id in [ids[2], ids[1]] {
+        site.ok(&format!("job retire {id}"));
+    }
+    assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 1);
+}
+
 /// It would end unrenewed, and come back to life whenever the later job was retired.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_that_renews_cannot_be_put_before_a_later_one_of_its_name() {
