@@ -6,6 +6,6 @@
 
 **Fix.** A charge for other numbers still fails at once. Where there is no charge, it asks the witnesses and reads the log again. It fails the release only if a quorum of them is not ahead, and otherwise gives no verdict.
 
-**Test.** `an_outsider_accounts_for_budgets_and_checks_a_release` in `commands` gained the front that is behind, which failed before the fix, and a release that has no charge at all, which must still fail.
+**Test.** `an_outsider_accounts_for_budgets_and_checks_a_release` in `commands` gained the front that is behind, which failed before the fix, and a release that has no charge at all, which must still fail. The tester's script holds with the fix.
 
 **Cost.** An auditor who names no witnesses gets no verdict, and no longer a failure, for a release that was never charged.

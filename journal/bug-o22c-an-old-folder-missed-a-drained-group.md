@@ -10,3 +10,7 @@ After the topology was mended as the guide said, the next `tally group add` rais
 **Tests.** In `commands`, `a_copy_of_the_folder_misses_a_drained_group_until_that_is_removed` and `a_group_keeps_its_weight_although_the_topology_does_not_name_it`. Both failed before the fix.
 
 **Cost.** `role-tokens switch` now needs the ledger to be in service.
+
+## The attempt to break it
+
+Another independent tester found that this fix had caused [O22e](bug-o22e-a-removed-group-held-up-upgrades.md).

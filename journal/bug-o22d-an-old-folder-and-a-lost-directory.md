@@ -6,6 +6,6 @@
 
 **Fix.** It looks in the directory, and among the log's keys for today and later, of groups that have slots to close.
 
-**Test.** `a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows` in `commands`, which failed before the fix.
+**Test.** `a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows` in `commands`, which failed before the fix. The tester's script holds with the fix.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ A column was added to that one, and two later columns were gone for good.
 
 **Fix.** It is always checked against both.
 
-**Test.** `a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old_copy` in `commands` gained this case, which failed before the fix.
+**Test.** `a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old_copy` in `commands` gained this case, which failed before the fix. The tester's script holds with the fix.
 
 **Cost.** An edit of `public/schema.toml` that was never applied must be undone, or kept in the next schema.

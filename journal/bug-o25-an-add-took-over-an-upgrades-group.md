@@ -6,6 +6,6 @@
 
 **Fix.** A request that gives addresses or a weight carries on only with a group that was made for the very same request. One with neither still takes over an unlisted group, since that is how groups are listed anew after the directory was lost.
 
-**Test.** `a_request_for_a_particular_group_does_not_take_over_an_upgrades` in `commands`, which failed before the fix.
+**Test.** `a_request_for_a_particular_group_does_not_take_over_an_upgrades` in `commands`, which failed before the fix. The tester's script holds with the fix.
 
 **Cost.** None.

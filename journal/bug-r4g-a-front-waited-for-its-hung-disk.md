@@ -11,3 +11,7 @@ The status knew only of writes that had ended.
 **Test.** `a_front_whose_disk_hangs_goes_on_serving_and_revoking_and_the_status_names_it` in `commands`, which failed before the fix. The tester's two scripts hold with it.
 
 **Cost.** The first blob after a disk hangs is ten seconds late. A front whose writes each take longer than that serves releases before it has a spare copy of them, as one with a failing disk always did.
+
+## The attempt to break it
+
+Another independent tester hung a front's disk. A revocation took 0.1 s, releases came, and `tally status` failed. The releases also outlived the loss of the ledger's disks, both during the hang and after it.

@@ -251,7 +251,8 @@ impl Survey {
         self.require_finished(group).await?;
         follow_to_the_end(&self.ledger, &mut self.catalog).await?;
         self.require_finished(group).await?;
-        self.amend(Directory { removed: [group].into(), ..Directory::default() }).await?;
+        let revoked = [removal_of(group)].into();
+        self.amend(Directory { removed: [group].into(), revoked, ..Directory::default() }).await?;
         self.finish_adding(group)?;
         Editing::when_free(&self.deployment).await?.remove_group(group)
     }
@@ -512,6 +513,11 @@ impl Survey {
 /// What the log revokes when `group`'s number is given, so that it is never given again.
 fn taken(group: GroupId) -> Hash {
     Hash::of_parts(&[b"tally group number v1\n", &group.0.to_be_bytes()])
+}
+
+/// What the log revokes when `group` is removed, since the directory can forget that.
+pub(crate) fn removal_of(group: GroupId) -> Hash {
+    Hash::of_parts(&[b"tally removed group v1\n", &group.0.to_be_bytes()])
 }
 
 impl Group {

@@ -19,6 +19,7 @@ use transport::{Bytes, Client, Method, Party, Replicas};
 
 use crate::{
     Deployment, Machine, Operator, Role,
+    change::removal_of,
     extend::{Editing, addresses},
 };
 
@@ -136,7 +137,9 @@ impl Survey {
         });
         let mut listed = self.directory.added.keys().copied().chain(in_use.map(|key| key.group));
         // A first group that the topology lacks has been removed.
-        let is_settled = |id: &GroupId| self.directory.removed.contains(id) || self.first_groups.contains(id);
+        let is_settled = |id: &GroupId| {
+            self.directory.revoked.contains(&removal_of(*id)) || self.first_groups.contains(id)
+        };
         match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {
             Some(id) => bail!(lacks_group(id)),
             None => Ok(()),

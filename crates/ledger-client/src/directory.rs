@@ -29,7 +29,7 @@ pub struct Directory {
     /// Bearer tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
     pub tokens: BTreeMap<Hash, Grant>,
     /// The hashes of tokens that fronts no longer accept, of [powers](crate::Powers) that were taken out, of the
-    /// issuer's settings that were replaced, and of the numbers that groups were given.
+    /// issuer's settings that were replaced, of the numbers that groups were given, and of the groups that were removed.
     pub revoked: BTreeSet<Hash>,
     /// For each node whose [powers](crate::Powers) have changed, all that it has had logged about them.
     pub powers: BTreeMap<String, BTreeSet<Hash>>,

@@ -733,6 +733,21 @@ async fn a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_group_that_was_removed_holds_up_nothing_once_an_earlier_directory_is_back() {
+    let stage = Stage::serving(1);
+    drop(stage.begin("group add"));
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let earlier = persist(async || ledger.amend(&Directory::default()).await).await;
+    stage.site.ok("group drain 1");
+    eventually(|| stage.site.run("group remove 1"));
+    stage.lose_the_directory();
+    persist(async || ledger.give_back(&earlier).await).await;
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
+    stage.survey().await.require_every_group().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
     let stage = Stage::serving(1);
     drop(stage.begin("upgrade new --commit two"));
