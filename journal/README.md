@@ -469,6 +469,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [V4, K9: a leader that could not do its work kept leading](bug-v4-a-leader-that-could-not-work.md)
 - [V4b: a leader of the ledger that alone could not reach a group kept leading](bug-v4b-a-ledger-leader-that-could-not-reach-a-group.md)
 - [V4c: a leader that alone could not reach another group kept leading, and its releases never came](bug-v4c-a-leader-that-could-not-release.md)
+- [V4d: with many large releases due, such a leader still led for minutes](bug-v4d-a-leader-tried-every-large-release-first.md)
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
 - [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)

@@ -36,3 +36,8 @@ On every system, a phone whose stamp is deleted now takes its meter as spent. A 
 A copy of the *present* state that is put back beside its stamp is now believed. It has the present meter, and can lack only the changes that were logged in that file since.
 
 **What is left** is K4c. A stamp that someone else takes out of the folder while it is alive cannot be destroyed. On Android, a hard link to it and a deletion of the folder come to the same as a move.
+
+## The attempt to break it
+
+An independent tester killed the Python SDK, or gave it `EIO`, at each of 14 successive syncs, truncations and removals of a check-in, on ext4, with times of creation and without. In all 56 cases its own folder was believed afterwards, and an older state that was put back answered no job.
+The attempt also showed a cost. This fix changed the folder's format, so a folder that an earlier SDK wrote is taken for a restore, and its uploads are empty for 28 days. No earlier SDK has been shipped.

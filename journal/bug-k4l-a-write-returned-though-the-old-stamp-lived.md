@@ -11,3 +11,7 @@ Also, a failed write removed its own stamp without freeing its space, so a hard 
 `a_stamp_that_someone_else_has_changed_does_not_stop_later_writes` covers a stamp that is read-only, or a link, or has a stray file in it. It was also run by a user without privileges.
 
 **Cost.** If a stamp cannot be removed at all, every write of the state fails until it can, and the phone sends no upload. An old stamp that is a file gets one sync.
+
+## The attempt to break it
+
+An independent tester's attempt on [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md) covered this fix too, and found nothing.

@@ -9,3 +9,7 @@
 **Test.** `issuing::witnesses_that_keep_changing_their_complaints_do_not_fill_the_ledgers_log`, in `commands`, failed without the fix.
 
 **Cost.** The log file can be ten minutes behind the cause of a long stall. `tally status` always has the latest.
+
+## The attempt to break it
+
+An independent tester kept a changing pair of witnesses down for 30 s, and the three ledger replicas logged 14 lines in all. By reading, the gaps start again with each new leader. Witnesses that choose their words were not played.

@@ -10,3 +10,8 @@ Found by an independent tester of the operator's tools.
 **Test.** `machines::a_replacement_that_was_declared_lost_before_it_started_need_not_count_as_lost_for_good`, in `accidents`, failed without the fix.
 
 **Cost.** It takes a command, since the mark is in files that only the operator writes. After it, a backup of that machine's old disk is no better guarded against than after any replacement.
+
+## The attempt to break it
+
+An independent tester brought an aggregator and a ledger replica back on old disks, and cleared their marks as soon as the command allowed, just before a power cut in which another disk was lost. Nothing acknowledged was lost.
+A leader that was paused, declared lost and woken while cut off kept its mark until it had rejoined.

@@ -11,3 +11,7 @@ The table of `tally release get` had the same gap: it named the column's range, 
 **Tests.** `a_true_average_or_sum_is_not_cut_by_the_jobs_bounds` and `a_plan_says_that_the_bounds_on_each_row_cut_an_average` failed without the fix. `a_release_names_the_values_that_an_average_is_cut_to` checks the table's words.
 
 **Cost.** None. A trial's shares are still those of one count, which it names, and of `uploads` if the job selects none. What the bounds do to an average shows in its true column.
+
+## The attempt to break it
+
+An independent tester had `tally job try` run 27 jobs: averages with bounds below, inside and above the values, negative and missing values, sums, quotients and a median. Every true number equalled the tester's own.

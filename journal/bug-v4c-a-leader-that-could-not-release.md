@@ -10,3 +10,8 @@ Found by an independent tester of replication and failover.
 **Test.** `releases::a_leader_that_alone_cannot_reach_another_group_makes_way_for_one_that_can`, in `attacks`, failed without the fix.
 
 **Cost.** While no replica can make some release, as when another group is down, the lead goes round, at gaps that grow to five minutes. Each turn delays commands for a moment.
+
+## The attempt to break it
+
+Under load, an independent tester cut one, and then two, of a group's replicas off from the other group, and also cut the groups apart while leaders were killed, paused and wiped. Every total was right.
+With two replicas cut off, the releases took 144 s. The attempt found [V4d](bug-v4d-a-leader-tried-every-large-release-first.md).

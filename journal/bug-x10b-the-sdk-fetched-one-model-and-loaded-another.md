@@ -10,3 +10,7 @@ It takes an offer that is logged by hand, since the ledger offers only one ([X10
 **Test.** `life::of_two_offered_models_with_one_version_the_phone_lists_only_the_one_that_it_loads`, in `phone`, fetches each listed model's files as the SDK does, and failed without the fix. It does not run the SDK itself.
 
 **Cost.** None.
+
+## The attempt to break it
+
+An independent tester read it, and found no way round it. It was not played on the shipped SDK.

@@ -11,3 +11,7 @@ It does not keep its rows, since they would be as many the next day, and it woul
 **Tests.** In the phone's `timing`, `a_stall_at_any_moment_of_a_check_in_costs_no_warning` and `a_phone_too_slow_to_count_its_warnings_tells_its_owner_so` failed without the fix.
 
 **Cost.** After a stall, counting makes a system call for each row of each job.
+
+## The attempt to break it
+
+An independent tester stopped 40 phones with the Python SDK, and 3 or 1,000 rows, around the moment of counting, once for five seconds or twelve times in a row. Each was saved, and answered as many jobs as one that was not stopped.

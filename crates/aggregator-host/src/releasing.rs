@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use ledger_client::Shelf;
 use protocol::{Entry, Hash, Subject, chip_id};
+use replica::Duty;
 use tokio::{
     sync::{Mutex, Notify},
     time::sleep,
@@ -51,7 +52,8 @@ pub(crate) async fn release(node: &Node) {
     };
     let slow_pass = || async {
         let large = due()?.into_iter().filter(|due| !due.job.is_small());
-        each(large.collect(), |due| draft_large(node, due, &sorting)).await?;
+        let duty = std::sync::Mutex::new(node.replica.duty("make a release"));
+        each(large.collect(), |due| draft_large(node, due, &sorting, &duty)).await?;
         node.lack_of_room.send_replace(None);
         Ok(())
     };
@@ -120,9 +122,16 @@ async fn repeat<F: Future<Output = Result<(), Setback>>>(
 }
 
 /// Only one large job is sorted at a time, to bound memory and disk.
-async fn draft_large(node: &Node, due: Due, sorting: &Mutex<()>) -> Result<(), Setback> {
+///
+/// A pass over many can take minutes even if each only waits for a silent group, so `duty` hears of each failure at once.
+async fn draft_large(
+    node: &Node,
+    due: Due,
+    sorting: &Mutex<()>,
+    duty: &std::sync::Mutex<Duty<'_, State>>,
+) -> Result<(), Setback> {
     let _turn = sorting.lock().await;
-    draft(node, due).await?;
+    draft(node, due).await.inspect_err(|why| duty.lock().expect("no holder panics").failed(why))?;
     node.news.notify_one();
     Ok(())
 }

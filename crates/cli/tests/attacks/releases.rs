@@ -1,6 +1,6 @@
 //! Getting numbers that the budget has not paid for, by way of the ledger and the routes between groups.
 
-use std::{fs, thread};
+use std::{fs, net::TcpListener, thread};
 
 use deployment::{Service, Shape};
 use front::api::{self, ReleaseStanding};
@@ -71,6 +71,30 @@ fn a_leader_that_alone_cannot_reach_another_group_makes_way_for_one_that_can() {
     }
     operator.end_first_hour();
     assert_eq!(uploads(&operator.census().unwrap()), once_each([0, 1]));
+}
+
+/// Each large release in turn waits for every replica of the other group.
+#[test]
+fn a_leader_whose_calls_meet_silence_makes_way_before_it_has_tried_every_large_release() {
+    let more = (0..30).map(|number| jobs::edited(|job| job.name = format!("large-{number}")));
+    let jobs = more.chain([jobs::census()]).collect::<Vec<_>>();
+    let shape = Shape { groups: 2, ..Shape::default() };
+    let operator = Setup { shape, jobs: jobs.clone(), ..Setup::default() }.start();
+    for (number, group) in (0..).zip(&operator.groups) {
+        group.save(&operator.uploads_to(number, [vec![number.into()]]));
+    }
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    for (number, other) in (0..).zip(operator.groups.iter().rev()) {
+        let leader = find("a leader", || wait(operator.cluster.leader(Some(GroupId(number)))));
+        let to = silent.local_addr().unwrap();
+        let cut = other.replicas.iter().map(|it| format!("{} {to}\n", it.address(Service::Partials)));
+        let folder = operator.cluster.deployment().machine(&leader.node().machine);
+        fs::write(folder.path().join(transport::MOVES_FILE), cut.collect::<String>()).unwrap();
+    }
+    operator.end_first_hour();
+    for job in &jobs {
+        assert_eq!(uploads(&operator.release(job, job.slots).unwrap()), once_each([0, 1]));
+    }
 }
 
 #[test]
