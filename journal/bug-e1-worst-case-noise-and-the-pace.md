@@ -1,5 +1,7 @@
 # E1: in a long job, nearly all phones held back on the same day
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A count of phones with `days = 30, releases = '1d, 1w'` read 10,082 for a true 1,010,000 on day 29, although its noise was
 for the worst case.
 

@@ -1,5 +1,7 @@
 # E3: a guest that allows debugging unsealed the keyring
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The genuine build, launched on a group's own chip with debugging allowed, had its quotes refused. But it needed none to load the keyring into memory that its host could read.
 
 **Cause.** The sealing key depended only on the chip, the build and the trust digest.

@@ -1,5 +1,7 @@
 # E4, K16: a slightly larger fleet made an admitted job release nothing
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Admission demands room for exactly 40 million uploads a day. A job on domains could be admitted with room for 40.8 million, and past that
 its release had no rows, was charged, and had its cells erased. A job near the limit on disk had the same cliff, at under twice the fleet.
 

@@ -1,5 +1,7 @@
 # E5: raising the firmware floor rewrote the log's past
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** In a catalog with a key from a chip one step below the floor, a release was ready with one of its two keys. A build with a higher floor would
 have released it short, and would have refused every earlier release as unpatched.
 

@@ -1,5 +1,7 @@
 # E7: an unendorsed build could dictate numbers that carry a genuine quote
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading. The coordinator takes each key's partial aggregate from whichever build holds that key. So an operator who offered a key of his own build
 could have any counts summed, and readers checked only the coordinator's build.
 

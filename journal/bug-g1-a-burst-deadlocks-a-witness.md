@@ -1,5 +1,7 @@
 # G1: a stranger's short burst deadlocked a witness
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** About 100 KB of probes and replayed checkpoints left a witness answering only `/livez` until it was killed. Two such witnesses stopped the ledger.
 
 **Cause.** `/readyz` and `/metrics` waited for the cosigner's lock on tokio's blocking pool, and the holder of that lock needed a thread of the same pool.

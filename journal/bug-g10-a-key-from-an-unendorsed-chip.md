@@ -1,5 +1,7 @@
 # G10: a key that an unendorsed chip quoted first was never offered
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The replica that the ledger asked first had a chip whose endorsements had ended. Phones had no offer for two days, even after another replica had quoted the same keys.
 
 **Cause.** The ledger ignored another quote of the same terms, and the planner logged and looked at only a key's first entry.

@@ -1,5 +1,7 @@
 # G11: a large blob that was stored could never be read
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** 40 MB were stored over 50 Mbit/s, and reading them back timed out. The largest blob was refused as too long on any link.
 
 **Cause.** A read had 5 s whatever the size, and the client's limit on an answer was 8 KiB below the largest blob.

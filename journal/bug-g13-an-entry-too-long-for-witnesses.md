@@ -1,5 +1,7 @@
 # G13: the planner logged an entry so long that every witness refused the log
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After a trial endorser had endorsed 2,000 builds, its renewal passed 64 KiB, and no witness cosigned again.
 
 **Cause.** The planner's entries skipped the check on size, and a renewal listed all that the endorser had ever endorsed.

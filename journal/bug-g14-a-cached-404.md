@@ -1,5 +1,7 @@
 # G14: a 404 for a tile could be cached, and then failed honest audits
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A stranger asked a cache for the next partial tiles early, and audits through that cache failed with `missing`.
 
 **Cause.** A front's refusals had no `Cache-Control`, and caches keep a 404 by default.

@@ -1,5 +1,7 @@
 # G15: the auditor called a hidden offer a failed attempt
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A key was logged before its chip and again after it. Phones accepted the second entry and uploaded, and the audit said only `bad-key` and
 `bad-entry`.
 

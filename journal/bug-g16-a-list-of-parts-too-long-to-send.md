@@ -1,5 +1,7 @@
 # G16: with about 480,000 blobs, an empty ledger replica could never catch up
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading, and then with ten parts whose names take 4 MiB each: the empty replica never got a checkpoint.
 
 **Cause.** A transfer began with one message that listed every part, and no message may exceed 34 MiB.

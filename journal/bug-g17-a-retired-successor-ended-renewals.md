@@ -1,5 +1,7 @@
 # G17: retiring a job's successor ended the job's own renewals
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A successor was scheduled and then retired, and the first job, which nobody had retired, was never renewed.
 
 **Cause.** Only the last job of a name is renewed, even if it is retired.

@@ -1,5 +1,7 @@
 # G2: two fast clocks carried witnessed time ahead without limit
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Two witnesses that gained four minutes a round took witnessed time six hours ahead of the ledger's right clock.
 
 **Cause.** The allowed lead was measured from the later of the ledger's clock and the time last witnessed, so each lead allowed a greater one.

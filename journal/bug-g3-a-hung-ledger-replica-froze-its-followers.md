@@ -1,5 +1,7 @@
 # G3: a ledger replica whose disk hung froze whoever followed it
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The syncs of `ledger-1` hang, and 100 MB are stored. A minute later it and all three aggregators had 19 entries, the other replicas had 22, and `tally status` passed.
 
 **Cause.** A replica served its log for as long as heartbeats arrived, and they need no disk. Its callers move on only after an error.

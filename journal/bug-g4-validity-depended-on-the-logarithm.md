@@ -1,5 +1,7 @@
 # G4: a job's validity depended on the machine's logarithm
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A job was crafted to sit on the edge of the check of its threshold. A ledger replica whose C library rounded the other way judged it differently,
 refused the next command that the others accepted, and never agreed with them again.
 

@@ -1,5 +1,7 @@
 # G5, K21: one endorser could fill the log, and past 1 GiB no front could start
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The log took 31 MB of one endorser's junk in a minute. A follower that was served a correct log of 1.01 GiB said that it did not hash to its
 checkpoint.
 

@@ -1,5 +1,7 @@
 # G6, K19: a restored ledger signed a second checkpoint of the same size
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A round reached one witness, which was then away while the ledger started from a backup. The log's key signed other entries at the same size, and that
 witness refused the log for good. Nobody had lied or forgotten.
 

@@ -1,5 +1,7 @@
 # G7: the audit passed a log with withheld entries if no witness answered
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An auditor who was shown an old checkpoint got `withheld` while the witnesses answered, and a pass once three were out of reach.
 
 **Cause.** A silent witness counted as one that was not ahead, and the operator can silence them.

@@ -1,5 +1,7 @@
 # G8: replacing an endorser made an honest log fail every audit
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After the documented replacement, the first offers of each build failed as `unendorsed`.
 
 **Cause.** The planner offers a build as soon as two have signed, and the audit judged every past offer by today's endorsers.

@@ -1,5 +1,7 @@
 # G9: a later job crowded out a renewal
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Nineteen renewing jobs and one later job were all admitted, and on day 29 the offer held only 19 of the 20.
 
 **Cause.** A second term names the first, so it is about 80 bytes longer, and admission checked only first terms. The planner then left out the newest entry,

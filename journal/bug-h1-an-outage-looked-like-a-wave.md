@@ -1,5 +1,7 @@
 # H1: an outage was released as a wave of scams
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A fleet saw 960 warnings in every hour. With two witnesses paused for four hours, the hour before the outage read
 `warnings_per_hour` 8,320 (7,081 to 9,559). With the fronts down, the hour after it read 4,800. The hours between had no rows, and nothing was marked.
 

@@ -1,5 +1,7 @@
 # H10: a damaged file stopped the SDK, and a missing one reset its protection
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After one flipped bit in the state file's padding, opening threw at every launch. A phone whose checkpoint was missing uploaded
 under a history that it had proven to be a fork, and one whose state was missing spent a job's budget twice in a day.
 

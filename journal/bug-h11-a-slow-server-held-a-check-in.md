@@ -1,5 +1,7 @@
 # H11: a slow server held a check-in without end
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A server that sent one byte every 20 s kept a check-in running, and no row was written to the disk meanwhile.
 
 **Cause.** Both HTTPS clients limited each read, and not the request. Nothing limited a check-in's many requests together.

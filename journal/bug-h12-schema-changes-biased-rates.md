@@ -1,5 +1,7 @@
 # H12: changes that the schema allows made rates and averages wrong
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An old app answered `COUNTIF(kind = 'qr_code') / COUNT(*)`, and could add only to the denominator. After `score` became optional, a running `AVG(score)`
 read 7.000 for a true 9.
 

@@ -1,5 +1,7 @@
 # H13: rows whose group was NULL vanished
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `GROUP BY ROLLUP (IF(confidence >= 900, 'sure', NULL))` gave a grand total of 10,000 for 30,000 rows.
 
 **Cause.** A release has no cohort for NULL, and a phone dropped a row that had no cohort from every subtotal too.

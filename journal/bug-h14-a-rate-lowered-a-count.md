@@ -1,5 +1,7 @@
 # H14: selecting a rate lowered a count beside it
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Adding `reported / COUNT(*)` to a job took its `reported` from 232,497 to 135,816, in a fleet with four warnings on each warned phone.
 
 **Cause.** To save a counter, the selected count was rewritten to look only at the rows that the rate looked at.

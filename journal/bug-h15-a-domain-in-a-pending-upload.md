@@ -1,5 +1,7 @@
 # H15: a domain was still sent after the user had turned domains off
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An upload that named a domain was sealed but never left. The user turned domains off, and the next check-in sent it.
 
 **Cause.** Turning domains off wiped the waiting events, and not the pending upload.

@@ -1,5 +1,7 @@
 # H16: `hours_ago` mixed the phone's clock with witnessed time
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** On a phone whose clock was 8 hours fast, events that were 3, 5 and 7 hours old all had `hours_ago = 0`.
 
 **Cause.** An event is dated by the phone's clock, and its age was taken from the view's witnessed time.

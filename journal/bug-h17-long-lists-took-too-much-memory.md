@@ -1,5 +1,7 @@
 # H17: lists that admission allows took a phone to 530 MB
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With 28 MiB of four-letter names, a phone's process grew from 50 MB to 530 MB, and each launch took 2 s.
 
 **Cause.** Opening the phone made a string and a hash table's entry of every name.

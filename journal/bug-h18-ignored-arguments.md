@@ -1,5 +1,7 @@
 # H18: some arguments in SQL were accepted and ignored
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The bounds and `noise` of `COUNT(*) AS uploads` had no effect, and nor had the second of `AVG`'s two kinds of bounds. A count that served two kinds of
 quotient made a counter with an empty name.
 

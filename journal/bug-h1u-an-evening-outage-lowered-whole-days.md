@@ -13,3 +13,7 @@ The tester's run was repeated on real processes, and each low day was marked as 
 
 **Cost.** There is one more kind of caveat. A fleet whose phones are often switched off before midnight UTC has it on every daily release, and such phones do skip days.
 The log cannot show phones that wait if as many wait at every hour of the day, since uploads are then even. They are among those that do not get through, which every table says that it leaves out.
+
+## The attempt to break it
+
+An independent tester ran 720 phones for a week on real processes, once with the front paused from 21:00 to 03:00, and once with half the phones shut out each evening. Each release that was over 8% low was marked as uneven or had the caveat, in the table, CSV and JSON.

@@ -1,5 +1,7 @@
 # H2: most quotients were biased
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `COUNTIF(action = 'blocked') / COUNTIF(action <> 'none')` read 1.000 (0.973 to 1.028) for a true 0.333.
 
 **Cause.** Only a test divided by `COUNT(*)` counted the same rows on both sides. In any other quotient each side was capped alone, and the larger was cut more.

@@ -1,5 +1,7 @@
 # H20: a full disk or an unreadable file stopped the SDK from opening or uploading
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading, and then in the tests below. A phone that had opted out could not be opened on a disk that took no writes. A history or a
 timetable that could not be read stopped every upload.
 

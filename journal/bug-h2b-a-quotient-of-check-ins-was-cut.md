@@ -11,3 +11,7 @@ Found by an independent tester of the clients.
 One case of [N3b's test](bug-n3b-a-trials-truth-was-cut-by-the-bounds.md) was such a quotient. It now asks for the same number with `AVG`, with the same rows, bounds and truth.
 
 **Cost.** Such SQL no longer compiles, so a quotient of `_seen` columns has the noise of their whole range, 0 to 1,000. A job that was logged from it before goes on as it was, and should be replaced.
+
+## The attempt to break it
+
+An independent tester gave `tally job try` nine quotients of `check_ins`, with aliases, `SAFE_DIVIDE`, `IF` and a bound one short of the range. Five were refused, and the intervals of the other four held the truth.

@@ -1,5 +1,7 @@
 # H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A phone with 11 MiB free downloaded a model of 16 MiB. From then on it had no free space, and its daily work and `opt_out` both failed.
 
 **Cause.** A write that failed left its draft, and drafts of models were removed only after a download had succeeded. An opt-out needed room for a new state file.

@@ -1,5 +1,7 @@
 # H5, K20: an offer, or a slow phone, made the time of an upload show its warnings
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Under an offer with one slow rollup and 100,000 declined jobs, phones with no warnings uploaded after 1.3 s, and phones
 with 1,000 after 1.9 s. The threat model also admitted that any slow phone could overrun a fixed time, and did so only if it had many warnings.
 

@@ -1,5 +1,7 @@
 # H6: a weekly rate's interval was too narrow
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With phones that keep their habits, a 95% interval held the truth 59% of the time in a release of 7 days, and 31% in one of 28.
 
 **Cause.** The term for chance used the most that one upload adds. A release of a week holds seven uploads of each phone.

@@ -1,5 +1,7 @@
 # H8: a new model's warnings were counted under the old model's version
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An app whose schema allows versions 1 to 16 downloaded model 17. Its warnings were then recorded with `model_version` 16.
 
 **Cause.** The SDK took the newest model, whatever its version. The app's description with that version was refused, and the old description stayed in force.

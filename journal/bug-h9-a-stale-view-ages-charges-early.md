@@ -1,5 +1,7 @@
 # H9, K12: a stale view fitted two budgets into 26 days
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An operator showed a phone a view that was 35 hours old, and an honest one 25.6 days later. The two uploads cost epsilon 5.75,
 where P2 allows 4.
 

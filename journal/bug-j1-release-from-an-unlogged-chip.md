@@ -1,5 +1,7 @@
 # J1: a replacement that the ledger could not dial made releases that nobody may read
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A machine was replaced, and the ledger's leader could not reach it. It came to lead, and its releases answered 410 `unattested`.
 When it was replaced again they stayed so for good, with their budgets spent.
 

@@ -1,5 +1,7 @@
 # J2: a phone whose key was gone could upload nothing for up to 25 hours
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After a group's disks were wiped, or an old group was removed, none of ten phones that had sealed an upload to it in a day's last hour uploaded on
 the next day. Each kept sending the old upload.
 

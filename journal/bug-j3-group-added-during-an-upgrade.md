@@ -1,5 +1,7 @@
 # J3: a group that was added while an upgrade waited went on serving the old build
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Three days after an upgrade that succeeded, 16 of 30 uploads went to the old build.
 
 **Cause.** The list of groups to drain was made before the wait.

@@ -1,5 +1,7 @@
 # J4: commands waited for ever for a group that had been drained
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `tally upgrade` and `tally group add` never ended once their new group was drained.
 
 **Cause.** The ledger asks a drained group for no key, and the commands waited only for keys.

@@ -1,5 +1,7 @@
 # J6: junk for a removed group could page the operator
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Fifty pieces of junk for a removed group, sent through a relay, added 100 to `no_quorum`, on which TallyUploadsRefused pages.
 
 **Cause.** A bundle's uploads were marked `Retry` before their route was looked up, and stayed so if there was none. The relay also counted `unknown_offer`, which anyone can cause, among the refusals that page.

@@ -1,5 +1,7 @@
 # K1, T2: any watermark was believed
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One address of group 0 led for five seconds to a machine of group 1. With every disk whole, group 0 reported its open slots lost.
 One request with a front's token did the same.
 

@@ -1,5 +1,7 @@
 # K10: after a few seconds of failed writes, a replica crashed at every start
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A thinly provisioned device was full for five seconds. All three replicas on it then stopped at every start with `Input/output error`, until the file system was mounted again.
 
 **Cause.** A start drops the newest segment from the page cache and reads it again. On ext4, the block whose write failed then gives `EIO`, and that was taken for a disk that does not work.

@@ -1,5 +1,7 @@
 # K11: a token counted in two groups on a day whose lineup was replaced
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After `tally group weigh 0=5 --now`, one token paid for an upload in each of two groups, and the release counted both. The same followed any `--now`, and the retirement of a build.
 
 **Cause.** A token picked its group anew under each lineup. A replaced offer still takes uploads, and groups do not share the tokens that they have seen.

@@ -1,5 +1,7 @@
 # K13: one enclave that ran on with an old time made old disks open expired uploads
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An enclave with no key was left running, and was shown no newer ledger. Three days later, old disks took its time for a fresh one, and opened with an expired key.
 
 **Cause.** Freshness belonged to the process, and passed from peer to peer.

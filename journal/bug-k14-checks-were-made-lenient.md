@@ -1,5 +1,7 @@
 # K14: checks and promises had been made more lenient
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A review of the history found four changes that eased a check or a promise rather than mend the system.
 
 | What had been eased | What it hid | Now |

@@ -1,5 +1,7 @@
 # K15: a sealing key that was proposed two days late held up a follower
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading. A leader that is frozen for two days can still get its proposal of an old sealing key into the log. Its peers erase that key
 at once, and a follower that comes to the entry afterwards waits for it without end.
 

@@ -1,5 +1,7 @@
 # K17: a job that was created in an hour's last minute was short in its first hour
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading. A relay shows the old offer for a minute, so the first phones of the hour were not asked, and `hours_missed` was 0.
 
 **Cause.** A job could start with the very next hour, and only an hour's last offer was examined.

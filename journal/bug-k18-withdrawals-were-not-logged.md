@@ -1,5 +1,7 @@
 # K18: a loss of the ledger's disks undid drains, retirements and revocations
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With every ledger disk lost and no front left that knew the directory, a drained group and a retired build were offered again, and a revoked
 token was accepted.
 

@@ -1,5 +1,7 @@
 # K2: a rollback could go unseen, and the release was short
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A group's disks were restored and its front restarted. Hour 1 was released with 10 of 20 acknowledged uploads. With the ledger cut off, whole hours
 were released empty. The only sign was the mark `unconfirmed`, which every power cut earned too, and the judge had been taught to excuse it.
 

@@ -1,5 +1,7 @@
 # K3, E2: a chip whose endorsements ended a year ago was given today's keys
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A peer with year-old endorsements passed the handshake, was sent the whole keyring, and decrypted an upload of that day.
 
 **Cause.** Aggregators ignored an endorsement's dates, because they have no clock that the host cannot hold back.

@@ -1,5 +1,7 @@
 # K4, E6: installing the app again gave a running job a second budget
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Three installations on one phone gave a job of epsilon 4 a ρ of 0.375, where it allows 0.1995. P2 had been reworded to speak of
 installations, and so hid it.
 

@@ -9,3 +9,7 @@
 **Test.** `no_kill_or_failed_call_makes_a_state_look_restored_or_stops_the_next_write`, in `sdk`, failed without the fix. One of its three systems gives that error.
 
 **Cost.** While a state has such a stamp, a change of the files' owner, mode or label is taken for a restore.
+
+## The attempt to break it
+
+An independent tester read it while attacking [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md), and found nothing. The error of `fallocate` was not played.

@@ -1,5 +1,7 @@
 # K5, R7: a good disk that proved a loss was set aside, and the release was short
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Two of three disks went back while the third machine was off, and the front restarted. The third returned, saw that the group lacked its entries, and set its
 disk aside. Hour 1 was released with 20 of 30 acknowledged uploads.
 

@@ -1,5 +1,7 @@
 # K6, V9, X14: a release was called lost although its group was healthy
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The ledger lost its disks while the fronts were down. A release that no front had copied answered 410 `lost`. Another was served, then called lost by a front
 that lacked it, and then served again when the first front returned.
 

@@ -1,5 +1,7 @@
 # K7: one start with clocks a year ahead stopped a deployment for a year, and one early view a phone
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After a start with every clock a year ahead, and another with them right, witnessed time was 364 days ahead. A phone that had refused a view
 as too early refused the true ledger a month later.
 

@@ -1,5 +1,7 @@
 # K8, V7, X13: the issuer forgot whom it had served
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After the issuer's disk was emptied, or after one failed sync and a reboot, an account got a second token, and its uploads counted twice. Both judges excused it.
 
 **Cause.** The register was one file on one machine, and a missing or short file could not be told from a whole one.

@@ -1,5 +1,7 @@
 # M2: a machine that was declared lost came back on its old disk, and counted
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** C has been removed, and B is declared lost, so A and C go on. B then returns with its disk just as A loses its own, and A and B start without C. Acknowledged entries were gone, and no loss was reported.
 
 **Cause.** B's disk knows only that C was removed, and A forgot the declaration with its data. No disk that answers can tell this from a restart after C's death.

@@ -1,5 +1,7 @@
 # M4: five machines reported a loss with only two bad disks
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** E is declared lost and replaced, and the replacement reaches only the leader. With one more disk empty and the leader lost, the others reported a loss, although two disks held everything. A random walk found it.
 
 **Cause.** Only a call from E withdrew the declaration, so the others still counted its disk as gone.

@@ -1,5 +1,7 @@
 # N1: the measured share of answers held back was wrong in both directions
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** In a wave, a filtered job held back 31% of its answers, and was told 0.0% ± 4.5. After a wave, one that held back nothing was told 41.9% ± 2.1.
 
 **Cause.** The estimate took a job's uploads for each warned phone to be constant. Under a filter, or with several cohorts for each phone, they follow the number of warnings.

@@ -1,5 +1,7 @@
 # N10: the demo's estimates for each hour missed their intervals
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One daily release of the demo, grouped by `hours_ago`, gave the whole fleet 1,372 ± 138 warnings an hour at age 1, and 3,076 ± 289 at age 24.
 
 **Cause.** The estimate assumes the SDK's schedule. The demo's phones recorded the 24 hours before each check-in, and more of them checked in by day than by night.

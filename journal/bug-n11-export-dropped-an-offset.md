@@ -1,5 +1,7 @@
 # N11: an export's `--from` dropped a time's offset
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `--from 2027-01-10T06:00+06:00` began at 06:00 UTC, and a time that ended in `Z` was refused.
 
 **Cause.** The time was parsed as one without a zone, which ignores an offset.

@@ -1,5 +1,7 @@
 # N12: a short last week was charted among whole ones
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** In a job whose days were no multiple of a week, "every 7 days" fell from 226,373 to 33,866 at the end of each term.
 
 **Cause.** A term's last release is cut short, and only its dates showed that.

@@ -1,5 +1,7 @@
 # N15: the audit's worst case left out coming renewals
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** For one renewing job the audit said 1.82, where `tally job plan` said 2.62.
 
 **Cause.** It added up only the terms that were logged, and a term is logged a day ahead.

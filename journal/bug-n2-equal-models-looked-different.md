@@ -1,5 +1,7 @@
 # N2: the console showed equal models as different
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Two models with the same rate in every cohort were shown as 68.1% and 57.0%, with a difference in bold.
 
 **Cause.** Each model's rate pooled whichever of its cohorts were released, and a new model has fewer. Only counts were marked for that.

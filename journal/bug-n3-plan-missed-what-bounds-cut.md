@@ -1,5 +1,7 @@
 # N3: the plan said that bounds cut nothing when they cut a third
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** For a count bounded at 1 beside `SUM(score)`, the plan said that 0% was uncounted, and a trial lost 33%.
 
 **Cause.** A formula took the largest cap of all the counters, and read it as a number of rows. It also took a phone's own columns to be drawn afresh for each row, and passed over `check_ins`.

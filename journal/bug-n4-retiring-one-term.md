@@ -1,5 +1,7 @@
 # N4: `tally job retire ID` said that a renewing job was retired, and it went on
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Once a third term was logged, retiring the id that `tally job create` had printed stopped nothing.
 
 **Cause.** An id named one term, and a retirement reached only the term after it.

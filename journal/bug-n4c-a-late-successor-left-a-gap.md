@@ -14,3 +14,5 @@ No list or export had a line for those days. Found by an independent tester of t
 ## The attempt to break it
 
 An independent tester brought the gap back by retiring a job between the two. That is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).
+
+An independent tester's successors that began a day or four weeks late were refused. But retiring the middle one of three jobs left a gap, which is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).

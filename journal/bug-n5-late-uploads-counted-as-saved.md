@@ -1,5 +1,7 @@
 # N5: uploads that came too late counted as saved in the alerts
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Twenty uploads were told `closed`, and the count of saved ones that the alerts and `tally status` read rose by 20.
 
 **Cause.** The front counted the verdicts `saved` and `closed` under one outcome. No alert looked at `refused`, `unknown_offer` or `invalid`.

@@ -1,5 +1,7 @@
 # N6: a company's certificate that named any IP address stopped uploads
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A renewal added a load balancer's address to the company's certificate. The relay and the `tally` command were then shown it, and refused it.
 
 **Cause.** A client that dials an address sends no name, and the server took the first certificate that named any address to be for it.

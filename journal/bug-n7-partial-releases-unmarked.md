@@ -1,5 +1,7 @@
 # N7: the console did not say which releases were partial
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A day that lacked 16 of its 24 hours was drawn and written as a whole one. A day that lacked all 24 was explained as "Too few phones to release".
 
 **Cause.** `hours_missed` was only counted, for one line of the legend.

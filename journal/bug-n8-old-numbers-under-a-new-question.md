@@ -1,5 +1,7 @@
 # N8: the console showed an old job's numbers under a new job's question
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A job that counted all warnings was followed by one with a `WHERE`. One unbroken line, under the new question, fell from 36,123 to 7,091.
 
 **Cause.** The console compared only the names of two jobs' columns. An export did not say which job a row was from.

@@ -1,5 +1,7 @@
 # N9: the example script added subtotals to cohorts
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `examples/load_releases.py` printed 66,703 for a model whose subtotal was 33,932.
 
 **Cause.** In an export, only an empty cell told a subtotal from a cohort, and the script did not look.

@@ -1,5 +1,7 @@
 # O1, M3: the old process of a replaced machine still spoke for it
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A machine freezes, is replaced at a new address, and wakes. With one replica briefly out of touch and the two others restarting, saved uploads were lost although no disk was.
 With the shortcut of [R1](bug-r1-a-moving-cut-and-one-lost-disk.md) gone, it took one empty disk as well.
 

@@ -1,5 +1,7 @@
 # O10: while an endorser was being replaced, an upgrade drained the old groups too soon
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The ledger demanded three endorsements, and the upgrade ended after two. Two days later there was no offer.
 
 **Cause.** The command judged readiness by `public/endorsers.toml`, whose quorum stays at two.

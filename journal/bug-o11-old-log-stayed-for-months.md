@@ -1,5 +1,7 @@
 # O11: a small deployment kept uploads and their keys for months
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The keyring grew from 4,560 bytes on day 10 to 6,090 on day 40, and the log's first segment was still there after 150 days.
 
 **Cause.** Log was purged only by size or by count. It holds each upload's sealed record, and a sealing key stays for as long as the log that it sealed.

@@ -1,5 +1,7 @@
 # O12: two changes of the gateway's key in two days failed every later audit
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Five days on, the audit still said that one day had been given 3 gateway keys.
 
 **Cause.** The audit allows two keys a day, and nothing kept the ledger from offering a third.

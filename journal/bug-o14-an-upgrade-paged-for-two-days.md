@@ -1,5 +1,7 @@
 # O14: an ordinary upgrade paged for two days
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After `tally upgrade` with tokens, `tally_offer_whole` was 0 until the day after tomorrow.
 
 **Cause.** A group that was ready, and waited for a day that was not settled yet, counted as missing.

@@ -1,5 +1,7 @@
 # O15: a live node with a full disk was taken for a lost one
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `tally machine replace` moved a running node's data away, failed on the full disk, and left `aggregator.toml` empty.
 
 **Cause.** Any error counted as silence, even the node's own refusal. The configuration was moved away before its successor was written.

@@ -1,5 +1,7 @@
 # O16: a ledger that had lost its directory could not be told that a first group was removed
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `tally group drain 0` said "there is no group 0", and the ledger went on waiting for that group.
 
 **Cause.** The ledger's configuration still names the group, and the commands knew only the topology, which does not.

@@ -1,5 +1,7 @@
 # O17: `tally upgrade` ignored `TALLY_TOKEN`
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** It failed with 401 once the first publisher's token had been revoked.
 
 **Cause.** It always read `admin/publisher.token`.

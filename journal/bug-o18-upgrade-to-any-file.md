@@ -1,5 +1,7 @@
 # O18: `tally upgrade` logged any file, and waited without end
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A line of text was logged as a build. The right file then made two new groups for each old one.
 
 **Cause.** Nothing looked at the file, and the groups of the failed upgrade counted as old groups that need successors.

@@ -1,5 +1,7 @@
 # O19: a front with an empty, full disk did not start
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** It stopped with "No space left on device", although the manual says that it needs nothing from its disk to serve phones.
 
 **Cause.** It had to write the name of its deployment into its folder before it served anyone.

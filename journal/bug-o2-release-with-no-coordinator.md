@@ -1,5 +1,7 @@
 # O2: replacing an endorser after an upgrade left a release with no coordinator
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A weekly release spanned an upgrade, and the ledger's quorum of endorsers was raised before the week ended. The release answered 409
 for good, with 35 saved uploads in it, and the old group never finished draining.
 

@@ -1,5 +1,7 @@
 # O20: `tally status` passed while a witness or the only front could not write
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With one witness unable to write there was none to spare, and with the front unable to, new releases had no copy. The status passed.
 
 **Cause.** Both only logged the failure.

@@ -9,3 +9,7 @@
 **Test.** The last part of `a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role` in `commands`, which failed before the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+An independent tester removed a group that shared a machine with a witness, and rotated the roles' tokens. Every update worked, and two other machines' folders were still refused.

@@ -1,5 +1,7 @@
 # O3: phones went on sending to a retired build
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After `tally upgrade` and `tally build retire`, every upload still went to the retired build 28 hours later, and `tally status` passed.
 
 **Cause.** With tokens, today and tomorrow keep the groups of their first offers. The command replaced those lineups in a second step, and only if the build had a group

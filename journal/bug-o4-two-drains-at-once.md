@@ -1,5 +1,7 @@
 # O4: two drains at once drained every group, for good
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `tally group drain 0 & tally group drain 1` both succeeded. `tally status` passed until uploads stopped two days later, and neither
 `group add` nor `upgrade` could make a group.
 

@@ -1,5 +1,7 @@
 # O5: a running chip's endorsements lapsed unseen
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `tally status` was clean, and then one replica's release was refused as unattested, and its key left phones with no offer for a day.
 
 **Cause.** Only the chip that had quoted the newest offer's key was watched, but any replica may quote.

@@ -1,5 +1,7 @@
 # O6: installing a new aggregator stopped the deployment at its next start
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After `make release` and an upgrade, the next `tally up` ended with "is sealed to build", and took every role with it.
 
 **Cause.** The first groups ran the installed binary and had no copy of it. Their data can be read by no other build.

@@ -1,5 +1,7 @@
 # O7: rotating the roles' tokens undid a machine's settings
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An operator replaced a leaked seed in the issuer's `issuer.toml`, and later rotated the roles' tokens as the command told him to.
 The leaked seed was first again, and the new one was gone.
 

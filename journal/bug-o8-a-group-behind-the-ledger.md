@@ -1,5 +1,7 @@
 # O8: `tally status` passed while a group refused all its uploads
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One group was cut off from the ledger, and a job was published. It refused 13 of 30 uploads, and `tally status` exited with 0.
 
 **Cause.** A group that lagged was looked for only once a release was overdue, and no alert paged for it.

@@ -1,5 +1,7 @@
 # O9: an interrupted `tally group add` made a second group
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The command was stopped while it waited for machines. Given again, it made another group and waited for that.
 
 **Cause.** It carried on only with a group that was not in the directory, and a group is put there before the wait.

@@ -1,5 +1,7 @@
 # Q1: a group whose disks were sized by its weight filled them with a sort, again and again
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A group with a tenth of the weight coordinated a large release. Its sort filled the disk 27 times in 150 s, which could end the leader, and no log said why.
 
 **Cause.** The manual said that a group's disk follows its weight, but a coordinator sorts every group's cells. And the host wrote tiles without looking for room.

@@ -1,5 +1,7 @@
 # Q2: a flipped bit waited unseen, and replacing another machine then lost the day
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One bit flipped in an old chunk on the leader. Eighteen hours later a follower got an empty disk. Sending it that chunk ended the leader, which set
 its whole folder aside. With two disks empty, the day's release of 400,000 saved uploads was lost.
 

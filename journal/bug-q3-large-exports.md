@@ -1,5 +1,7 @@
 # Q3: a few exports of one large release ended a front
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Twelve exports of a release of 2.7 million rows ended a front that had 8 GiB. A release of 306 kB with one long label took it to 3.2 GB.
 
 **Cause.** Each labelled row has its own copy of every name, and a single release was exempt from the export's limit. Exports that waited for the processor all held their tables.

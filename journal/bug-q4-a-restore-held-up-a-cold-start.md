@@ -1,5 +1,7 @@
 # Q4: a replica that was restoring held up a cold start for two restores
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One replica restores a large checkpoint, and another restarts. The group gave no receipt for 114 s, and with 3.6 GB of real chunks for 153 s. Nothing was lost.
 
 **Cause.** A cold start needs every member's promise. A promise found the checkpoint ahead of the state, began a second restore, and waited for it.

@@ -1,5 +1,7 @@
 # Q5: many large jobs took over a gigabyte that admission did not count
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Seventy large jobs were charged 9 MB together. A million uploads took a host to 611 MB, and its enclave to 775.
 
 **Cause.** Each open window keeps up to 4 MiB of cells that are not a chunk yet, which was not charged. All of a key's went into one part of every snapshot, and that part was copied several times.

@@ -1,5 +1,7 @@
 # R1, V1, M1: one lost disk lost acknowledged uploads, after a cut had moved
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** C is cut off and removed. The cut moves to B, and A and C go on in a new generation. Later A loses its disk, and A and B start before C.
 They report no loss, and C sets the only good copy aside. A release was served without 253 of 900 saved uploads. The ledger lost entries in the same way.
 

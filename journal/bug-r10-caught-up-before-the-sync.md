@@ -1,5 +1,7 @@
 # R10: a refilled replica said that it served before its disk had the entries
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** In one simulated run, a refilled replica was killed just after it was ready, and another disk was then lost. The group reported a loss, although the third disk had everything.
 
 **Cause.** Raft applies what others have committed without waiting for the local disk, and a replica counted as caught up once it had applied its own admission.

@@ -1,5 +1,7 @@
 # R11: a crash left a copy of the keyring for good
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading. A crash while the keyring was saved left an `.unfinished-` file, whose upload keys were never erased.
 
 **Cause.** Only `DataFolder` deleted such files, and aggregators do not use it.

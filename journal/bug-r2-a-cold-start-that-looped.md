@@ -1,5 +1,7 @@
 # R2, O13: a cold start looped, and the group then gave up whole slots
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One machine answers calls but cannot dial. After a power cut the two others served nothing, and went through 513 generations in twenty minutes. When the fault healed, saved uploads were reported lost.
 
 **Cause.** The last machine won among equal logs. It appended a generation's first entries and could not be elected, so its log was now the most advanced, and it won every later attempt.

@@ -1,5 +1,7 @@
 # R3: a replacement that waited for its endorsers got a vote, and a rolling restart stopped the group
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With one machine unendorsed, the two others restarted in turn. After the second restart nothing was saved, and the leader said that all was well.
 
 **Cause.** The first restart took a cold start, which gave the replacement a vote. It answered heartbeats and took no entry. So it kept in office a leader that could commit nothing, not even the admission of the restarted machine,

@@ -1,5 +1,7 @@
 # R4, V2: one replica whose disk hung stopped its group
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** One machine's syncs never return. As leader it stopped releases at midnight, in the keyring's write. As follower it stayed ready, and one restart of another stopped uploads.
 Once removed, it was still invited to every cold start, and none finished. In the ledger it served its old checkpoint for ever to whoever followed it. `tally status` passed, or blamed others.
 

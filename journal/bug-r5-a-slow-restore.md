@@ -1,5 +1,7 @@
 # R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With a restore of 5 s under load, a refilled replica was still a learner after a minute. If another replica restarted meanwhile, the group saved nothing for twice the time of a restore.
 
 **Cause.** Raft answers nothing while it installs a checkpoint. So the leader gave the learner up, purged the entries that followed the checkpoint, and had to send another. A promise began the restore afresh, and waited for it.

@@ -1,5 +1,7 @@
 # R6: each cold start put off the watermark
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After 32 minutes with a cold start every eight, a rollback was released with 10 of 90 saved uploads.
 
 **Cause.** A generation's first watermark is only a nonce, yet it started the ten minutes until the next one again.

@@ -1,5 +1,7 @@
 # R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** In the simulator's seed 7918, at the time, a wiped group started afresh on a clock that was behind its old history's last cold start. One disk from that history later won a cold start, and the two good ones were set aside.
 
 **Cause.** Generations are ordered by the coordinator's clock, and the most advanced log always won.

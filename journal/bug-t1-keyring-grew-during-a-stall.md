@@ -1,5 +1,7 @@
 # T1: after a long stall the keyring was too large to pass on
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A group could not commit tomorrow's key for four hours. Its leader's keyring went from 3 kB to 9 MB, more than a peer takes, and the group stayed down for good.
 
 **Cause.** Every request for a key that was not committed drew a new one, and the ledger asks every two seconds.

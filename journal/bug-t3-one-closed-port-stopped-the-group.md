@@ -1,5 +1,7 @@
 # T3: one closed port on the leader stopped the whole group at midnight
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The leader's third port could not be reached. At midnight the group gave no more receipts, though two replicas were well.
 
 **Cause.** The leader appended the new sealing key's entry while it alone held the key. Followers could not fetch it, so they refused that entry and all after it.

@@ -1,5 +1,7 @@
 # T4: a group that waited for its chips' endorsers filled its leader's disk
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With real endorsers who had not signed yet, and no upload, the leader's folder grew by 7.7 GB a day.
 
 **Cause.** The first sealing key's entry could not be committed, and every command that was proposed again piled up behind it.

@@ -1,5 +1,7 @@
 # T5, R9: the simulator did not always repeat
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** About one simulated deployment in 60 gave different fingerprints for one seed: seed 9999 gave three in eight plays.
 With random addresses turned off it gave one. `make test` plays some seeds twice, so it could fail at random.
 

@@ -1,5 +1,7 @@
 # U1: an endorser built and signed another commit than the one that it reviewed
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The owner of the repository named its default branch after the reviewed commit's whole hash, or a tag after the first digits, and pointed that at
 a commit of his own. `tally endorse build` built his, printed the reviewed hash, and logged an endorsement.
 

@@ -1,5 +1,7 @@
 # U10: a withdrawn build could forge past releases for ever
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** By reading. `tally release get` has no copy of the log, and takes the quote of any build or chip that was endorsed on or after a release's first day. A reader had no way to stop believing one.
 
 **Cause.** Endorsements must go on vouching for the releases of their days, so their expiry cannot revoke anything here.

@@ -1,5 +1,7 @@
 # U11: a stalling issuer chose the moment of an account's upload
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** It was found by reading. In an app with its own timers, a check-in waited for the lock that a fetch of tokens held, and went ahead the moment that the issuer answered.
 
 **Cause.** A phone has one session at a time, and a check-in waited for any other.

@@ -1,5 +1,7 @@
 # U3: the issuer's next key tied uploads to accounts
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The operator named the next run's key in one offer alone. The one upload that named that offer was then matched with the one account that asked for that run's token. The audit found nothing.
 
 **Cause.** An offer may name fewer keys than it has runs, and a phone asks only for runs whose keys it has read. Nothing stopped a key from being named and then dropped.

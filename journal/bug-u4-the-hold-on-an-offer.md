@@ -1,5 +1,7 @@
 # U4: a front could cut short the relay's hold on an offer
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A front kept the relay a minute behind, and then passed on two checkpoints in a row. The first offer was shown for 50 ms, so its uploads named a handful of phones.
 
 **Cause.** The hold also ended when witnessed time had moved on by a minute, and the front decides when the relay hears of that. It could also end the offer by falling silent, or by passing on a time beyond its slots.

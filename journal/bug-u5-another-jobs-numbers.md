@@ -1,5 +1,7 @@
 # U5: another job's numbers passed for those of the job that was asked for
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The true count was 1. The operator logged a job named with the first job's id, in which each warning counts as 54,321, and `tally
 release get ID` printed that. A job with the same name passed too, and the console showed its numbers under the first job's question.
 

@@ -1,5 +1,7 @@
 # U6: one lying witness kept an auditor on an old log for ever
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Thirty days on, an auditor was shown an old tree, took it to be 0 s old, and found nothing.
 
 **Cause.** The audit judged a checkpoint's age by witnessed time, which is the median of its cosignatures. A liar and one honest witness that is told of no

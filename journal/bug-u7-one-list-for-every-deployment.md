@@ -1,5 +1,7 @@
 # U7: what an endorser vouched for in one deployment was signed for every other
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After `tally endorse chip` for a staging deployment, `tally endorse renew` for production endorsed the staging chip there.
 
 **Cause.** An endorser's folder had one list, which named no deployment.

@@ -1,5 +1,7 @@
 # U8, X17: a front's errors and jobs' names could redraw the terminal
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A refusal wiped its own "error:" and drew an invented table. `tally job list` printed a name's escape codes, and a label such as
 `=1+1` went into CSV as it was.
 

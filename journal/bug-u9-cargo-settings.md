@@ -1,5 +1,7 @@
 # U9: cargo's settings could swap a library under an endorser's build
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A `.cargo/config.toml` with `paths` replaces a library even under `--locked`, and changes none of the files that endorsers were told to read.
 Cargo also obeys one in any folder above the build, and the build ran in the shared temporary folder.
 

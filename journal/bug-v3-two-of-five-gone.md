@@ -1,5 +1,7 @@
 # V3: with two of five replicas gone, every restart stopped the group
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After any survivor restarted, the group waited for one of the dead machines until `tally machine lost`, and did so again at the next restart.
 
 **Cause.** A quorum must stay a majority of five, so four voters must stay, and the second dead machine remained a member for good. Every cold start awaited it.

@@ -1,5 +1,7 @@
 # V4, K9: a leader that could not do its work kept leading
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A leader that accepted no connection stopped uploads for as long as that lasted. One that alone could not reach the ledger stopped releases, and a ledger's leader that alone could not reach the witnesses stopped time.
 
 **Cause.** A leader gave way only when it lost its quorum, and its heartbeats go out on its own connections.

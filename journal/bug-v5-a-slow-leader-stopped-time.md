@@ -1,5 +1,7 @@
 # V5: one slow clock on the ledger's leader stopped witnessed time
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After the witnesses had been down for over 20 minutes, time stood still for good, and `tally status` blamed the six right clocks.
 
 **Cause.** The leader held the witnesses against its own clock alone. The status held clocks against witnessed time, which had stopped.

@@ -1,5 +1,7 @@
 # V6: a slot's grace ran while its group refused every upload
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A group was cut off from the ledger for three hours, and a new job changed the offer. The group told those phones to retry. Two seconds after it
 had caught up, it closed their slots, and all 20 phones lost their day.
 

@@ -15,3 +15,7 @@ A leader that waits for the witnesses now notes that itself, and takes no commit
 
 **Cost.** Releases can come later after a run of short breaks. A leader that no front reaches, and that sees a commit less often than every two seconds, is now out of service, where once a minute used to do. Its slots then close after 24 hours at the latest.
 Short breaks with as much service between them still count as grace, by design: a phone that retries gets through.
+
+## The attempt to break it
+
+With the real minute as an outage, an independent tester cut the fronts off for 20 s of every 23. The outage was logged, and all 20 waiting phones were saved. But service that is only too slow was missed, which is [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).

@@ -10,3 +10,7 @@ Found by reading the code, in a review of the fix of [V6c](bug-v6c-a-stall-ended
 **Test.** `slots::a_slot_keeps_its_grace_although_its_group_restarts_in_the_middle_of_an_outage`, in `accidents`, failed without the fix.
 
 **Cost.** A new command, about once a second during the first minute of a break and the minute after it, and never in a healthy group. A group's snapshot grows by eight bytes, so its format has changed.
+
+## The attempt to break it
+
+An independent tester cut the fronts off, and restarted the whole group every 15 s, and in another run only its leader. Both times the outage was logged, and all 20 waiting phones were saved.

@@ -10,3 +10,7 @@ Found by reading the code, in a search for the kin of [V6d](bug-v6d-short-breaks
 **Test.** `slots::a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_receipt`, in `accidents`, failed without the fix.
 
 **Cost.** While witnesses take between two and four seconds, some receipts are given, and slots still wait, for 24 hours at most.
+
+## The attempt to break it
+
+An independent tester had all four witnesses answer 3 s late. The outage was logged, and all 20 waiting phones were saved afterwards. Slow disks were not covered, which is [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).

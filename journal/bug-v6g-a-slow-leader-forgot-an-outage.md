@@ -10,3 +10,7 @@ Found by an independent tester of replication and failover.
 **Test.** `slots::a_slot_keeps_its_grace_although_the_leader_after_an_outage_is_slow_to_begin`, in `accidents`, failed without the fix. No test tells the earlier look from the one after the ledger's answer.
 
 **Cost.** A replica that saw an outage as a follower reports it again when it first leads. That logs a watermark, and the few minutes since the last checkpoint do not count as grace.
+
+## The attempt to break it
+
+An independent tester played the first script again, and also hung the syncs of both followers for two minutes. All 20 waiting phones were saved each time.

@@ -1,5 +1,7 @@
 # V8: after a power cut from which one replica never returns, the group waits for an operator
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Two of three replicas came back, and nothing was saved until `tally machine lost`. The README said only that one may fail.
 
 **Cause.** The wait is right. An upload may have been acknowledged by the absent machine and one other, and that other's disk may since have been put back from a copy, which nothing on it can show.

@@ -1,5 +1,7 @@
 # X1, H3: a reader's 1.4 kB of SQL ended a front
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Nine nested `CASE x WHEN` of ten arms, sent to `/api/sql/plan` with a reader's token, ran a front out of memory.
 
 **Cause.** `CASE x WHEN` compiles `x` again for each arm, and a quotient compiles again each count that it names. The limits on the text bound neither, and the

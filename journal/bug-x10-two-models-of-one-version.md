@@ -1,5 +1,7 @@
 # X10: two models could be logged under one version
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Two publications of version 1 at the same moment both got 200.
 
 **Cause.** A front checked the version against its own copy of the log, and then appended with no condition.

@@ -1,5 +1,7 @@
 # X11, G12: creating a retired job or model again succeeded, and did nothing
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After `tally job retire`, `tally job create` exited with 0, and the only job was the retired one. A retired model was published again with no
 hint.
 

@@ -1,5 +1,7 @@
 # X12: one job's notes stopped the engineers' API
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A job sent as JSON had a percentile of 15,000 buckets. Two scrapes of `/api/metrics` then held both of a front's turns on the processor, and other requests waited.
 
 **Cause.** Only the length of a job's notes was checked. A percentile costs the square of its buckets for each row.

@@ -1,5 +1,7 @@
 # X15: eight requests from strangers blocked all sign-ins
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** It was found by reading. Whoever kept eight requests to `/api/sign-in/token` in progress had everyone else refused.
 
 **Cause.** A request that found no free turn to call the provider was refused at once.

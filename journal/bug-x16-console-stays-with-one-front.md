@@ -1,5 +1,7 @@
 # X16: `tally console` did not try the next front
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With the first front answering 503 and the second well, the page said that it could not be loaded.
 
 **Cause.** The local console moved on only when a front gave no answer at all, and began with the first again at every request.

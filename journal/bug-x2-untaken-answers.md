@@ -1,5 +1,7 @@
 # X2: a stranger could use up a relay's or a front's memory
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A thousand HTTP/2 connections that took no answers grew a relay by 727 MB and a front by 2,336 MB. Sixty requests for blobs over HTTP/1.1 grew a front by 2,711 MB.
 
 **Cause.** Short answers were not counted, each connection had an allowance of its own, and over HTTP/1.1 nothing was counted. Unfinished bodies and compressed headers were bounded only for each request.

@@ -1,5 +1,7 @@
 # X3, U2: a lying front showed invented numbers through `tally console`
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A front listed a job named `..`. The results page then showed `666,666 ± 65` under a real job's name, although no release existed.
 
 **Cause.** The local console verified four routes and passed every other path on. A browser turns `/api/jobs/../releases` into `/api/releases`, which is none of the four.

@@ -1,5 +1,7 @@
 # X4: listing a job's releases froze the front for phones
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** While a long list of releases was worked out, a view at the front waited 10.8 s, and the relay refused 55 of 104 views.
 
 **Cause.** The list was made under the mirror's read lock. The follower asked for the write lock twice a second, and every new reader then waited behind it.

@@ -1,5 +1,7 @@
 # X5, H7: a front that was cut off from the ledger made phones destroy their warnings
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A front lost the ledger while its groups kept it. Three hours later a phone checked in, directly or through the relay, and was told `closed`. It had deleted its warnings.
 
 **Cause.** The front served its last view for up to 36 hours, stayed ready, and told the groups that they were in service. The relay took the unchanged checkpoint as a sign of life.

@@ -1,5 +1,7 @@
 # X6: one front that did not answer stopped a relay's views
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With one of two fronts frozen behind a proxy that answered pings, the relay refused 56 of 80 views.
 
 **Cause.** The relay asked the fronts for the log one after another, and waited 30 s for each. It refuses views after 5 s with no news.

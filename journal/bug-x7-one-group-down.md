@@ -1,5 +1,7 @@
 # X7: while one group was down, the other groups' phones were refused too
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** With 3,500 retries waiting for a dead group, a front refused 34 of 40 views, although its other group was healthy.
 
 **Cause.** A front left idle groups out when it asked whether every group was backed up. Refusing views then kept the healthy group idle. The relay's single backlog had the same fault.

@@ -1,5 +1,7 @@
 # X8: a stranger made an outage of the relay count as service
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** While the only relay was down for three hours, a stranger polled `/log/relay-checkpoint`. A sealed upload was then told `closed`, where without him it was saved.
 
 **Cause.** A front took any such poll for its relay. A group also took any committed batch as a sign of service, and a stranger can upload to a front directly.

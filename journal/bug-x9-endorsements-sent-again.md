@@ -1,5 +1,7 @@
 # X9: strangers could flood the ledger with a logged endorsement
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** Strangers sent 1.5 MB of one public endorsement to a front, which opened 6,998 connections at the ledger.
 
 **Cause.** The front called the ledger before it looked in its own copy of the log, and nothing bounded those calls.

@@ -1,5 +1,7 @@
 # Y1: through `tally console`, a front got the user's tokens for another application
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A front refused the link's token, and named the company's real provider with the client id of another command-line program. One click on the
 sign-in button gave it the user's access and refresh tokens for that program.
 

@@ -1,5 +1,7 @@
 # Y2: the console's link held a lasting token
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** After Ctrl-C, an open tab sent the engineer's token to whoever listened on the port next. The browser's history held it too.
 
 **Cause.** The link's secret was the folder's own token.

@@ -1,5 +1,7 @@
 # Y3: `tally console` let the front read and set other local programs' cookies
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The front was sent the login cookie of a notebook at 127.0.0.1, and replaced it with its own.
 
 **Cause.** Browsers keep cookies by host and not by port, and the local console passed on every header in both directions.

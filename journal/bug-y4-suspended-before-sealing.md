@@ -1,5 +1,7 @@
 # Y4: a phone that was suspended before it sealed destroyed its warnings
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** An app was stopped for three hours during a check-in's deliberate pause. On waking it sealed for an hour that had closed,
 deleted its warnings, was told `closed`, and reported that it was done.
 

@@ -1,5 +1,7 @@
 # Y5: an upload left after the user had opted out
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** `opt_out()` was called while the phone counted. The upload was handed to the network 0.35 s later, and the wiped history showed nothing of it.
 
 **Cause.** An opt-out waits for the phone's lock, which the sealing step holds. That step's upload was then sent without another look.

@@ -1,5 +1,7 @@
 # Y6: Python's client reported a cut connection as cheating
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A connection closed in the middle of a job's long list. The check-in ended with `REPORT, not-logged`, and was not tried again that day.
 
 **Cause.** Python's `read(n)` returns a short body without an error, and the short list did not have its logged hash.

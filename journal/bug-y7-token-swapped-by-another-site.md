@@ -1,5 +1,7 @@
 # Y7: another site could swap the console's token for its own
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** A site that had opened the console in a tab sent that tab to `#token=` with its own token. The user's next job was logged under its name.
 
 **Cause.** The page took `#token=` from anyone, at any address.

@@ -1,5 +1,7 @@
 # Z1: `make planted-bugs` stopped after 14 of its 54 bugs
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** The run stopped with "it does not build". With the files restored by hand, 52 bugs were caught. `token-before-fsync` did not compile,
 and `partial-left-out` broke other checks than the one that it named.
 

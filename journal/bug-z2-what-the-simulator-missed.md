@@ -1,5 +1,7 @@
 # Z2: the simulator could not find R1 to R5
 
+Found by the independent review of `998b8ca`.
+
 **How it showed.** All but three of 10,000 seeds passed, while one lost disk could lose uploads and one hung disk could stop a group.
 
 **Cause.** A round had at most nine faults, and service was demanded only after all had been repaired. No disk hung, no restore took time, and a cut always stopped dials both ways.

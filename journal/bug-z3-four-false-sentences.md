@@ -1,5 +1,7 @@
 # Z3: four sentences in the documents were false
 
+Found by the independent review of `998b8ca`.
+
 They were found by reading the documents against the code. Each had been true once, and was not changed with the code.
 
 | Where | It said | In fact, and as it now says |

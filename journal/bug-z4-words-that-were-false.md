@@ -1,5 +1,7 @@
 # Z4: words that were false
 
+Found by the independent review of `998b8ca`.
+
 ## H19, N13 and N14: the console and the plan
 
 | Id | It said | In fact | It now says |
