@@ -378,6 +378,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O7p: a front with stricter endorsers called a genuine release gone for good](bug-o7p-a-genuine-release-was-called-gone.md)
 - [O7q: a power that a node gained was shown as revoked](bug-o7q-a-gained-power-was-shown-as-revoked.md)
 - [O7r: a ledger replica with an old configuration offered a retired gateway key](bug-o7r-an-old-file-offered-a-retired-gateway-key.md)
+- [O7s: a gateway key that was never offered passed for the newest](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -432,6 +433,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [R8h: a disk that a cold start passes over gives no evidence of a loss](bug-r8h-a-passed-over-disk-showed-no-loss.md)
 - [R8i: one disk of a copy that took no upload costs the open slots](bug-r8i-an-idle-copys-disk-costs-the-open-slots.md)
 - [R8j: the disk of an idle copy won a cold start, if a good disk was behind](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md)
+- [R8k: an idle copy that was started from one backup still wins a cold start](bug-r8k-an-idle-copy-of-one-disk-wins.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [R12: a later leader's uncommitted entry passed for an earlier commit, so a loss went unreported](bug-r12-a-later-term-passed-for-a-commit.md)
@@ -471,6 +473,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [V4b: a leader of the ledger that alone could not reach a group kept leading](bug-v4b-a-ledger-leader-that-could-not-reach-a-group.md)
 - [V4c: a leader that alone could not reach another group kept leading, and its releases never came](bug-v4c-a-leader-that-could-not-release.md)
 - [V4d: with many large releases due, such a leader still led for minutes](bug-v4d-a-leader-tried-every-large-release-first.md)
+- [V4e: a leader of the ledger that reached only a cut-off aggregator kept leading](bug-v4e-a-refusal-passed-for-the-groups-answer.md)
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
 - [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)

@@ -13,3 +13,5 @@ Every phone that encapsulated its upload lost its day, and `tally status` passed
 Both fail without the fix. The tester's own scenario was run again, and held.
 
 **Cost.** A deployment cannot go back to an earlier key: it must add a new one. A configuration that names no key still turns the gateway off while that replica leads, since that is how an operator does so.
+
+**The attempt to break it** found [O7s](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md).

@@ -30,3 +30,5 @@ The tester's own scenario was run again, and held. The models report no vital en
 
 As with R8i, a loss that the witnesses have forgotten is no longer reported by luck, if every disk lacks the lost uploads.
 If a disk hangs during this cold start, or no good disk knows of any commit since the snapshot, the copy still wins and the open slots are reported lost.
+
+**The attempt to break it** found that a copy of only one disk still wins. That is [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md), which is open.

@@ -6,7 +6,7 @@ Found by an independent tester of the servers.
 
 **Cause.** [V4](bug-v4-a-leader-that-could-not-work.md)'s fix left out this duty.
 
-**Fix.** A leader passes the lead on once no replica of some group has answered its requests for keys for ten seconds. A refusal is an answer, and is no reason.
+**Fix.** A leader passes the lead on once no replica of some group has answered its requests for keys for ten seconds. Since [V4e](bug-v4e-a-refusal-passed-for-the-groups-answer.md), a 503 is no answer.
 
 A group that is really down is silent to every replica, and each new leader begins its minute's wait for that group's key afresh. So a replica that has found a group silent, and leads again within five minutes, keeps the lead until they are over.
 The lead therefore goes round once, and then rests long enough for the other groups to be offered.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use host::Seed;
 use oblivious::KeyConfig;
-use protocol::{Catalog, PublicKey, SecretKey, Slot, Slots};
+use protocol::{Catalog, LogPosition, PublicKey, SecretKey, Slot, Slots};
 
 use crate::{Deployment, Operator, Role, extend::Editing, files::edit, read_toml, survey::follow_to_the_end};
 
@@ -40,8 +40,13 @@ pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
             front.name
         );
     }
+    // The log adds a key only if this folder is an old copy, and the command may be repeated once the ledger answers.
+    let mut earlier: BTreeSet<_> = seeds(deployment)?.iter().map(public).collect();
+    earlier.extend(offered_keys(deployment).await.unwrap_or_default());
+    earlier.remove(&key);
     for path in configs(deployment, Role::Ledger)? {
-        edit(&path, |old| Ok(ledger::Config { gateway: Some(key), ..old }))?;
+        let gateway_replaces = earlier.iter().copied().collect();
+        edit(&path, |old| Ok(ledger::Config { gateway: Some(key), gateway_replaces, ..old }))?;
     }
     Ok(key)
 }
@@ -59,6 +64,15 @@ pub async fn retire_gateway_keys(deployment: &Deployment) -> Result<usize> {
     needed.extend(seeds.last().map(public));
     seeds.retain(|seed| needed.contains(&public(seed)));
     give_to_fronts(deployment, &seeds).map(|()| seeds.len())
+}
+
+/// Every key that the log has offered.
+async fn offered_keys(deployment: &Deployment) -> Result<BTreeSet<PublicKey>> {
+    let trust = Arc::new(deployment.trust()?);
+    let mut catalog = Catalog::new(trust.clone());
+    catalog.advance(deployment.ledger()?.follow(LogPosition::default(), &trust.ledger).await?.0);
+    let offers = catalog.offers_during(Slots { start: Slot(0), end: Slot(u32::MAX) });
+    Ok(offers.filter_map(|offer| offer.offer().gateway).collect())
 }
 
 pub(crate) fn public(seed: &Seed) -> PublicKey {

@@ -248,6 +248,7 @@ impl<'a> Writer<'a, '_> {
         Ok(ledger::Config {
             tokens: self.secrets.accounts.is_some(),
             gateway: self.secrets.gateway.as_ref().map(crate::gateway::public),
+            gateway_replaces: Vec::new(),
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
             listen: listen(Service::Main),

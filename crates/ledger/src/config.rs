@@ -43,6 +43,9 @@ pub struct Config {
     /// The fronts' key for Oblivious HTTP, which offers are to name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway: Option<PublicKey>,
+    /// The keys that came before that one. If the log's newest is not among them, then this file is the older.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateway_replaces: Vec<PublicKey>,
     /// The ledger's own token, for calling aggregators.
     pub token: RoleToken,
     /// Who may call it.

@@ -19,7 +19,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use transport::{CallError, Client, Method, Replicas};
+use transport::{CallError, Client, Method, Problem, Replicas, StatusCode};
 
 use crate::{
     Config, Group,
@@ -44,6 +44,7 @@ pub(crate) struct Offering {
     trust: Trust,
     client: Client,
     gateway: Option<PublicKey>,
+    gateway_replaces: Vec<PublicKey>,
     tokens: bool,
     trial_endorsers: Vec<Signer>,
     /// When this replica last failed in its duty to reach a group.
@@ -68,6 +69,7 @@ impl Offering {
             trust: config.trust.clone(),
             client,
             gateway: config.gateway,
+            gateway_replaces: config.gateway_replaces.clone(),
             tokens: config.tokens,
             trial_endorsers,
             failed_at: watch::Sender::new(None),
@@ -95,6 +97,7 @@ impl Offering {
         let weighed: Vec<_> = undrained.map(|group| (group.id, group.weight)).collect();
         let admission = Admission {
             gateway: self.gateway,
+            gateway_replaces: &self.gateway_replaces,
             issuers: self.tokens.then_some(&directory.issuers),
             endorsers: &endorsers,
             trial_endorsers: &self.trial_endorsers,
@@ -134,7 +137,7 @@ impl Offering {
             }
             failing = failure.is_some();
             let may_give_way = desk.stays_until.is_none_or(|until| until <= Instant::now());
-            match failure.filter(|error| may_give_way && error.is::<CallError>()) {
+            match failure.filter(|error| may_give_way && is_silence(error)) {
                 Some(silence) => {
                     self.failed_at.send_replace(Some(Instant::now()));
                     duty.failed(format_args!("group {id}: {silence}"));
@@ -195,6 +198,12 @@ impl Offering {
         desk.answers.send_modify(|answers| drop(answers.insert(place, key)));
         Ok(())
     }
+}
+
+/// Whether no replica that could speak for the group answered. One that is cut off from its peers answers 503.
+fn is_silence(error: &anyhow::Error) -> bool {
+    error.is::<CallError>()
+        || error.downcast_ref::<Problem>().is_some_and(|it| it.status == StatusCode::SERVICE_UNAVAILABLE)
 }
 
 /// Plans again whenever the log grows, a slot begins or a group shows a new key or chip, and now and then while an offer waits.

@@ -101,9 +101,19 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
     assert_eq!(log.current_offer(now).unwrap().slots().start, now);
 }
 
-/// Each replica reaches the group at an address of its own.
 #[tokio::test]
 async fn a_leader_that_alone_cannot_reach_a_group_passes_the_lead_on() {
+    assert_offers_go_on(|_| None).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_reaches_only_an_aggregator_without_a_quorum_passes_the_lead_on() {
+    let refuse = async || transport::Problem::unavailable("unavailable", "it has no quorum");
+    assert_offers_go_on(|port| Some(Process::serve(port, Router::new().fallback(refuse)))).await;
+}
+
+/// Each replica reaches the group at an address of its own. At the leader's it finds `instead`.
+async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
     let (mut cluster, ports) = (Cluster::new(), [(); 3].map(|()| Port::reserve()));
     let mut ways = ports.each_ref().map(|port| Some(start_group(&cluster, port, 0, 0)));
     (0..4).for_each(|n| cluster.start_witness(n));
@@ -112,7 +122,9 @@ async fn a_leader_that_alone_cannot_reach_a_group_passes_the_lead_on() {
         cluster.groups = vec![Group { id: GroupId(0), weight: Default::default(), addresses }];
         cluster.start_replica(n);
     }
-    ways[cluster.leader().await] = None;
+    let leader = cluster.leader().await;
+    ways[leader] = None;
+    ways[leader] = instead(&ports[leader]);
 
     let now = Slot::at(START);
     let endorse = |signer: endorsing::Signer| {

@@ -151,6 +151,7 @@ impl Cluster {
         Config {
             tokens: false,
             gateway: None,
+            gateway_replaces: Vec::new(),
             machine: format!("ledger-{n}"),
             folder: self.path(&format!("disks/{n}")),
             listen: self.ports[n].address.clone(),

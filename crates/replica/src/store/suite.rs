@@ -308,3 +308,22 @@ async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_st
     let bytes = postcard::to_stdvec(&store.report()).unwrap().len();
     assert!(bytes <= MAX_FRAME_BYTES, "no peer would accept its report, of {bytes} bytes");
 }
+
+/// The copy was started from one backup and two empty disks, so its cold start reported a loss. It did nothing else.
+#[tokio::test]
+#[should_panic(expected = "the copy won")]
+async fn known_issue_r8k_an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind() {
+    let longer = |mut disk: Disk, number, action| {
+        let term = Term { generation: Generation { number, tag: 0 }, number: 1 };
+        let log_id = LogId::new(LeaderId { term, node_id: NodeId::default() }, disk.log.len() as u64);
+        disk.log.push(Entry { log_id, payload: EntryPayload::Normal(action) });
+        Disk { applied: disk.log.len(), ..disk }
+    };
+    let start = || Action::ColdStart { loss: Some(Loss::Anything) };
+    let upload = || Action::Command(Bytes::from_static(b"vital"));
+    let behind = longer(longer(Disk::default(), 1, start()), 1, upload());
+    let (good, copy) = (longer(behind.clone(), 1, upload()), longer(behind.clone(), 2, start()));
+    let reports = [(0, good.report().await), (1, copy.report().await), (2, behind.report().await)];
+    let Decision::Start(plan) = decide(3, &reports.into()) else { panic!("no cold start") };
+    assert_eq!((plan.winner, plan.loss), (0, None), "the copy won");
+}
