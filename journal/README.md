@@ -269,6 +269,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [K4k: a killed write left the old state whole in a hard link](bug-k4k-a-killed-write-left-a-hard-link-whole.md)
 - [K4l: a write returned although the old stamp was still alive](bug-k4l-a-write-returned-though-the-old-stamp-lived.md)
 - [K4m: an unusual error of `fallocate` failed every write of the state](bug-k4m-an-error-of-fallocate-failed-every-write.md)
+- [K4n: an update of the SDK was taken for a restore](bug-k4n-an-update-was-taken-for-a-restore.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)

@@ -33,6 +33,7 @@ Two tests forced the state's old inode number, and now force the stamp's too. Tw
 
 **Cost.** A write of the state makes five syncs where there are times of creation, and made two. On Android it makes six, and made five. So on a slow disk a row's write is under way for longer, which gives [K20d](bug-k20d-a-stalled-disk-shows-a-write.md) more chances. That was not measured.
 On every system, a phone whose stamp is deleted now takes its meter as spent. A backup of hard links keeps an old state's contents, as a copy always did.
+The state's format changed. Where there are times of creation, a state that the SDK wrote before this fix is taken for a restored one: see [K4n](bug-k4n-an-update-was-taken-for-a-restore.md).
 A copy of the *present* state that is put back beside its stamp is now believed. It has the present meter, and can lack only the changes that were logged in that file since.
 
 **What is left** is K4c. A stamp that someone else takes out of the folder while it is alive cannot be destroyed. On Android, a hard link to it and a deletion of the folder come to the same as a move.
