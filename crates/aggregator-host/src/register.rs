@@ -54,6 +54,7 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 /// In place of an address, the operator's word that this witness is not Tally's own program. Its refusals are not signed.
 const KEEPS_NONE: &str = "none";
 const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
+const SLOW: &str = "it answers too slowly for receipts to be given in time";
 const EMPTY: &str = "its register is empty, and too few of the others answer to refill it";
 
 pub(crate) struct Register {
@@ -278,6 +279,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     let trouble = is_later.then_some(TAKEN_OVER).or(stays_empty.then_some(EMPTY));
     register.heard.send_modify(|heard| {
         let heard = &mut heard[witness];
+        // One slow call may have been a stall of our own.
+        let trouble = trouble.or((heard.took.min(asked_at.elapsed()) >= PATIENCE / 2).then_some(SLOW));
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);

@@ -253,6 +253,11 @@ async fn a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_re
     sleep(is_an_outage + 2 * delay).await;
     assert_eq!(stage.send(&upload).await, None);
     let_three_hours_pass(&stage).await;
+    eventually("the cause", async || {
+        let said = stage.tally("status").err().unwrap_or_default();
+        if said.contains("TallyTooFewWitnesses") && said.contains("too slowly") { Ok(()) } else { Err(said) }
+    })
+    .await;
 
     // A slot that was due would have closed by then.
     delays.send_replace(Duration::ZERO);
