@@ -11,3 +11,7 @@ A shorter standstill leaves phones at least 49 minutes, and they retry within 15
 **Test.** `slots::a_slot_has_its_grace_after_a_long_outage_of_the_ledger`, in `accidents`, failed without the fix. It shortens the ten minutes with the host's new setting `standstill_after_ms`, as must any run whose clock is fast.
 
 **Cost.** After an outage of the ledger or the witnesses of over eleven minutes, the releases that fell due in it come up to an hour later than they did.
+
+## The attempt to break it
+
+An independent tester found that replicas which keep restarting never notice the standstill. That is [V6j](bug-v6j-restarts-hide-a-standstill.md), which is open.

@@ -301,4 +301,16 @@ mod tests {
             assert_eq!(looks(&stretches).last(), Some(&false));
         }
     }
+
+    /// Time stands still for three hours, and the replica restarts every nine minutes.
+    #[test]
+    #[should_panic(expected = "the restarts hid the standstill")]
+    fn known_issue_v6j_a_standstill_is_seen_although_the_replica_keeps_restarting() {
+        let (start, minutes) = (Instant::now(), |count: u64| Duration::from_secs(60 * count));
+        let is_seen_in = |life: u64| {
+            let mut standstill = Standstill::new(minutes(10));
+            (0..=9).any(|minute| standstill.note(7, start + minutes(9 * life + minute)))
+        };
+        assert!((0..20).any(is_seen_in), "the restarts hid the standstill");
+    }
 }
