@@ -13,3 +13,9 @@ So the ledger's replica answers 503 and is not ready, its callers try the next, 
 **Test.** `a_follower_that_hears_heartbeats_and_takes_no_entries_is_out_of_touch`, in `replica`'s `group`. It fails with the planted bug `lagging-follower-in-touch`. The tester's own scenario was run again, and held.
 
 **Cost.** No message or format changes. A follower that is over 3 s behind, as under overload, is not ready meanwhile. Under this fault a revoked token still works for those 3 s longer.
+
+## The attempt to break it
+
+An independent tester made it on real processes, under load. Large packets to a follower were stalled: alone, and with its restart, a pause of the leader or a short full cut.
+Each time both fronts refused the revoked token at once, and uploads and releases went on. When both other replicas restarted under that fault, the ledger waited for the sick one, as the operator's guide says of a member that cannot be dialled.
+That run was stopped there, and its record was not checked.

@@ -14,4 +14,7 @@ Both fail without the fix. The tester's own scenario was run again, and held.
 
 **Cost.** A deployment cannot go back to an earlier key: it must add a new one. A configuration that names no key still turns the gateway off while that replica leads, since that is how an operator does so.
 
-**The attempt to break it** found [O7s](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md).
+## The attempt to break it
+
+An independent tester made it on real processes, under load. A replica with the file from before a change of key came to lead, and every encapsulated upload was saved.
+But an old file that names a key which was never offered led to [O7s](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md).

@@ -31,4 +31,10 @@ The tester's own scenario was run again, and held. The models report no vital en
 As with R8i, a loss that the witnesses have forgotten is no longer reported by luck, if every disk lacks the lost uploads.
 If a disk hangs during this cold start, or no good disk knows of any commit since the snapshot, the copy still wins and the open slots are reported lost.
 
-**The attempt to break it** found that a copy of only one disk still wins. That is [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md), which is open.
+## The attempt to break it
+
+An independent tester made it on real processes, under load. An idle copy's disks were put beside disks that were behind in seven cases, in groups of three and five.
+In some the good disk came late, had been removed by the copy or could not dial, or machines crashed during the start. No hour was lost. In two such cases on the ledger, a revocation and a new token both stood.
+In four true rollbacks in which the disk that now wins was itself old, the hour was reported lost, and never released short. The one assertion that the fix changed, of which commands are vital, was read and found as strict.
+
+But a copy of only one disk still wins. That is [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md), which is open.

@@ -15,3 +15,8 @@ The lead therefore goes round once, and then rests long enough for the other gro
 
 **Cost.** While a group is down, the ledger's lead goes round once in about five minutes, and each turn delays appends for a moment. An offer that waits for that group can come about a minute later than it did.
 If the calls time out and are not refused, the lead passes after about 20 s.
+
+## The attempt to break it
+
+An independent tester made it on real processes, under load. A leader that was cut off from the group passed the lead on after 18 s. With one of two groups really down, the lead went round once in 32 s and then rested,
+and the other group still took uploads two days later. But a leader that reached just one aggregator kept the lead, which became [V4e](bug-v4e-a-refusal-passed-for-the-groups-answer.md).
