@@ -401,6 +401,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O22c: an old copy of `admin/` missed a drained group, and mending it changed a weight](bug-o22c-an-old-folder-missed-a-drained-group.md)
 - [O22d: an old copy of `admin/` missed a group once the directory was lost](bug-o22d-an-old-folder-and-a-lost-directory.md)
 - [O22e: after a restore, a group that had been removed held up every upgrade](bug-o22e-a-removed-group-held-up-upgrades.md)
+- [O22f: so did a group that an earlier `tally` had removed](bug-o22f-an-earlier-removal-held-up-upgrades.md)
 - [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
 - [O23b: the same, where the other role was a witness or a relay](bug-o23b-an-update-refused-a-witnesss-machine.md)
 - [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md)

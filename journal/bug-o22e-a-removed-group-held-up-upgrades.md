@@ -10,3 +10,7 @@
 **Test.** `a_group_that_was_removed_holds_up_nothing_once_an_earlier_directory_is_back` in `commands`, which failed before the fix.
 
 **Cost.** One more entry in the log for each removal.
+
+## The attempt to break it
+
+Another independent tester found that this fix had caused [O22f](bug-o22f-an-earlier-removal-held-up-upgrades.md).

@@ -138,7 +138,9 @@ impl Survey {
         let mut listed = self.directory.added.keys().copied().chain(in_use.map(|key| key.group));
         // A first group that the topology lacks has been removed.
         let is_settled = |id: &GroupId| {
-            self.directory.revoked.contains(&removal_of(*id)) || self.first_groups.contains(id)
+            self.directory.removed.contains(id)
+                || self.directory.revoked.contains(&removal_of(*id))
+                || self.first_groups.contains(id)
         };
         match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {
             Some(id) => bail!(lacks_group(id)),

@@ -748,6 +748,21 @@ async fn a_group_that_was_removed_holds_up_nothing_once_an_earlier_directory_is_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_only_the_directory_has_holds_up_nothing() {
+    let stage = Stage::serving(1);
+    let nowhere = ledger_client::Addresses { hosts: Vec::new(), partials: Vec::new() };
+    let (added, gone) = ([(GroupId(7), nowhere)].into(), [GroupId(7)]);
+    let changes = Directory { added, drained: gone.into(), removed: gone.into(), ..Directory::default() };
+    let ledger = stage.site.deployment().ledger().unwrap();
+    persist(async || ledger.amend(&changes).await).await;
+    let survey = persist(async || {
+        anyhow::ensure!(ledger.directory().await?.includes(&changes), "this replica is behind");
+        Survey::of(&stage.site.deployment()).await
+    });
+    survey.await.require_every_group().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
     let stage = Stage::serving(1);
     drop(stage.begin("upgrade new --commit two"));
