@@ -9,3 +9,7 @@
 **Test.** `an_outsider_accounts_for_budgets_and_checks_a_release` in `commands` gained the front that is behind, which failed before the fix, and a release that has no charge at all, which must still fail. The tester's script holds with the fix.
 
 **Cost.** An auditor who names no witnesses gets no verdict, and no longer a failure, for a release that was never charged.
+
+## The attempt to break it
+
+Another independent tester cut a front off from the ledger again. The audit of a genuine release passed at the healthy front, and gave no verdict at the other.

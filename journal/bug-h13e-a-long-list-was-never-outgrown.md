@@ -10,3 +10,7 @@ It goes by what the compiler lists, so a hand-written list with names that the c
 **Tests.** "a sum over a list that is too long for the job's entry is marked once the schema has more names", in `tools/browser/large.test.js`. It failed without the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+An independent tester ran the console's check on seven real jobs over a list of 3,000 names, with filters, a rollup and a `CASE`. None was marked before the schema gained a name, and all were afterwards.

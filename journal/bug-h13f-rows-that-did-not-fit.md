@@ -8,4 +8,8 @@
 
 **Tests.** `a_schema_whose_rows_do_not_fit_on_a_phone_is_refused`, in `commands`, and `a_domain_that_does_not_fit_in_its_row_is_an_error`, in `phone`. Both failed without the fix.
 
-**Cost.** Optional columns count as if all were given at once. A deployment that already has such a schema goes on running, but cannot add to it.
+**Cost.** Optional columns count as if all were given at once. A deployment that already has such a schema goes on running, but cannot add to it or run `tally sdk generate`.
+
+## The attempt to break it
+
+An independent tester applied a schema whose row would not fit to a running deployment, and it was refused. On a deployment that already has such a schema, `tally sdk generate` is now refused too.

@@ -9,3 +9,7 @@
 **Tests.** `an_export_covers_an_earlier_job_whose_releases_have_another_length`, in `commands`. It failed without the fix.
 
 **Cost.** One export can hold releases of different lengths. Each row has its start and end.
+
+## The attempt to break it
+
+An independent tester retired a job with 4-hour releases under load, and gave its name to one with hourly releases. The command and the API gave the same export, with both jobs, and `--hours` chose each alone.

@@ -9,3 +9,7 @@
 **Tests.** `a_date_without_hyphens_is_not_taken_for_unix_time` and `rows_whose_phone_is_empty_are_not_taken_for_one_phones`, in `commands`. Both failed without the fix.
 
 **Cost.** Made-up times that count from zero are refused.
+
+## The attempt to break it
+
+An independent tester tried 28 ways to write a time in a CSV file, and three of an empty phone. Each was read rightly or refused, except that `2030013109`, a date with its hour, is also a Unix time and is taken for one.

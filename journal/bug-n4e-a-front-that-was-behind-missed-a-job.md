@@ -8,4 +8,8 @@
 
 **Tests.** `a_front_that_is_behind_retires_every_job_of_a_name`, `a_term_that_is_logged_just_before_a_retirement_is_retired_too` and `a_front_that_is_behind_does_not_say_that_it_has_created_a_retired_job`, in `front`. All failed without the fix.
 
-**Cost.** The ledger has one more route, so update it before the fronts. Creating takes one more round trip to it, and retiring two. A front that cannot catch up within 20 seconds answers 503 and retires nothing. That includes the time in which a ledger has yet to check its log against the witnesses.
+**Cost.** The ledger has one more route, so update it before the fronts. Creating takes one more round trip to it, and retiring two. A front that cannot catch up within 20 seconds answers 503 and retires nothing. A 503 can also come after the retirement was made, while it awaits the witnesses. That includes the time in which a ledger has yet to check its log against the witnesses.
+
+## The attempt to break it
+
+An independent tester retired 84 names through a front that had been paused while their successors were created, with a ledger replica paused, the ledger restarted, or witnesses paused. No name went on. With two witnesses paused the answer was 503, and the names were retired all the same.

@@ -9,3 +9,7 @@
 **Tests.** `a_mistyped_name_is_not_taken_for_the_start_of_an_id`, in `commands`. It failed without the fix.
 
 **Cost.** Fewer digits no longer do. `tally job list` prints 12.
+
+## The attempt to break it
+
+An independent tester gave `tally job retire` none, one and seven digits of an id. Each was refused.

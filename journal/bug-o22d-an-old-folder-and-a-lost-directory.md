@@ -9,3 +9,7 @@
 **Test.** `a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows` in `commands`, which failed before the fix. The tester's script holds with the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+Another independent tester reran the five moments of two upgrades, including the loss of the directory. The old copy was refused at each.

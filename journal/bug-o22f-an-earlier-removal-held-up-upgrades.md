@@ -9,3 +9,7 @@
 **Test.** `a_removal_that_only_the_directory_has_holds_up_nothing` in `commands`, which failed before the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+The tester who found it reran the script at f74db165, and `upgrade` and `group add` worked.

@@ -7,6 +7,10 @@ A column was added to that one, and two later columns were gone for good.
 
 **Fix.** It is always checked against both.
 
-**Test.** `a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old_copy` in `commands` gained this case, which failed before the fix. The tester's script holds with the fix.
+**Test.** `a_schema_that_follows_an_early_one_that_was_given_back_keeps_the_later_columns` in `commands`, whose case failed before the fix. The tester's script holds with the fix.
 
 **Cost.** An edit of `public/schema.toml` that was never applied must be undone, or kept in the next schema.
+
+## The attempt to break it
+
+Another independent tester reran the loss of the ledger with an early schema given back. The narrower schema was refused, and no column was lost.

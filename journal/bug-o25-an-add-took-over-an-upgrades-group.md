@@ -9,3 +9,7 @@
 **Test.** `a_request_for_a_particular_group_does_not_take_over_an_upgrades` in `commands`, which failed before the fix. The tester's script holds with the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+Another independent tester reran the killed upgrade. `tally group add --at` made its own group at the addresses given.

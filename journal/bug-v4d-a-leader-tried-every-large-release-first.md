@@ -9,3 +9,7 @@
 **Test.** `releases::a_leader_whose_calls_meet_silence_makes_way_before_it_has_tried_every_large_release`, in `attacks`, which failed before the fix.
 
 **Cost.** None. Where calls meet silence, it takes three failures, or about half a minute, until the lead is passed on.
+
+## The attempt to break it
+
+Another independent tester reran the case with twelve large jobs, and the releases came after 30 s. With two of three replicas cut off they came after 57 s, and with all three cut off and a leader killed, 2 s after the cut ended.

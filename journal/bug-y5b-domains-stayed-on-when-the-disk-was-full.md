@@ -10,3 +10,7 @@ The call still throws on a full disk, since the old domains stay there, unsent, 
 **Tests.** `turning_domains_off_takes_effect_on_a_full_disk_and_outlasts_a_restart`, in `phone`. It failed without the fix.
 
 **Cost.** A phone has one more file. Each call makes one more small write, and turning domains off takes 0.1 s longer.
+
+## The attempt to break it
+
+An independent tester turned domains off in the Python SDK on a full disk, restarted it, turned them on again, and killed it or failed a sync at 18 points of each call. No domain was sent once the call to turn them off had returned or thrown.

@@ -835,6 +835,15 @@ async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old_copy() {
+    apply_a_schema_after_a_loss(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_schema_that_follows_an_early_one_that_was_given_back_keeps_the_later_columns() {
+    apply_a_schema_after_a_loss(true).await;
+}
+
+async fn apply_a_schema_after_a_loss(early_one_returns: bool) {
     let stage = Stage::serving(1);
     let (site, ledger) = (&stage.site, stage.site.deployment().ledger().unwrap());
     let apply = |columns: &[&str]| {
@@ -855,12 +864,13 @@ async fn a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old
     let refusal =
         eventually(|| apply(&columns[3..]).err().filter(|it| it.contains("column one")).ok_or("no".into()));
     assert!(refusal.contains("cannot be removed"), "{refusal}");
-    // A front that had been down gives back an early schema.
-    persist(async || ledger.give_back(&older).await).await;
-    eventually(|| match apply(&["one", "four"]) {
-        Ok(said) => panic!("two columns were taken away: {said}"),
-        Err(said) => said.contains("column two cannot be removed").then_some(()).ok_or(said),
-    });
+    if early_one_returns {
+        persist(async || ledger.give_back(&older).await).await;
+        eventually(|| match apply(&["one", "four"]) {
+            Ok(said) => panic!("two columns were taken away: {said}"),
+            Err(said) => said.contains("column two cannot be removed").then_some(()).ok_or(said),
+        });
+    }
     eventually(|| apply(&columns));
     persist(async || ledger.give_back(&old).await).await;
     let current = persist(async || ledger.amend(&Directory::default()).await).await.directory;
