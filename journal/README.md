@@ -487,6 +487,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [V6h: after an outage of the ledger, phones that had just sealed got two seconds of grace](bug-v6h-no-grace-after-an-outage-of-the-ledger.md)
 - [V6i: a slot's grace ran while reminders passed and batches got no answer](bug-v6i-grace-ran-while-batches-got-no-answer.md)
 - [V6j: restarts hide a standstill of witnessed time](bug-v6j-restarts-hide-a-standstill.md)
+- [V6k: a slot's grace runs while every answer to the fronts is late](bug-v6k-late-answers-count-as-grace.md)
+- [V6l: one front whose batches get no answer holds up every release](bug-v6l-one-sick-front-holds-up-releases.md)
 - [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)

@@ -10,8 +10,12 @@ So it was when the links from the fronts to the group stalled at any large packe
 **Fix.** The front does. When it gives up on a batch although the group has said throughout that it has a quorum, its reminders say so, and the group takes each for a refusal.
 That lasts until a batch is committed, or for as long as the failed one took, which is at most six seconds.
 
-**Test.** `slots::a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer`, in `accidents`, failed without the fix. Both of the tester's scenarios were run again, and held. Nobody else has tried to break this fix.
+**Test.** `slots::a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer`, in `accidents`, failed without the fix. Both of the tester's scenarios were run again, and held.
 
 **Cost.** A `Reminder` has one more field, so fronts and aggregators must both have this fix. Overload that keeps a front's batches from being answered now delays closes too, for 24 hours at most.
 
 The sign comes only from batches. If they are rarer than about one in five seconds, retries included, such an outage may not add up to one.
+
+## The attempt to break it
+
+An independent tester found [V6k](bug-v6k-late-answers-count-as-grace.md), which this fix misses, and [V6l](bug-v6l-one-sick-front-holds-up-releases.md), which it caused.

@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    stage::{PATIENCE, Stage, cut_power, eventually, hours, job, slot},
+    stage::{PATIENCE, Stage, Upload, cut_power, eventually, hours, job, slot},
     tap::{Link, delaying, losing_batches},
 };
 
@@ -353,6 +353,73 @@ async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer()
     loses.send_replace(false);
     sleep(OUTAGE).await;
     assert_eq!(stage.deliver(&late).await, Verdict::Saved);
+}
+
+/// The group hears every reminder, and the front hears no answer in time.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue V6k"]
+#[should_panic(expected = "the outage counted as grace")]
+async fn known_issue_v6k_a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late() {
+    let is_an_outage = Duration::from_secs(10);
+    let stage = Stage::with_outages_after(is_an_outage).await;
+    let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
+    let delay = watch::Sender::new(Duration::ZERO);
+    let link = |to: String| (to.clone(), losing_batches(delaying(to, delay.subscribe()), loses.subscribe()));
+    let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
+    stage.divert(&fronts, addresses.map(link));
+    fronts.iter().for_each(|front| front.restart().unwrap());
+    stage.save_some().await;
+    let (upload, late) = (stage.seal().await, stage.seal().await);
+
+    loses.send_replace(true);
+    delay.send_replace(Duration::from_secs(2));
+    let outage = async {
+        sleep(3 * is_an_outage).await;
+        let_three_hours_pass(&stage).await;
+    };
+    tokio::select! { () = outage => {}, () = keep_sending_in_vain(&stage, &upload) => {} }
+
+    loses.send_replace(false);
+    delay.send_replace(Duration::ZERO);
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&late).await, Verdict::Saved, "the outage counted as grace");
+}
+
+/// For as long as it draws phones, it tells the group that there is no service, and so no slot closes.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue V6l"]
+#[should_panic(expected = "the front stayed ready")]
+async fn known_issue_v6l_a_front_whose_batches_get_no_answer_stops_drawing_phones() {
+    let stage = Stage::start().await;
+    let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
+    let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
+    stage.divert(&fronts, addresses.map(|it| (it.clone(), losing_batches(it, loses.subscribe()))));
+    fronts[0].restart().unwrap();
+    let upload = stage.save_some().await.remove(0);
+
+    loses.send_replace(true);
+    let (client, status) = (transport::Client::plain(), fronts[0].node().address(Service::Status));
+    let probe = || client.call(transport::Method::GET, &status, "/readyz", Default::default(), PATIENCE);
+    let until_unready = async {
+        while probe().await.unwrap().status.is_success() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        outcome = timeout(Duration::from_secs(60), until_unready) => outcome.expect("the front stayed ready"),
+        () = keep_sending_in_vain(&stage, &upload) => {}
+    }
+}
+
+async fn keep_sending_in_vain(stage: &Stage, upload: &Upload) {
+    let keep_trying = async |after| {
+        sleep(Duration::from_secs(after)).await;
+        loop {
+            assert_eq!(stage.send(upload).await, None);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    join_all([0, 2, 4].map(keep_trying)).await;
 }
 
 /// From hour 1. It needs no front.
