@@ -523,6 +523,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [Y6: Python's client reported a cut connection as cheating](bug-y6-a-cut-connection-was-reported.md)
 - [Y7: another site could swap the console's token for its own](bug-y7-token-swapped-by-another-site.md)
 - [Z1: `make planted-bugs` stopped after 14 of its 54 bugs](bug-z1-planted-bugs-stopped-early.md)
+- [Z1b: a second commit before each receipt hid a planted bug from its workload](bug-z1b-a-second-commit-hid-a-planted-bug.md)
 - [Z2: the simulator could not find R1 to R5](bug-z2-what-the-simulator-missed.md)
 - [Z2b: the judge faulted a true `closed` from a key that had come back](bug-z2b-the-judge-faulted-a-key-that-came-back.md)
 - [Z3: four sentences in the documents were false](bug-z3-four-false-sentences.md)
