@@ -13,3 +13,7 @@ To believe such a state once is to believe it after every such restore, which gi
 **Test.** `folder::tests::an_earlier_sdks_state_is_believed_only_while_a_stamp_vouches_for_it`, in `sdk`, failed without the fix. The enumeration in `folder::restores` still passes.
 
 **Cost.** One more `stat` when the stamp is a file.
+
+## The attempt to break it
+
+An independent tester read it, found no way to have a copy believed, and found the argument under "What cannot be kept" sound. One narrow case is inherited: a stamp that the earlier SDK unlinked but failed to empty lives on in a backup of hard links.

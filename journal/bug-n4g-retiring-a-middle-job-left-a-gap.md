@@ -14,3 +14,7 @@ Only the terms of a job that will be renewed are said to renew, in the API, the 
 `the_successors_of_a_job_that_renews_are_retired_from_the_last_one_back`, in `commands`, follows the refusal's advice on real processes.
 
 **Cost.** While a renewing job runs, the job that directly follows it can be retired only after those that come later. The whole name can still be retired at once. In the API, `renews` now describes the job and not its name.
+
+## The attempt to break it
+
+An independent tester gave 30 renewing jobs 270 random creations and retirements of successors, three at a time. Four names were left with a gap, and for each a retirement had answered 409 and said so. None was left so in silence.

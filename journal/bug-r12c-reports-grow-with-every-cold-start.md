@@ -5,7 +5,7 @@ This bug is open. Found by reading the code, in a review of the fix of [R12b](bu
 **How it shows.** Each cold start adds at least two positions to the lineage, or 62 bytes, and nothing takes them away. After about 575,000 a report no longer fits in a message, and no cold start can finish again.
 By R12b's measurements, polls on a loaded machine time out sooner, at perhaps 150,000. Nothing is released wrong, but the group stops for good, and what it holds is out of reach.
 
-No ordinary life comes near that: a cold start every hour for ten years makes 88,000. But the service's unit restarts a process after a second, without limit. If most replicas crash each time that they have begun to serve, and nobody attends to it, they get there in days or weeks.
+An ordinary life stays below that: even a cold start every hour for ten years makes 88,000. But the service's unit restarts a process after a second, without limit. If most replicas crash each time that they have begun to serve, and nobody attends to it, they get there in days or weeks.
 `tally_replica_generation` counts the cold starts. It has been shown only on a store, and not on running replicas.
 
 **Cause.** A disk from any earlier moment may return, and a cold start must know whether the kept history has that disk's commits. Generations are named at random, so an exact answer needs the name of each.
@@ -20,3 +20,5 @@ No ordinary life comes near that: a cold start every hour for ten years makes 88
 The first two risk lost data in order to cure a stop that takes days of neglect, and the third does not cure it.
 
 **Test.** `known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_starts`, in `replica`, gives a real store 600,000 cold starts. It is expected to fail.
+
+An independent tester read these arguments, and found that they hold. A growing pause between cold starts would put the stop off a long way without curing it, and has not been built.

@@ -8,6 +8,10 @@ Found by an independent tester, in the attempt to break [V4b](bug-v4b-a-ledger-l
 
 **Fix.** A 503 counts as silence.
 
-**Test.** `a_leader_that_reaches_only_an_aggregator_without_a_quorum_passes_the_lead_on`, in the ledger's `cluster`. It fails without the fix. The tester's own scenario was run again, and held. Nobody else has tried to break this fix.
+**Test.** `a_leader_that_reaches_only_an_aggregator_without_a_quorum_passes_the_lead_on`, in the ledger's `cluster`. It fails without the fix. The tester's own scenario was run again, and held.
 
 **Cost.** The lead also goes round, once in about five minutes, while a group is up and can give no key.
+
+## The attempt to break it
+
+An independent tester played the partition again. The lead passed to another replica, and uploads were saved two days later.

@@ -16,3 +16,5 @@ A witness that is that slow twice running is in trouble, like one that is down: 
 ## The attempt to break it
 
 An independent tester had all four witnesses answer 3 s late. The outage was logged, and all 20 waiting phones were saved afterwards. Slow disks were not covered, which is [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).
+
+Another, with two witnesses 2.1 s late to every replica, saw no upload saved in 22 s. `tally status` named the slowness.

@@ -42,7 +42,12 @@ pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
     }
     // The log adds a key only if this folder is an old copy, and the command may be repeated once the ledger answers.
     let mut earlier: BTreeSet<_> = seeds(deployment)?.iter().map(public).collect();
-    earlier.extend(offered_keys(deployment).await.unwrap_or_default());
+    let offered = offered_keys(deployment).await.unwrap_or_default();
+    ensure!(
+        !offered.contains(&key) || offered.last() == Some(&key),
+        "this folder's newest key has been replaced in the log, so it is an old copy; use the newer one, or run `tally gateway add`"
+    );
+    earlier.extend(offered);
     earlier.remove(&key);
     for path in configs(deployment, Role::Ledger)? {
         let gateway_replaces = earlier.iter().copied().collect();
@@ -66,13 +71,15 @@ pub async fn retire_gateway_keys(deployment: &Deployment) -> Result<usize> {
     give_to_fronts(deployment, &seeds).map(|()| seeds.len())
 }
 
-/// Every key that the log has offered.
-async fn offered_keys(deployment: &Deployment) -> Result<BTreeSet<PublicKey>> {
+/// Every key that the log has offered, in the order in which each was first offered.
+async fn offered_keys(deployment: &Deployment) -> Result<Vec<PublicKey>> {
     let trust = Arc::new(deployment.trust()?);
     let mut catalog = Catalog::new(trust.clone());
     catalog.advance(deployment.ledger()?.follow(LogPosition::default(), &trust.ledger).await?.0);
-    let offers = catalog.offers_during(Slots { start: Slot(0), end: Slot(u32::MAX) });
-    Ok(offers.filter_map(|offer| offer.offer().gateway).collect())
+    let mut offers = Vec::from_iter(catalog.offers_during(Slots { start: Slot(0), end: Slot(u32::MAX) }));
+    offers.sort_by_key(|offer| catalog.index_of(&offer.id()));
+    let mut seen = BTreeSet::new();
+    Ok(offers.iter().filter_map(|offer| offer.offer().gateway).filter(|key| seen.insert(*key)).collect())
 }
 
 pub(crate) fn public(seed: &Seed) -> PublicKey {

@@ -763,6 +763,34 @@ async fn a_removal_that_only_the_directory_has_holds_up_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_replaced() {
+    let stage = Stage::serving(1);
+    let (site, deployment) = (&stage.site, stage.site.deployment());
+    let restart = |role| stage.cluster.with_role(role).for_each(|process| process.restart().unwrap());
+    let change_key = async || {
+        site.ok("gateway add");
+        restart(Role::Front);
+        let key = persist(async || deployment::offer_gateway_key(&deployment).await).await;
+        restart(Role::Ledger);
+        persist(async || {
+            let view: protocol::View = protocol::decode(&fetch(site, "/v1/view/0").await?)?;
+            anyhow::ensure!(view.offer.entry.windows(key.0.len()).any(|it| it == key.0), "it is not offered");
+            Ok(())
+        })
+        .await;
+    };
+    change_key().await;
+    drop(stage.survey_from_a_copy().await);
+    change_key().await;
+    // It can tell only while a replica of the ledger shows it the log.
+    eventually(|| match site.run("gateway offer --dir copy/tally-local") {
+        Err(said) if said.contains("has been replaced") => Ok(()),
+        Ok(said) | Err(said) => Err(said),
+    });
+    eventually(|| site.run("gateway offer"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
     let stage = Stage::serving(1);
     drop(stage.begin("upgrade new --commit two"));
