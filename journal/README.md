@@ -259,6 +259,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [K3e: after an outage, a group saved nothing on its last endorsed day](bug-k3e-no-sealing-key-on-the-last-day.md)
 - [K4, E6: installing the app again gave a running job a second budget](bug-k4-a-reinstall-gave-a-second-budget.md)
 - [K4b: a folder that was restored from a backup gave a running job a second budget](bug-k4b-a-restored-folder-gave-a-second-budget.md)
+- [K4c: a phone whose whole disk goes back to a snapshot gives a running job a second budget](bug-k4c-a-snapshot-gives-a-second-budget.md)
 - [K4d: a folder that had been closed stayed locked while the app started a child process](bug-k4d-a-closed-folder-stayed-locked.md)
 - [K4e: without times of creation, as on Android, many restored folders were not noticed](bug-k4e-android-missed-most-restores.md)
 - [K4f: without times of creation, a change of owner, mode or label looked like a restore](bug-k4f-a-relabel-looked-like-a-restore.md)
@@ -351,6 +352,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O2: replacing an endorser after an upgrade left a release with no coordinator](bug-o2-release-with-no-coordinator.md)
 - [O2b: a release could still be left with no coordinator, and was then pending for ever](bug-o2b-no-coordinator-after-a-lower-quorum.md)
 - [O2c: an offer that no phone had accepted stopped all later ones](bug-o2c-a-needless-reader-stopped-offers.md)
+- [O2d: an offer that is logged by hand stops later ones, if a release begins with it](bug-o2d-an-offer-logged-by-hand-stops-later-ones.md)
 - [O3: phones went on sending to a retired build](bug-o3-a-retired-build-stayed-on-offer.md)
 - [O3b: a silent front was taken to know of a retirement](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md)
 - [O3c: a retry reached a retired build](bug-o3c-a-retry-reached-a-retired-build.md)
@@ -381,6 +383,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O7r: a ledger replica with an old configuration offered a retired gateway key](bug-o7r-an-old-file-offered-a-retired-gateway-key.md)
 - [O7s: a gateway key that was never offered passed for the newest](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md)
 - [O7t: `tally gateway offer` from an old copy of the folder put a replaced key back on offer](bug-o7t-an-old-folder-offered-a-replaced-key.md)
+- [O7u: a revocation whose entry was lost was never logged again](bug-o7u-a-revocation-was-not-logged-again.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -449,6 +452,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [T6: a test's backup raced the replica that it copied](bug-t6-a-tests-backup-raced-the-replica.md)
 - [T7: a test of handshakes failed whenever the server shed load](bug-t7-a-test-took-shedding-for-a-fault.md)
 - [T8: a browser test opened enough connections to be shed](bug-t8-a-browser-test-opened-enough-connections-to-be-shed.md)
+- [T8b: a connection ended after an answer that did not say so](bug-t8b-a-connection-ended-unannounced.md)
 - [U1: an endorser built and signed another commit than the one that it reviewed](bug-u1-another-commit-endorsed.md)
 - [U3: the issuer's next key tied uploads to accounts](bug-u3-an-issuer-key-as-a-cookie.md)
 - [U4: a front could cut short the relay's hold on an offer](bug-u4-the-hold-on-an-offer.md)

@@ -90,7 +90,12 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 
     let lead = || async {
-        tokio::join!(cosigning.run(&node), offering.run(&node), free_abandoned_pieces(&node));
+        tokio::join!(
+            cosigning.run(&node),
+            offering.run(&node),
+            free_abandoned_pieces(&node),
+            crate::powers::keep_logging_withdrawals(&node)
+        );
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);

@@ -64,6 +64,24 @@ pub(crate) async fn append_withdrawals(node: &Node, changes: &Directory) -> Resu
     Err(Problem::unavailable("not_appending", "the log is not yet known to be whole"))
 }
 
+/// While this replica leads, logs each withdrawal that only the directory has. Its entry may have been lost before it was
+/// witnessed, and the directory given back by a front, which need not outlast the next loss.
+pub(crate) async fn keep_logging_withdrawals(node: &Node) {
+    let unlogged = |state: &State| {
+        let entries = state.directory.withdrawals().map(Entry::Withdrawal);
+        let entries = entries.filter(|entry| state.catalog.index_of(&entry.id()).is_none());
+        let entries = Vec::from_iter(entries.map(|entry| encode(&entry).into()));
+        (state.gate == Gate::Open && !entries.is_empty()).then_some(entries)
+    };
+    loop {
+        if let Ok(entries) = node.wait_for(unlogged).await {
+            // If this fails, they are still unlogged at the next look.
+            _ = node.replica.propose(Command::Append(entries)).await;
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
 /// Records this replica's own, at its start and whenever the directory has lost them.
 pub(crate) async fn keep_recording(node: &Node) -> Infallible {
     let has_news =

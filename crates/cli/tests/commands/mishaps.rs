@@ -791,6 +791,36 @@ async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_only_a_fronts_copy_kept_is_logged_again() {
+    let stage = Stage::serving(1);
+    let (ledger, trust) =
+        (stage.site.deployment().ledger().unwrap(), stage.site.deployment().trust().unwrap());
+    stage.cluster.with_role(Role::Witness).for_each(|witness| witness.kill());
+    let token = Hash::of(b"stolen");
+    let revocation = Directory { revoked: [token].into(), ..Directory::default() };
+    let copy = persist(async || {
+        _ = tokio::time::timeout(Duration::from_secs(1), ledger.amend(&revocation)).await;
+        let copy = ledger.directory_copy().await?;
+        anyhow::ensure!(copy.directory.includes(&revocation), "it is not revoked");
+        Ok(copy)
+    })
+    .await;
+    // No witness has heard of its entry.
+    stage.lose_the_directory();
+    stage.cluster.with_role(Role::Witness).for_each(|witness| witness.start().unwrap());
+    persist(async || ledger.give_back(&copy).await).await;
+
+    let entry = Entry::Withdrawal(protocol::Withdrawal::Revoked(token)).id();
+    persist(async || {
+        let mut catalog = protocol::Catalog::new(trust.clone().into());
+        catalog.advance(ledger.follow(Default::default(), &trust.ledger).await?.0);
+        anyhow::ensure!(catalog.index_of(&entry).is_some(), "the revocation is not in the log");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
     let stage = Stage::serving(1);
     drop(stage.begin("upgrade new --commit two"));
