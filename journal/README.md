@@ -384,6 +384,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O7s: a gateway key that was never offered passed for the newest](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md)
 - [O7t: `tally gateway offer` from an old copy of the folder put a replaced key back on offer](bug-o7t-an-old-folder-offered-a-replaced-key.md)
 - [O7u: a revocation whose entry was lost was never logged again](bug-o7u-a-revocation-was-not-logged-again.md)
+- [O7v: an old copy of the folder can put an abandoned gateway key on offer](bug-o7v-an-old-folder-offers-an-abandoned-key.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)

@@ -9,3 +9,7 @@
 **Test.** `a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_replaced` in `commands`, which failed before the fix. The tester's script holds with it.
 
 **Cost.** None.
+
+## The attempt to break it
+
+An independent tester found [O7v](bug-o7v-an-old-folder-offers-an-abandoned-key.md), which this fix misses.

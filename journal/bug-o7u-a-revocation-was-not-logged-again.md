@@ -9,3 +9,7 @@
 **Test.** `a_revocation_that_only_a_fronts_copy_kept_is_logged_again` in `commands`, which failed before the fix.
 
 **Cost.** A withdrawal is usually proposed twice, and logged once. One that no witness and no front has heard of is still lost with all the ledger's disks.
+
+## The attempt to break it
+
+Another independent tester played seven stories without the race, with witnesses down, old or empty disks, late fronts, and crashes during the recovery. The token stayed revoked in all. Three of them were also played before the fix, and each took the token. Lost drains and retirements were not played.

@@ -791,6 +791,28 @@ async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue O7v"]
+#[should_panic(expected = "the abandoned key was taken")]
+async fn known_issue_o7v_a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_abandoned() {
+    let stage = Stage::serving(1);
+    let (site, deployment) = (&stage.site, stage.site.deployment());
+    let restart = |role| stage.cluster.with_role(role).for_each(|process| process.restart().unwrap());
+    site.ok("gateway add");
+    drop(stage.survey_from_a_copy().await);
+    site.ok("gateway add");
+    restart(Role::Front);
+    let key = persist(async || deployment::offer_gateway_key(&deployment).await).await;
+    restart(Role::Ledger);
+    persist(async || {
+        let view: protocol::View = protocol::decode(&fetch(site, "/v1/view/0").await?)?;
+        anyhow::ensure!(view.offer.entry.windows(key.0.len()).any(|it| it == key.0), "it is not offered");
+        Ok(())
+    })
+    .await;
+    assert!(site.run("gateway offer --dir copy/tally-local").is_err(), "the abandoned key was taken");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_that_only_a_fronts_copy_kept_is_logged_again() {
     let stage = Stage::serving(1);
     let (ledger, trust) =
