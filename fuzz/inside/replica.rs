@@ -14,7 +14,7 @@ use bytes::Bytes;
 use openraft::{EntryPayload, raft::AppendEntriesRequest};
 
 use super::{
-    checkpoint::{Manifest, Progress, Shelf},
+    checkpoint::{Manifest, Progress, SnapshotStore},
     folder::Folder,
     is_damage,
     seal::{Chain, FileKey, Sealer},
@@ -79,7 +79,10 @@ impl SealedCheckpoint {
             frozen: false,
             bytes: Box::new(|| Ok(bytes.into())),
         };
-        Shelf::open(folder.clone()).unwrap().write(Progress::default(), PARTS.map(part).into()).unwrap();
+        SnapshotStore::open(folder.clone())
+            .unwrap()
+            .write(Progress::default(), PARTS.map(part).into())
+            .unwrap();
         let paths = fs::read_dir(folder.checkpoint()).unwrap().map(|file| file.unwrap().path());
         let paths: BTreeSet<_> = paths.collect();
         Self {
@@ -96,8 +99,8 @@ impl SealedCheckpoint {
     pub fn read_with(&self, number: usize, contents: &[u8]) {
         let (path, original) = &self.files[number];
         overwrite(path, contents);
-        let read = |shelf: Shelf| shelf.newest().unwrap().read(&self.folder, |_| false);
-        match Shelf::open(self.folder.clone()).and_then(read) {
+        let read = |shelf: SnapshotStore| shelf.newest().unwrap().read(&self.folder, |_| false);
+        match SnapshotStore::open(self.folder.clone()).and_then(read) {
             Ok(parts) => assert!(parts.iter().map(|(_, bytes)| &bytes[..]).eq(PARTS)),
             Err(error) => assert!(is_damage(&error)),
         }

@@ -125,7 +125,7 @@ pub fn catalog(input: &[u8]) -> bool {
     let catalog = &operator.catalog;
     for logged in catalog.jobs().values() {
         for release in logged.job.schedule_during(Slots::starting(logged.job.slots.start, 4)) {
-            if let Standing::Charged(entry) = catalog.standing(logged, &release) {
+            if let ReleaseStatus::Charged(entry) = catalog.standing(logged, &release) {
                 catalog.draft_is_lost(&entry);
             }
         }

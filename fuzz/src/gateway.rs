@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use oblivious::{Gateway, KeyConfig, Request, Response};
+use ohttp_codec::{Gateway, KeyConfig, Request, Response};
 use protocol::{
     SecretKey,
     hpke::{Kem, Schedule, dhkem_secret},

@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::LazyLock};
 use bytes::Bytes;
 use protocol::encode;
 use tlog::*;
-use witness::{AddEntries, Ballot, Judge, LogCopy, LogKey, Proposal};
+use witness::{AddEntries, Ballot, EntryStore, Judge, LogKey, Proposal};
 
 use crate::{
     numbered,
@@ -133,7 +133,7 @@ pub fn witness_seeds() -> Vec<Vec<u8>> {
 pub fn entries(input: &[u8]) -> bool {
     let cosigned: Vec<_> = (0..6).map(|n| entry(0, n)).collect();
     ["entries", "entries.draft", "ballot"].iter().for_each(|file| fs::write(file, []).unwrap());
-    let open = || LogCopy::open(Path::new("."), &LOG.vkey()).unwrap();
+    let open = || EntryStore::open(Path::new("."), &LOG.vkey()).unwrap();
     let (mut copy, mut taken) = (open(), false);
     copy.add(add_entries((0, 0, 6)).prove().unwrap(), &head(&TREES[0], 0)).unwrap();
     for (mut request, from) in script::<(AddEntries, usize)>(input) {
@@ -145,14 +145,14 @@ pub fn entries(input: &[u8]) -> bool {
         let (held, kept) = (copy.add(proven, &head(&TREES[0], 6)).unwrap(), open());
         assert!(kept.page(0).unwrap().starts_with(&cosigned));
         assert_eq!(kept.page(from).unwrap(), copy.page(from).unwrap());
-        let is_in = |kept: LogCopy| {
+        let is_in = |kept: EntryStore| {
             let all = (0..).map_while(|n| kept.page(n).unwrap().first().map(|entry| Hash::leaf(entry)));
             held.is_none_or(|held| all.collect::<Tree>().root(held.size) == Some(held.root))
         };
         let draft = || {
             fs::create_dir_all("draft").unwrap();
             fs::copy("entries.draft", "draft/entries").unwrap();
-            LogCopy::open(Path::new("draft"), &LOG.vkey()).unwrap()
+            EntryStore::open(Path::new("draft"), &LOG.vkey()).unwrap()
         };
         assert!(is_in(kept) || !is_whole && is_in(draft()));
     }

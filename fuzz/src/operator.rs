@@ -7,11 +7,11 @@ use std::sync::{Arc, LazyLock};
 
 use attest::{Identity, Quote};
 use bytes::Bytes;
-use chip::{Chip, Vendor};
 use phone::{Expr, Question};
 use privacy::{Budget, Fraction};
 use protocol::*;
 use serde::{Deserialize, Serialize};
+use tee_emulator::{Chip, Vendor};
 use tlog::{Checkpoint, Policy, Signer, Tree};
 
 use crate::{pick, write_script};

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use aggregator::fuzzing::{Counter, Saved};
 use bytes::Bytes;
-use protocol::{Catalog, CheckedJob, Day, Hash, Header, PublicKey, Release, Slot, Slots, Standing, Verdict};
+use protocol::{
+    Catalog, CheckedJob, Day, Hash, Header, PublicKey, Release, ReleaseStatus, Slot, Slots, Verdict,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -154,7 +156,7 @@ impl Run {
         let catalog = self.state.catalog();
         for logged in catalog.jobs().values() {
             for release in logged.job.schedule() {
-                let Standing::Ready(keys) = catalog.standing(logged, &release) else { continue };
+                let ReleaseStatus::Ready(keys) = catalog.standing(logged, &release) else { continue };
                 let keys: Vec<_> = keys.iter().map(|key| key.public).collect();
                 let chunk = |name| self.disk[&name].clone();
                 if let Some(release) =

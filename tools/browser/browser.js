@@ -1,4 +1,4 @@
-// What the console's tests share. `crates/cli/tests/commands/console.rs` starts a cluster and then runs them.
+// What the console's tests share. `ops/cli/tests/commands/console.rs` starts a cluster and then runs them.
 
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";

@@ -1,0 +1,296 @@
+//! A check-in, as a state machine that asks for requests and is given their responses.
+//!
+//! ```text
+//!          nothing pending                    all proven
+//! start ───────────────────▶ view ──▶ fetch ─────────────▶ seal ──▶ send ──▶ receipt
+//!   │                         ▲ │
+//!   │ pending       no receipt│ └──▶ stop, unless the view shows that the pending upload's slot is closed
+//!   └────────────▶ resend ────┘
+//! ```
+//!
+//! A refresh stops once all is proven. A fetch of tokens goes straight to the issuer, unless the phone has to
+//! refresh first to learn the key.
+
+use std::{sync::Arc, time::Duration};
+
+use ohttp_codec::Exchange;
+use protocol::{Day, Offer, Slot, Verdict, View, decode};
+
+use crate::{
+    Clock, Config, File, Phone, Refusal, Request, Response, Storage,
+    reading::{Reading, Want},
+    relayed,
+    request::bounded,
+};
+
+/// A slot stays open for at least an hour after its view was fresh. This leaves most of that for sending the upload.
+const MAX_TIME_TO_SEAL: Duration = Duration::from_mins(10);
+
+/// What a phone wants next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Step {
+    /// Make these requests, at once if you like, and give their responses to [`Phone::resume`] in this order.
+    Send(Vec<Request>),
+    /// Nothing more.
+    Done(Outcome),
+}
+
+/// How a check-in, a refresh or a fetch of tokens succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// An upload got its receipt. If it was left over from an earlier day, today's takes another check-in.
+    Answered {
+        /// What the receipt says.
+        verdict: Verdict,
+        /// When the upload was sealed.
+        slot: Slot,
+    },
+    /// The phone has verified the current offer.
+    Refreshed,
+    /// The phone holds every token that is due.
+    Stocked {
+        /// For how many more uploads they can pay, at one a day. None if the deployment uses no tokens.
+        days: usize,
+    },
+}
+
+/// The requests that are out, and what their responses are for.
+pub(crate) struct Waiting {
+    requests: Vec<Request>,
+    stage: Stage,
+}
+
+enum Stage {
+    View { goal: Goal, now: u64 },
+    Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
+    Issue { runs: Vec<Day> },
+    Send(Option<Exchange>),
+    Resend { exchange: Option<Exchange>, began: Began },
+}
+
+#[derive(Clone, Copy)]
+enum Goal {
+    Refresh,
+    Tokens,
+    Upload(Began),
+}
+
+/// When a check-in began.
+#[derive(Clone, Copy)]
+pub(crate) struct Began {
+    /// By the phone's clock, in Unix seconds.
+    pub now: u64,
+    /// A simulated phone has no clock to read.
+    wall_time: Option<Duration>,
+}
+
+impl Began {
+    /// Refuses to go on if the view's hour may have closed since, as when the app has been suspended.
+    pub fn check_is_recent(self, config: &Config) -> Result<(), Refusal> {
+        match self.wall_time.zip(config.clock()) {
+            Some((then, clock)) if clock.wall_time().abs_diff(then) > MAX_TIME_TO_SEAL => {
+                Err(Refusal::OutOfDate)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl<S: Storage> Phone<S> {
+    /// Begins a check-in, abandoning any that was under way. `now` is the phone's clock in Unix seconds. A view
+    /// that is far from it is refused, events take their ages from it, and the meter goes by it as well as
+    /// by witnessed time. To retry after a [`Refusal`], call this again.
+    pub fn check_in(&mut self, now: u64) -> Result<Step, Refusal> {
+        self.waiting = None;
+        if self.state.opted_out {
+            return Err(Refusal::OptedOut);
+        }
+        let began = Began { now, wall_time: self.config.clock().map(Clock::wall_time) };
+        // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
+        let resend =
+            self.state.pending.as_ref().and_then(|pending| relayed::wrap(&self.config, pending).ok());
+        let Some((request, exchange)) = resend else {
+            return Ok(self.ask_for_view(Goal::Upload(began), now));
+        };
+        // An upload found at a restart may come from a write that never finished, which a power cut could yet
+        // undo, freeing the day. So it is written again before it leaves.
+        self.commit(|_| ())?;
+        Ok(self.ask(vec![request], Stage::Resend { exchange, began }))
+    }
+
+    /// Begins to read the ledger without uploading, to learn of new models. It works after an opt-out too.
+    pub fn refresh(&mut self, now: u64) -> Result<Step, Refusal> {
+        Ok(self.ask_for_view(Goal::Refresh, now))
+    }
+
+    /// Begins to fetch the tokens that are due. Call it daily, at a random time that has nothing to do with the
+    /// check-in's. On most days none is due, and it makes no request.
+    pub fn fetch_tokens(&mut self, now: u64) -> Result<Step, Refusal> {
+        self.waiting = None;
+        if self.state.opted_out {
+            return Err(Refusal::OptedOut);
+        }
+        if self.knows_issuer_keys(now) {
+            self.ask_issuer(now)
+        } else {
+            Ok(self.ask_for_view(Goal::Tokens, now))
+        }
+    }
+
+    /// Takes one response for each request of the last [`Step::Send`].
+    pub fn resume(&mut self, responses: Vec<Response>) -> Result<Step, Refusal> {
+        let waiting = self.waiting.take().filter(|waiting| waiting.requests.len() == responses.len());
+        let Waiting { requests, stage } = *waiting.ok_or(Refusal::OutOfStep)?;
+        let mut responses =
+            responses.into_iter().zip(&requests).map(|(response, request)| bounded(response, request));
+        let mut next = || responses.next().flatten();
+        match stage {
+            Stage::View { goal, now } => self.take_view(next(), goal, now),
+            Stage::Fetch { goal, mut reading, wants } => {
+                for want in wants {
+                    reading.take(want, next().ok_or(Refusal::Unreachable)?)?;
+                }
+                self.read_on(reading, goal)
+            }
+            Stage::Issue { runs } => self.take_tokens(runs.into_iter().zip(responses)).map(Step::Done),
+            Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())).map(Step::Done),
+            // Its key may be gone for good, and only a view can show that the time has come to give up.
+            Stage::Resend { exchange, began } => match self.take_receipt(relayed::unwrap(exchange, next())) {
+                Err(Refusal::Unanswered | Refusal::ForgedReceipt) => {
+                    Ok(self.ask_for_view(Goal::Upload(began), began.now))
+                }
+                answered => answered.map(Step::Done),
+            },
+        }
+    }
+
+    /// What a gateway said inside `sealed`, if that answers the encapsulated upload that is out. The phone needs no
+    /// such call; it is for an app that wants the status or the `Retry-After`.
+    pub fn look_inside(&self, sealed: &[u8]) -> Option<ohttp_codec::Response> {
+        match &self.waiting.as_ref()?.stage {
+            Stage::Send(exchange) | Stage::Resend { exchange, .. } => exchange.as_ref()?.open(sealed),
+            _ => None,
+        }
+    }
+
+    /// A whole [`check_in`](Self::check_in), for an app that can block on `https`.
+    pub fn check_in_with(
+        &mut self,
+        now: u64,
+        https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        let step = self.check_in(now)?;
+        self.run(step, https)
+    }
+
+    /// A whole [`refresh`](Self::refresh), for an app that can block on `https`.
+    pub fn refresh_with(
+        &mut self,
+        now: u64,
+        https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        let step = self.refresh(now)?;
+        self.run(step, https)
+    }
+
+    /// A whole [`fetch_tokens`](Self::fetch_tokens), for an app that can block on `https`.
+    pub fn fetch_tokens_with(
+        &mut self,
+        now: u64,
+        https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        let step = self.fetch_tokens(now)?;
+        self.run(step, https)
+    }
+
+    fn run(
+        &mut self,
+        mut step: Step,
+        mut https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        loop {
+            match step {
+                Step::Send(requests) => step = self.resume(requests.iter().map(&mut https).collect())?,
+                Step::Done(outcome) => return Ok(outcome),
+            }
+        }
+    }
+
+    fn ask(&mut self, requests: Vec<Request>, stage: Stage) -> Step {
+        self.waiting = Some(Box::new(Waiting { requests: requests.clone(), stage }));
+        Step::Send(requests)
+    }
+
+    fn ask_for_view(&mut self, goal: Goal, now: u64) -> Step {
+        let since = self.head.as_ref().map_or(0, |head| head.checkpoint.size);
+        self.ask(vec![Request::view(since)], Stage::View { goal, now })
+    }
+
+    fn ask_issuer(&mut self, now: u64) -> Result<Step, Refusal> {
+        let (runs, requests): (_, Vec<_>) = self.token_requests(now)?.into_iter().unzip();
+        Ok(if requests.is_empty() {
+            Step::Done(self.stocked())
+        } else {
+            self.ask(requests, Stage::Issue { runs })
+        })
+    }
+
+    fn take_view(&mut self, response: Response, goal: Goal, now: u64) -> Result<Step, Refusal> {
+        let is_upload = matches!(goal, Goal::Upload(_));
+        let blocked = |phone: &Self| is_upload && phone.state.pending.is_some();
+        let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
+        let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
+        let head = self.advance(&view, now)?;
+        if is_upload {
+            // Only now, when it has just been sent once more in vain.
+            self.discard_if_closed(&view, &head)?;
+        }
+        if blocked(self) {
+            return Err(Refusal::Unanswered);
+        }
+        let behind = now.saturating_sub(head.time);
+        if behind > self.config.limits().max_staleness_seconds {
+            return Err(Refusal::Stale { hours: behind / 3600 });
+        }
+        // The view may be stale, and the clock may be slow.
+        let present = Slot::at(now.max(head.time));
+        if self.state.installed.is_none() && !self.config.is_first_installation() {
+            self.commit(|state| state.installed = Some(present))?;
+        }
+        if self.state.is_meter_in_doubt {
+            self.commit(|state| {
+                (state.meter, state.is_meter_in_doubt) = (state.meter.wiped(Some(present.day())), false)
+            })?;
+        }
+        // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
+        let lot = |offer: &Offer| match goal {
+            Goal::Upload(_) => self.token_for(offer).ok()?.map(|(_, lot)| lot),
+            Goal::Refresh | Goal::Tokens => None,
+        };
+        let reading = Reading::begin(view, head, self.known.clone(), lot)?;
+        self.read_on(Box::new(reading), goal)
+    }
+
+    fn read_on(&mut self, reading: Box<Reading>, goal: Goal) -> Result<Step, Refusal> {
+        let wants = reading.wants(&self.config)?;
+        if !wants.is_empty() {
+            let requests = wants.iter().map(|want| reading.request(*want)).collect();
+            return Ok(self.ask(requests, Stage::Fetch { goal, reading, wants }));
+        }
+        let verified = reading.finish(&self.config)?;
+        if !Arc::ptr_eq(&verified.known, &self.known) {
+            File::Entries.write(&mut self.storage, verified.known.file.clone())?;
+            self.known = verified.known.clone();
+        }
+        self.note_issuer_keys(verified.offer.offer())?;
+        match goal {
+            Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
+            Goal::Tokens => self.ask_issuer(verified.slot.time()),
+            Goal::Upload(began) => {
+                let (request, exchange) = self.seal(&verified, began)?;
+                Ok(self.ask(vec![request], Stage::Send(exchange)))
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The HTTPS requests that a phone asks the app to make.
+
+use bytes::Bytes;
+use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, Receipt, TOKENS_PATH};
+use tlog::Hash;
+
+/// The longest view that a phone downloads.
+pub const MAX_VIEW_BYTES: usize = 4 << 20;
+/// An entry, its index and the longest proof.
+const MAX_PROVEN_ENTRY_BYTES: usize = MAX_ENTRY_BYTES + 4096;
+/// The longest list of names that a phone downloads.
+pub const MAX_LIST_BYTES: usize = 16 << 20;
+
+/// Who a [`Request`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination {
+    /// Any front, or the relay of a phone that uses one. The app adds no cookie and nothing else that names the phone.
+    Front,
+    /// The issuer of tokens, directly. The app adds the account's credential, as `Authorization: Bearer …`.
+    Issuer,
+}
+
+/// One HTTPS request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// Who it is for.
+    pub to: Destination,
+    /// From the first slash on.
+    pub path: String,
+    /// `POST` these bytes; with none, `GET`.
+    pub body: Option<Bytes>,
+    /// The app may give up on a response that is longer.
+    pub max_response_bytes: usize,
+}
+
+/// The body of a 200 response. `None` for any other status, an error or a timeout: only what is signed can
+/// change a phone's mind.
+pub type Response = Option<Bytes>;
+
+impl Request {
+    /// The `Content-Type` that the app must give the body.
+    pub fn content_type(&self) -> &'static str {
+        match self.to {
+            Destination::Issuer => "application/private-token-request",
+            Destination::Front if self.path == ohttp_codec::PATH => ohttp_codec::REQUEST_TYPE,
+            Destination::Front => "application/octet-stream",
+        }
+    }
+
+    pub(crate) fn view(since: u64) -> Self {
+        Self::get(format!("/v1/view/{since}"), MAX_VIEW_BYTES)
+    }
+
+    pub(crate) fn entry(id: &Hash, size: u64) -> Self {
+        Self::get(format!("/v1/entry/{id}/{size}"), MAX_PROVEN_ENTRY_BYTES)
+    }
+
+    pub(crate) fn list(blob: &Hash) -> Self {
+        Self::get(format!("/v1/blobs/{blob}"), MAX_LIST_BYTES)
+    }
+
+    pub(crate) fn upload(upload: Bytes) -> Self {
+        Self { body: Some(upload), ..Self::get("/v1/upload".into(), size_of::<Receipt>()) }
+    }
+
+    pub(crate) fn token(run: Day, request: Bytes) -> Self {
+        let path = format!("{TOKENS_PATH}/{}", run.0);
+        Self { to: Destination::Issuer, path, body: Some(request), max_response_bytes: RSA_BYTES }
+    }
+
+    /// A read from a front.
+    pub fn get(path: String, max_response_bytes: usize) -> Self {
+        Self { to: Destination::Front, path, body: None, max_response_bytes }
+    }
+
+    pub(crate) fn encapsulated(upload: Bytes) -> Self {
+        Self {
+            path: ohttp_codec::PATH.into(),
+            max_response_bytes: ohttp_codec::OVERHEAD_BYTES,
+            ..Self::upload(upload)
+        }
+    }
+}
+
+pub(crate) fn bounded(response: Response, request: &Request) -> Response {
+    response.filter(|body| body.len() <= request.max_response_bytes)
+}

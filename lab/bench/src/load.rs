@@ -1,0 +1,385 @@
+//! Open-loop load from one thread. Arrivals are Poisson and never wait for the servers, and a check-in's latency
+//! runs from when it was due, so a slow server or a slow generator both count against the result.
+//!
+//! The load is every request that phones make in a day: their check-ins, and their fetches of tokens. Some uploads are
+//! sent twice, so a cluster that does not deduplicate releases wrong numbers, and fails the run.
+
+use std::{
+    cell::RefCell,
+    io,
+    ops::RangeInclusive,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use fleet::{
+    https::{Call, Connection, Reply},
+    workload::Workload,
+};
+use ohttp_codec::KeyConfig;
+use protocol::{Catalog, PublicKey, Slot, Slots, Verdict};
+use rand::seq::SliceRandom;
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinSet,
+    time::{sleep, sleep_until, timeout, timeout_at},
+};
+use transport::StatusCode;
+
+use crate::{
+    Fault, Mode, Relay, Scenario,
+    collection::{Collection, PATIENCE},
+    cores::{never_wait_to_be_woken, thread_cpu_us},
+    issuing::{FETCHES_PER_CHECK_IN, Fetcher, Issuing},
+    results::Results,
+    route::{Route, TURNED_AWAY},
+    traffic::{Sealed, Traffic},
+};
+
+/// A check-in that has not been answered this long after it was due has failed.
+pub(crate) const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Phones that try until they are saved would fill the memory if the servers or this machine fell behind. So one thread has at most this
+/// many under way. Later ones start late, and that wait counts in their latency.
+const MOST_PERSISTING: usize = 4096;
+/// A phone that backs off waits for a random part of a time that doubles from the first to the last of these.
+const BACKOFF: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(4);
+/// It gives up on an attempt after this long.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The share of phones that lose their receipt, and send the same upload again after [`RETRY_PAUSE`].
+const LOST_RECEIPTS: f64 = 0.005;
+/// The share of uploads of which a second copy is sent at the same moment, so that the two race.
+const RACING_COPIES: f64 = 0.005;
+/// Phones' last checkpoints are spread over this many sizes.
+const SIZES_YESTERDAY: u64 = 50;
+
+/// One thread's share of a trial.
+pub(crate) struct Load {
+    route: Route,
+    fetcher: Option<Fetcher>,
+    relay: Relay,
+    /// The most check-ins in progress. Later ones wait, on the clock.
+    at_once: usize,
+    retries: Retries,
+    catalog: watch::Receiver<Catalog>,
+    slots: Slots,
+    yesterday: u64,
+    traffic: Traffic,
+}
+
+/// A stretch of load at one rate.
+#[derive(Clone, Copy)]
+pub(crate) struct Phase {
+    /// Check-ins a second.
+    pub rate: f64,
+    pub seconds: f64,
+}
+
+/// Load with its connections open.
+pub(crate) struct Ready {
+    route: Route,
+    fetcher: Option<Fetcher>,
+    relay: Relay,
+    gateway: Option<PublicKey>,
+    turns: Semaphore,
+    retries: Retries,
+    catalog: watch::Receiver<Catalog>,
+    slots: Slots,
+    yesterday: u64,
+    traffic: RefCell<Traffic>,
+    results: RefCell<Results>,
+}
+
+/// What a phone does when an attempt fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Retries {
+    /// It takes a refusal for an answer, and otherwise tries again until [`GIVE_UP_AFTER`].
+    Few,
+    /// It tries until it is saved, and new phones wait if too many are doing so.
+    UntilSaved,
+    /// Likewise, but with a backoff.
+    Backoff,
+    /// It backs off, and nothing limits how many phones are doing so.
+    Storm,
+}
+
+enum Fate {
+    Saved,
+    Refused,
+    /// Its slot takes no more uploads. An earlier attempt may have been counted.
+    Closed,
+    Unknown,
+}
+
+impl Load {
+    /// The load of the thread numbered `thread`. The threads share out the fronts.
+    pub fn new(
+        collection: &Collection,
+        scenario: &Scenario,
+        workload: &Arc<Workload>,
+        thread: usize,
+        yesterday: u64,
+        issuing: Option<&Issuing>,
+    ) -> Result<Self> {
+        let deployment = &collection.deployment;
+        let mut fronts = if scenario.relay.is_used() { deployment.relays()? } else { deployment.fronts()? };
+        let first = thread % fronts.len();
+        fronts.swap(0, first);
+        fronts[1..].shuffle(&mut rand::rng());
+        let retries = match scenario.fault {
+            Some(Fault::Outage) => Retries::Storm,
+            _ if scenario.whole_day => Retries::UntilSaved,
+            _ => Retries::Few,
+        };
+        let (files, threads) = (transport::raise_file_limit(), scenario.cores.phones.len());
+        let at_once = match scenario.mode {
+            // A storm spares the servers nothing. Some descriptors are kept back for restarting them.
+            Mode::Direct if retries == Retries::Storm => files * 7 / 8 / threads,
+            // A front gives at most half of its descriptors to connections, and ours are limited alike.
+            Mode::Direct => files.min(50_000) * 2 / 5 / threads,
+            Mode::Pooled => Semaphore::MAX_PERMITS,
+        };
+        Ok(Self {
+            route: Route::new(scenario.mode, scenario.tls.dialer(deployment)?, fronts),
+            fetcher: issuing.map(|issuing| issuing.fetcher(scenario)).transpose()?,
+            relay: scenario.relay,
+            at_once,
+            retries,
+            catalog: collection.catalog.clone(),
+            slots: collection.slots,
+            yesterday,
+            traffic: Traffic::new(workload.clone(), deployment.trust()?, scenario)?,
+        })
+    }
+
+    /// Has its phones retry with a backoff until they are saved, as real ones do.
+    pub fn with_backoff(self) -> Self {
+        Self { retries: Retries::Backoff, ..self }
+    }
+
+    pub async fn connect(self) -> Result<Rc<Ready>> {
+        let Self { route, fetcher, relay, at_once, retries, catalog, slots, yesterday, traffic } = self;
+        route.call(&mut None, Call::Get(format!("/v1/view/{yesterday}"))).await?;
+        let (turns, traffic, results) = (Semaphore::new(at_once), traffic.into(), Results::default().into());
+        let gateway = catalog.borrow().current_offer(slots.start).and_then(|offer| offer.offer().gateway);
+        Ok(Rc::new(Ready {
+            route,
+            fetcher,
+            relay,
+            gateway,
+            turns,
+            retries,
+            catalog,
+            slots,
+            yesterday,
+            traffic,
+            results,
+        }))
+    }
+}
+
+impl Ready {
+    /// Offers `share` of each of `phases` in turn, from `start`, and waits for the last check-in to end.
+    pub async fn offer(self: Rc<Self>, start: Instant, phases: &[Phase], share: f64) -> Results {
+        never_wait_to_be_woken();
+        let (mut check_ins, mut from, mut busiest) = (JoinSet::new(), start, 0.0);
+        let fetches_each = if self.fetcher.is_some() { FETCHES_PER_CHECK_IN } else { 0.0 };
+        let is_bounded = matches!(self.retries, Retries::UntilSaved | Retries::Backoff);
+        for Phase { rate, seconds } in phases {
+            let cpu_before = thread_cpu_us();
+            for due in arrivals(from, rate * share * (1.0 + fetches_each), *seconds) {
+                wait_until(due).await;
+                while is_bounded && check_ins.len() >= MOST_PERSISTING {
+                    check_ins.join_next().await;
+                }
+                if rand::random_bool(fetches_each / (1.0 + fetches_each)) {
+                    check_ins.spawn_local(self.clone().fetch_token(due));
+                } else {
+                    check_ins.spawn_local(self.clone().check_in(start, due));
+                }
+                while check_ins.try_join_next().is_some() {}
+            }
+            busiest = f64::max(busiest, (thread_cpu_us() - cpu_before) / 1e6 / seconds);
+            from += Duration::from_secs_f64(*seconds);
+        }
+        check_ins.join_all().await;
+        Results { busiest, ..self.results.take() }
+    }
+
+    async fn check_in(self: Rc<Self>, start: Instant, due: Instant) {
+        let mut upload = None;
+        let gives_up = self.retries == Retries::Few;
+        let attempts = async {
+            if matches!(self.retries, Retries::Backoff | Retries::Storm) {
+                return self.persevere(start, due, &mut upload).await;
+            }
+            let _turn = self.turns.acquire().await;
+            loop {
+                let sent_before = upload.is_some();
+                match self.attempt(&mut upload).await {
+                    Ok(Fate::Saved) => return Fate::Saved,
+                    Ok(Fate::Refused) if !sent_before && gives_up => return Fate::Refused,
+                    Ok(Fate::Closed) => return Fate::Closed,
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        let deadline = if gives_up { due + GIVE_UP_AFTER } else { Instant::now() + PATIENCE };
+        let fate = timeout_at(deadline.into(), attempts).await.unwrap_or(Fate::Unknown);
+        self.record(start, due, &fate, upload.as_ref());
+        if let (Fate::Saved, Some(upload)) = (fate, upload.filter(|_| rand::random_bool(LOST_RECEIPTS))) {
+            sleep(RETRY_PAUSE).await;
+            self.send_copy(&upload).await;
+        }
+    }
+
+    /// Attempts until one is saved. Nothing holds an attempt back on purpose, and the record says how late each began.
+    async fn persevere(&self, start: Instant, first_due: Instant, upload: &mut Option<Sealed>) -> Fate {
+        let (mut due, mut backoff) = (first_due, *BACKOFF.start());
+        loop {
+            let turn = self.turns.acquire().await;
+            self.results.borrow_mut().attempts.note(start.elapsed(), due.elapsed());
+            let fate = timeout(ATTEMPT_TIMEOUT, self.attempt(upload)).await;
+            let failure = match fate.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(Fate::Saved) => {
+                    if due > first_due {
+                        self.results.borrow_mut().attempts.last_retry_saved = start.elapsed();
+                    }
+                    return Fate::Saved;
+                }
+                Ok(Fate::Refused) => "overloaded".into(),
+                Ok(Fate::Closed) => {
+                    self.results.borrow_mut().attempts.note_failure("closed".into());
+                    return Fate::Closed;
+                }
+                Ok(Fate::Unknown) => "no receipt".into(),
+                Err(error) => error.kind().to_string(),
+            };
+            self.results.borrow_mut().attempts.note_failure(failure);
+            drop(turn);
+            due = Instant::now() + backoff.mul_f64(rand::random());
+            backoff = (2 * backoff).min(*BACKOFF.end());
+            wait_until(due).await;
+        }
+    }
+
+    fn record(&self, start: Instant, due: Instant, fate: &Fate, upload: Option<&Sealed>) {
+        let results = &mut *self.results.borrow_mut();
+        let fates = results.due_in((due - start).as_secs() as usize);
+        match (fate, upload) {
+            (Fate::Saved, Some(upload)) => {
+                fates.saved.add(due.elapsed(), 1);
+                results.note_receipt(start.elapsed());
+                results.tally.add(upload, true);
+            }
+            (Fate::Refused, _) => fates.refused.add(due.elapsed(), 1),
+            (_, upload) => {
+                fates.unanswered += 1;
+                upload.iter().for_each(|upload| results.tally.add(upload, false));
+            }
+        }
+    }
+
+    /// A phone asks the issuer for a token. It knows the key from its last check-in.
+    async fn fetch_token(self: Rc<Self>, due: Instant) {
+        let Some(fetcher) = &self.fetcher else { return };
+        let fetch = async {
+            let _turn = self.turns.acquire().await;
+            let reply = fetcher.route.call(&mut None, fetcher.request()).await.ok()?;
+            (reply.status == StatusCode::OK).then_some(())
+        };
+        let signed = timeout_at((due + GIVE_UP_AFTER).into(), fetch).await;
+        let fetches = &mut self.results.borrow_mut().fetches;
+        match signed {
+            Ok(Some(())) => fetches.saved.add(due.elapsed(), 1),
+            _ => fetches.unanswered += 1,
+        }
+    }
+
+    /// A view and then the upload, or for a retry just the same upload.
+    async fn attempt(&self, upload: &mut Option<Sealed>) -> io::Result<Fate> {
+        let mut connection = None;
+        let upload = match upload {
+            Some(upload) => upload,
+            None => match self.call(&mut connection, self.view_request()).await {
+                Ok(view) if view.status == StatusCode::OK => upload.insert(self.seal()),
+                Ok(view) if says_come_back(&view) => return Ok(Fate::Refused),
+                Err(error) if error.kind() == TURNED_AWAY => return Ok(Fate::Refused),
+                _ => return Ok(Fate::Unknown),
+            },
+        };
+        if !rand::random_bool(RACING_COPIES) {
+            return self.send(&mut connection, upload).await;
+        }
+        // The copy may have been counted even if this one was turned away.
+        let (fate, ()) = tokio::join!(self.send(&mut connection, upload), self.send_copy(upload));
+        fate.map(|fate| if matches!(fate, Fate::Refused) { Fate::Unknown } else { fate })
+    }
+
+    async fn send(&self, connection: &mut Option<Connection>, upload: &Sealed) -> io::Result<Fate> {
+        let reply = self.call(connection, Call::upload(upload.bytes.clone())).await?;
+        // After any other 503 the upload may have been counted.
+        let never_passed_on = || reply.body.windows(12).any(|word| word == b"\"overloaded\"");
+        if says_come_back(&reply) && never_passed_on() {
+            return Ok(Fate::Refused);
+        }
+        let verdict = upload.receipt_key.check(&reply.body);
+        self.results.borrow_mut().wrongly_refused += u64::from(verdict == Some(Verdict::Refused));
+        Ok(match verdict {
+            Some(Verdict::Saved) => Fate::Saved,
+            Some(Verdict::Closed) => Fate::Closed,
+            _ => Fate::Unknown,
+        })
+    }
+
+    /// Sends `upload` once more. In [`Mode::Direct`] that takes another connection.
+    async fn send_copy(&self, upload: &Sealed) {
+        let fate = timeout(GIVE_UP_AFTER, self.send(&mut None, upload)).await;
+        self.results.borrow_mut().duplicates += u64::from(matches!(fate, Ok(Ok(Fate::Saved))));
+    }
+
+    fn view_request(&self) -> Call {
+        Call::Get(format!("/v1/view/{}", self.yesterday + rand::random_range(0..SIZES_YESTERDAY)))
+    }
+
+    /// Makes `call`, encapsulated if the scenario says so.
+    async fn call(&self, connection: &mut Option<Connection>, call: Call) -> io::Result<Reply> {
+        let wraps =
+            matches!((self.relay, &call), (Relay::Whole, _) | (Relay::Encapsulated, Call::Upload { .. }));
+        if !wraps {
+            return self.route.call(connection, call).await;
+        }
+        let key = self.gateway.expect("a cluster with a relay offers a gateway");
+        let exchange = self.traffic.borrow_mut().exchange(key);
+        let (sealed, exchange) = KeyConfig::of(key).encapsulate_with(&call.inner(), exchange);
+        Ok(self.route.call(connection, Call::encapsulated(sealed)).await?.opened_by(&exchange))
+    }
+
+    fn seal(&self) -> Sealed {
+        let (offer, slot) = {
+            let catalog = self.catalog.borrow();
+            let slot = Slot::at(catalog.position().time()).min(Slot(self.slots.end.0 - 1));
+            (Arc::clone(catalog.current_offer(slot).expect("offers are logged a day ahead")), slot)
+        };
+        self.traffic.borrow_mut().next(&offer, slot)
+    }
+}
+
+/// The moments of a Poisson process of `rate` a second.
+pub(crate) fn arrivals(from: Instant, rate: f64, seconds: f64) -> impl Iterator<Item = Instant> {
+    let gap = move || -(1.0 - rand::random::<f64>()).ln() / rate;
+    let times = std::iter::successors(Some(gap()), move |at| Some(at + gap()));
+    times.take_while(move |at| *at < seconds).map(move |at| from + Duration::from_secs_f64(at))
+}
+
+pub(crate) async fn wait_until(due: Instant) {
+    if due > Instant::now() {
+        sleep_until(due.into()).await;
+    }
+}
+
+fn says_come_back(reply: &Reply) -> bool {
+    reply.status == StatusCode::SERVICE_UNAVAILABLE && reply.retry_after.is_some()
+}

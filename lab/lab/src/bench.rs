@@ -1,0 +1,215 @@
+//! `tally bench`.
+
+use std::{collections::BTreeMap, num::NonZeroU8, thread::available_parallelism, time::Duration};
+
+use anyhow::{Result, ensure};
+use bench::{
+    Cores, Fault, Keys, Measured, Mode, Relay, Scenario, Tls, day, large_release, measure, overload, pairs,
+    reads,
+};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::{
+    output::{say, table},
+    switch::Switch,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print JSON, with a key for each mode
+    #[arg(long)]
+    json: bool,
+    /// Measure only this mode
+    #[arg(long)]
+    mode: Option<Mode>,
+    /// Send check-ins through a relay, which shares the servers' cores and is counted with them
+    #[arg(long, default_value = "on", conflicts_with = "reads")]
+    relay: Relay,
+    /// What phones ask for in a TLS handshake
+    #[arg(long, default_value = "phone")]
+    tls: Tls,
+    /// Offer this many check-ins a second, rather than search for the most that hold a p99 of 100 ms
+    #[arg(long)]
+    rate: Option<f64>,
+    /// How long the reported trial lasts
+    #[arg(long, default_value_t = 20.0)]
+    seconds: f64,
+    /// Real seconds in a simulated hour, and so between slot closes
+    #[arg(long, default_value_t = 2.5)]
+    hour_s: f64,
+    /// Cores that all the servers share; the phones get the rest [default: 2, or 1 on a small machine; half with --day]
+    #[arg(long)]
+    server_cores: Option<usize>,
+    /// How many jobs run: a multiple of 20
+    #[arg(long, default_value_t = 20)]
+    jobs: u32,
+    /// How check-ins are spread over cohorts
+    #[arg(long, default_value = "uneven")]
+    keys: Keys,
+    /// Fill the trial's slots with this many uploads first
+    #[arg(long, default_value_t = 0)]
+    ids: u64,
+    /// Fill the log first, so that a checkpoint falls due during the trial
+    // Off by default, since the log must be filled first. Turn it on to see what a checkpoint does to latency, which a
+    // short trial would miss. It changes only what is measured, so it has no gain of its own. See
+    // journal/earlier-benchmarks.md.
+    #[arg(long, requires = "rate")]
+    across_checkpoint: bool,
+    /// Break something during each trial
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Groups of three aggregators
+    #[arg(long, default_value_t = 1)]
+    groups: u8,
+    /// Fronts
+    #[arg(long, default_value_t = 1)]
+    fronts: u8,
+    /// Whether each upload carries an anonymous token. The issuer then shares the servers' cores too
+    #[arg(long, default_value = "on")]
+    tokens: Switch,
+    /// Offer twice the capacity and then 70% of it. The capacity is --rate, or else is searched for
+    #[arg(long, group = "kind", conflicts_with = "fault")]
+    overload: bool,
+    /// Alternate so many times with a control: 20 jobs, no ids, and even keys in place of hot ones
+    #[arg(long, group = "kind", requires = "rate", conflicts_with = "fault")]
+    pairs: Option<NonZeroU8>,
+    /// Send a whole fleet's day through the example jobs, pooled, and kill a leader at the peak. --rate is the peak's
+    #[arg(long, group = "kind", conflicts_with_all = ["fault", "jobs", "keys", "ids", "seconds", "hour_s"])]
+    day: bool,
+    /// The size of that fleet
+    #[arg(long, default_value_t = 40_000_000, requires = "day", value_parser = clap::value_parser!(u32).range(1000..))]
+    phones: u32,
+    /// Release a job with 32-byte keys over --ids uploads, while --rate check-ins a second go on for --seconds
+    #[arg(long, group = "kind", requires = "rate", conflicts_with_all = ["fault", "hour_s"])]
+    large_release: bool,
+    /// Have phones only read the ledger, through nginx, at each of these rates. A view is cached for 60 s
+    #[arg(long, group = "kind", value_delimiter = ',', value_name = "RATES", conflicts_with_all = ["rate", "mode", "fault"])]
+    reads: Vec<u32>,
+    /// The age of the ledger that they read
+    #[arg(long, default_value_t = 56, requires = "reads")]
+    history_days: u32,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    ensure!(args.jobs > 0 && args.jobs.is_multiple_of(20), "--jobs must be a multiple of 20");
+    let numbers = [args.seconds, args.hour_s, args.rate.unwrap_or(1.0)];
+    ensure!(
+        numbers.iter().all(|n| n.is_finite() && *n > 0.0),
+        "--rate, --seconds and --hour-s must be above 0"
+    );
+    let half = || (available_parallelism().map_or(1, usize::from) / 2).max(1);
+    let cores = Cores::split(args.server_cores.or(args.day.then(half)))?;
+    cores.take_phones_side()?;
+    if !args.reads.is_empty() {
+        let scenario = Scenario { relay: Relay::Off, tokens: false, ..args.scenario(Mode::Pooled, cores) };
+        let read = async |progress: &_| reads(&scenario, &args.reads, args.history_days, progress).await;
+        return print(&args, &BTreeMap::from([("reads", watched("reads".into(), read).await?)]));
+    }
+    if args.day {
+        let scenario = args.scenario(args.mode.unwrap_or(Mode::Pooled), cores);
+        let live = async |progress: &_| day(&scenario, args.phones, progress).await;
+        return print(&args, &watched("day".into(), live).await?);
+    }
+    if let Some(rate) = args.rate.filter(|_| args.large_release) {
+        let release = async |scenario: &_, progress: &_| large_release(scenario, rate, progress).await;
+        return print(&args, &each_mode(&args, &cores, release).await?);
+    }
+    if args.overload {
+        return print(&args, &each_mode(&args, &cores, overload).await?);
+    }
+    if let Some((rounds, rate)) = args.pairs.zip(args.rate) {
+        let compare = async |scenario: &_, progress: &_| pairs(scenario, rate, rounds, progress).await;
+        return print(&args, &each_mode(&args, &cores, compare).await?);
+    }
+    let measured = each_mode(&args, &cores, measure).await?;
+    if args.json {
+        return print(&args, &measured);
+    }
+    let heads =
+        ["mode", "check-ins/s", "per core", "p99 ms", "CPU µs each", "floor µs", "ratio", "exact numbers"];
+    say!("{}", table(heads, measured.iter().map(|(mode, measured)| row(*mode, measured))));
+    for (mode, measured) in &measured {
+        let roles = measured.trial.cpu_us_by_role.iter().filter(|(_, us)| **us > 0.0);
+        let roles: Vec<_> = roles.map(|(role, us)| format!("{role} {us:.1}")).collect();
+        say!("CPU µs each by role, {}: {}", name(*mode), roles.join(", "));
+    }
+    say!(
+        "The servers shared {} of this machine's cores. Every release matched what was sent.",
+        cores.servers.len()
+    );
+    Ok(())
+}
+
+async fn each_mode<T>(
+    args: &Args,
+    cores: &Cores,
+    measure: impl AsyncFn(&Scenario, &ProgressBar) -> Result<T>,
+) -> Result<BTreeMap<Mode, T>> {
+    let mut measured = BTreeMap::new();
+    for mode in args.mode.map_or(vec![Mode::Direct, Mode::Pooled], |mode| vec![mode]) {
+        let scenario = args.scenario(mode, cores.clone());
+        measured
+            .insert(mode, watched(name(mode), async |progress| measure(&scenario, progress).await).await?);
+    }
+    Ok(measured)
+}
+
+/// Shows the progress of `work`, and drops it, with its servers, when we are told to stop.
+async fn watched<T>(name: String, work: impl AsyncFnOnce(&ProgressBar) -> Result<T>) -> Result<T> {
+    let style = ProgressStyle::with_template("{spinner} {elapsed} {prefix}: {msg}")?;
+    let progress = ProgressBar::new_spinner().with_style(style).with_prefix(name);
+    progress.enable_steady_tick(Duration::from_millis(200));
+    let outcome = tokio::select! {
+        outcome = work(&progress) => outcome,
+        _ = platform::shutdown_signal() => Err(anyhow::anyhow!("interrupted")),
+    };
+    progress.finish_and_clear();
+    outcome
+}
+
+impl Args {
+    fn scenario(&self, mode: Mode, cores: Cores) -> Scenario {
+        Scenario {
+            mode,
+            cores,
+            job_copies: self.jobs / 20,
+            tokens: self.tokens.is_on(),
+            relay: self.relay,
+            tls: self.tls,
+            whole_day: false,
+            rate: self.rate,
+            seconds: self.seconds,
+            hour_s: self.hour_s,
+            keys: self.keys,
+            large_job: false,
+            ids: self.ids,
+            across_checkpoint: self.across_checkpoint,
+            fault: self.fault,
+            groups: self.groups,
+            fronts: self.fronts,
+        }
+    }
+}
+
+fn print(args: &Args, report: &impl serde::Serialize) -> Result<()> {
+    say!("{}", if args.json { serde_json::to_string(report)? } else { toml::to_string(report)? });
+    Ok(())
+}
+
+fn name(mode: Mode) -> String {
+    format!("{mode:?}").to_lowercase()
+}
+
+fn row(mode: Mode, measured: &Measured) -> Vec<String> {
+    let trial = &measured.trial;
+    vec![
+        name(mode),
+        format!("{:.0}", trial.checkins_per_s),
+        format!("{:.0}", measured.checkins_per_s_per_core),
+        format!("{:.1}", trial.p99_ms),
+        format!("{:.1}", trial.cpu_us_per_checkin),
+        format!("{:.1}", measured.floor_us),
+        format!("{:.2}", measured.ratio),
+        trial.exact_numbers.to_string(),
+    ]
+}

@@ -1,0 +1,136 @@
+//! `tally job try`: one release of a job, made with no cluster and shown beside the truth.
+//!
+//! Events come from a simulated fleet (`simulated.rs`) or from a file (`sample.rs`). They go through the phone's own
+//! counting and privacy meter (`phones.rs`), and then through the aggregator's own counting, noise and thresholds
+//! (`release.rs`). Only the encryption and the network are left out.
+
+mod event_file;
+mod phones;
+mod release;
+mod report;
+mod sample;
+mod simulated;
+mod words;
+
+use std::{
+    io::stdin,
+    path::PathBuf,
+    thread::available_parallelism,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use cli::{
+    guesses::Guesses,
+    job_file::{JobFile, choose_schema},
+};
+use front::api::TrialRequest;
+use indicatif::{ProgressBar, ProgressFinish};
+use platform::Clock;
+use protocol::{Job, Slot};
+use query::{Fleet, Schema};
+
+use self::{phones::TrialJob, report::Report, sample::Sample, simulated::Effort};
+use crate::{
+    output::{self, say},
+    target::Target,
+};
+
+/// After this long, the phones that have been simulated stand for the rest.
+const SIMULATION_TIME: Duration = Duration::from_secs(10);
+/// The same for the console, where someone waits for a page and a front's processor is borrowed.
+const CONSOLE_SIMULATION_TIME: Duration = Duration::from_secs(5);
+const CONSOLE_ROWS: usize = 12;
+/// At this niceness the front gets about nine tenths of any core that both want.
+const CONSOLE_NICENESS: i32 = 10;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tally job try examples/jobs/new-model-trial.sql
+  tally job try my-job.sql --schema my-schema.toml --phones 2000000
+  tally job try my-job.sql --events sample.csv --scale 100")]
+pub struct Args {
+    /// A file of SQL, such as those in examples/jobs/
+    file: PathBuf,
+    /// The tables and columns that the job may use [default: the deployment's; with none, the example schema]
+    #[arg(long, value_name = "FILE")]
+    schema: Option<PathBuf>,
+    /// Count the events in this CSV or Parquet file, in place of a simulated fleet's
+    ///
+    /// It has a row for each event, and a column for each that the job reads. A column named `phone` says which events
+    /// are one phone's, `time` says when they happened, and `table` which table they are in. All three may be left out.
+    #[arg(long, value_name = "FILE", conflicts_with = "Guesses")]
+    events: Option<PathBuf>,
+    /// Count each phone of that file this many times, because the file is a sample of a larger fleet
+    #[arg(long, value_name = "X", default_value_t = 1.0, requires = "events")]
+    scale: f64,
+    /// Which of the job's kinds of release to make, by its length [default: the longest]
+    #[arg(long)]
+    hours: Option<u32>,
+    /// Show only this many cohorts, the largest [default: 15; with --json, all that are released]
+    #[arg(long, value_name = "N")]
+    rows: Option<usize>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "The simulated fleet")]
+    guesses: Guesses,
+    #[command(flatten, next_help_heading = "The deployment whose schema is used")]
+    target: Target,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (schema, _) = choose_schema(args.schema.as_deref(), &args.target).await?;
+    let job = JobFile::with_schema(&args.file, schema.clone())?.compile(next_midnight())?;
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear).with_message("counting");
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    let mut report = match &args.events {
+        Some(path) => {
+            ensure!(
+                args.scale.is_finite() && (1.0..=1e9).contains(&args.scale),
+                "--scale must be from 1 to a billion"
+            );
+            let job = TrialJob::new(job, args.hours)?;
+            let (uploads, source) = Sample::read(path, &job, &schema)?.upload(&job, args.scale)?;
+            Report::new(&job, uploads, source)?
+        }
+        None => {
+            let threads = available_parallelism().map_or(1, usize::from).min(8);
+            let effort = Effort { threads, deadline: Instant::now() + SIMULATION_TIME };
+            simulate(job, args.hours, &schema, &args.guesses.into(), effort)?
+        }
+    };
+    spinner.finish_and_clear();
+    if let Some(rows) = args.rows.or((!args.json).then_some(15)) {
+        report.keep_largest(rows);
+    }
+    if args.json {
+        return output::json(&report);
+    }
+    say!("{}", words::describe(&report));
+    Ok(())
+}
+
+/// Answers the console's "Try it". A front runs this as a process of its own, and writes the request to its input.
+pub fn run_for_front() -> Result<()> {
+    let effort = Effort { threads: 1, deadline: Instant::now() + CONSOLE_SIMULATION_TIME };
+    // On Linux this lowers the priority of the calling thread and of those that it starts, which do all the work.
+    rustix::process::nice(CONSOLE_NICENESS).context("cannot lower the trial's priority")?;
+    let TrialRequest { query, schema } = serde_json::from_reader(stdin().lock())?;
+    let schema = schema.parse()?;
+    let job = query::compile(&query.name, &query.sql, &schema, next_midnight())?;
+    let mut report = simulate(job, None, &schema, &query.fleet, effort)?;
+    report.keep_largest(CONSOLE_ROWS);
+    output::json(&report)
+}
+
+fn simulate(job: Job, hours: Option<u32>, schema: &Schema, fleet: &Fleet, effort: Effort) -> Result<Report> {
+    fleet.check()?;
+    let job = TrialJob::new(job, hours)?;
+    let (uploads, source) = simulated::upload(&job, schema, fleet, effort);
+    Report::new(&job, uploads, source)
+}
+
+fn next_midnight() -> Slot {
+    Slot::at(Clock::system().now()).day().slots().end
+}

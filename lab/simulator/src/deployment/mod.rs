@@ -1,0 +1,307 @@
+//! The scenario with a whole deployment: every role, and the `fleet` crate's phones and analysts.
+//!
+//! The fleet sees a cluster that is already running, and records what its clients send and get back. The faults are
+//! added to that history, and `checker` judges it as it would a run of real processes.
+
+mod history;
+mod machines;
+mod roles;
+mod workload;
+
+use std::{cell::RefCell, fs, rc::Rc, thread::sleep, time::Duration};
+
+use ::deployment::{Binaries, Deployment, Node, Operator, Options, Role, Topology, init};
+use anyhow::{Context, Result, bail, ensure};
+use fleet::Served;
+use platform::ClockPlan;
+use protocol::GroupId;
+use rand::seq::SliceRandom;
+use tokio::runtime::{Builder, Runtime};
+
+use self::workload::{NO_CHECKPOINTS, Setting};
+use crate::{
+    Choices, Scenario,
+    faults::{Faults, Peers, Round, Server, Service, System},
+    kernel::{Image, MachineId, Random, kernel, wait_for_line},
+};
+
+const FOLDER: &str = "/deployment";
+const HISTORY: &str = "/history.jsonl";
+
+/// Every server runs in its machine's folder, so this gives each machine a clock of its own.
+const CLOCK: &str = "/proc/self/cwd/clock.json";
+
+/// The servers have this long to start, and the fleet to log its jobs, before the load begins.
+const SET_UP_S: u64 = 8;
+
+/// No fault begins this soon in the load, by when every role has written something.
+const WARM_UP: Duration = Duration::from_secs(1);
+
+/// No fault begins this close to the end of the load, so that receipts can be seen to resume.
+const CALM: Duration = Duration::from_secs(8);
+
+/// A long deployment begins with this much of an ordinary round, so that its lasting faults do not always meet a new one.
+const PRELUDE: Duration = Duration::from_secs(10);
+
+const SUPERVISE_EVERY: Duration = Duration::from_millis(250);
+
+struct Cluster {
+    deployment: Deployment,
+    plan: ClockPlan,
+    operator: Operator,
+    runtime: Runtime,
+    groups: u8,
+    served: Served,
+    /// When the last phone checks in.
+    load_ends: Duration,
+}
+
+/// Plays rounds of faults for as long as phones check in, waits for the last releases, and judges the history.
+///
+/// A long deployment lasts several days, and spends most of them in rounds that demand service while a fault lasts.
+pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result<String> {
+    let (setting, is_long) =
+        (Setting::draw(scenario, choices.round, random)?, scenario == Scenario::LongDeployment);
+    eprintln!("{setting}");
+    let start_s = platform::real_ms() / 1000 + SET_UP_S;
+    let until_start = Duration::from_millis(start_s * 1000 - platform::real_ms());
+    let began = kernel().now + until_start;
+    let load_ends = began + Duration::from_secs_f64(setting.workload.duration_s());
+    let (cluster, calm) = (Cluster::new(&setting, start_s, load_ends)?, load_ends - CALM);
+    let report = start_fleet(&setting, &cluster, start_s);
+
+    let mut faults = Faults::start(&cluster, choices, random)?;
+    let until_start = began.saturating_sub(kernel().now);
+    sleep(until_start + WARM_UP);
+    faults.demand_that_files_get_synced()?;
+    if is_long {
+        faults.play_round(began + PRELUDE)?;
+    }
+    // These take the longest, so they come first. A run without checkpoints has no snapshot to restore.
+    let mut agenda = vec![Round::SickMinority];
+    agenda.extend((setting.checkpoint_every_bytes != NO_CHECKPOINTS).then_some(Round::SlowRestore));
+    agenda.shuffle(random);
+    while kernel().now < calm && report.borrow().is_none() {
+        if !(is_long && faults.play_lasting_round(agenda.pop())?) {
+            faults.play_round(calm)?;
+        }
+    }
+    let report = loop {
+        match report.take() {
+            Some(report) => break report.context("the fleet failed")?,
+            None => sleep(SUPERVISE_EVERY),
+        }
+        faults.supervise()?;
+    };
+    faults.end_round()?;
+
+    history::judge(HISTORY, &faults.records, began)?;
+    if let Some(why) = report.unhealed {
+        bail!(why);
+    }
+    // A group that an upgrade adds or drains is not meant to give receipts all the time.
+    for gap in report.gaps.iter().filter(|_| !setting.upgrades) {
+        let at = |seconds| began + Duration::from_secs_f64(seconds);
+        faults.check_gap_in_receipts(Peers::Group(gap.group.0), at(gap.from_s), at(gap.to_s))?;
+    }
+    let (saved, offered) = (report.check_ins.acknowledged, report.check_ins.offered);
+    let by_new_build = match cluster.served.receipts(GroupId(cluster.groups.into())) {
+        0 => String::new(),
+        receipts => format!(", with {receipts} receipts from the new build"),
+    };
+    Ok(format!(
+        "{setting}; {saved} of {offered} check-ins saved{by_new_build}; releases {:?}; {faults}",
+        report.releases
+    ))
+}
+
+/// Starts a group in which one replica runs another build. It cannot begin, and the others must say why.
+pub fn play_with_another_build(random: &mut Random) -> Result<String> {
+    let cluster = Cluster::new(
+        &Setting::draw(Scenario::AnotherBuild, None, random)?,
+        platform::real_ms() / 1000,
+        Duration::ZERO,
+    )?;
+    fs::write(cluster.deployment.machine("aggregator-0-1").own_build(), "another aggregator")?;
+    for server in cluster.servers()? {
+        let machine = kernel().add_machine(&server.name);
+        kernel().start(machine, move || (server.main)());
+    }
+    wait_for_line("is waiting for", Duration::from_secs(10));
+    let complaint = cluster.complaint().unwrap_or_default();
+    let names_the_cause =
+        complaint.contains("aggregator-0-1 runs build") && !complaint.contains("what is down");
+    ensure!(names_the_cause, "the cause is not named: {complaint}");
+    Ok("the other build is named".into())
+}
+
+/// Starts the phones and analysts, on a machine that no fault strikes. Their report appears when they are done.
+fn start_fleet(
+    setting: &Setting,
+    cluster: &Cluster,
+    start_s: u64,
+) -> Rc<RefCell<Option<Result<fleet::Report>>>> {
+    let options = fleet::Options {
+        target: fleet::Target::Running {
+            deployment: cluster.deployment.clone(),
+            start_s,
+            share: fleet::Share::WHOLE,
+        },
+        relay: true,
+        binaries: Binaries { tally: "/tally".into(), aggregator: roles::FIRST_BUILD.into() },
+        history: Some(HISTORY.into()),
+        keep: Some("/fleet".into()),
+        served: cluster.served.clone(),
+    };
+    let (workload, report) = (setting.workload.clone(), Rc::new(RefCell::new(None)));
+    let (machine, reported) = (kernel().add_machine("fleet"), report.clone());
+    kernel().start(machine, move || {
+        let outcome = roles::run_to_exit(Builder::new_multi_thread(), fleet::run(workload, options));
+        reported.replace(Some(outcome));
+        Ok(())
+    });
+    report
+}
+
+impl Cluster {
+    /// Makes the deployment's keys and folders, as `tally init` does.
+    fn new(setting: &Setting, start_s: u64, load_ends: Duration) -> Result<Self> {
+        let options = Options {
+            no_noise_jobs: true,
+            clock_plan: Some(CLOCK.into()),
+            checkpoint_every_bytes: setting.checkpoint_every_bytes,
+            outage_after_ms: Options::SHORT_OUTAGE_MS,
+            ..Options::default()
+        };
+        let deployment = init(&Topology::local(setting.shape, "127.0.0.1"), FOLDER, options)?;
+        fs::write(roles::FIRST_BUILD, "an aggregator")?;
+        let plan = fleet::agreed_plan(&setting.workload, start_s)?;
+        for machine in deployment.topology()?.machines {
+            fs::write(
+                deployment.machine(&machine.name).path().join("clock.json"),
+                serde_json::to_vec(&plan)?,
+            )?;
+        }
+        // The operator's, by which trial endorsers date their word for a new chip.
+        fs::write(CLOCK, serde_json::to_vec(&plan)?)?;
+        let (groups, served) = (setting.shape.groups, Served::default());
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        Ok(Self {
+            operator: Operator::new(&deployment)?,
+            deployment,
+            plan,
+            runtime,
+            groups,
+            served,
+            load_ends,
+        })
+    }
+
+    fn nodes(&self) -> Vec<Node> {
+        self.deployment.topology().expect("the topology can be read").nodes()
+    }
+
+    fn node_of(&self, server: &Server) -> Node {
+        self.nodes().into_iter().find(|node| node.name == server.name).expect("it is one of ours")
+    }
+}
+
+impl System for Cluster {
+    fn servers(&self) -> Result<Vec<Server>> {
+        let server = |node: Node| {
+            let machine = self.deployment.machine(&node.machine);
+            let (folder, data) = (machine.path().to_owned(), machine.path().join("data"));
+            let (peers, role) = (peers_of(&node), node.role);
+            Server { name: node.name, peers, folder, data, main: Rc::new(move || roles::run(role, &machine)) }
+        };
+        Ok(self.nodes().into_iter().map(server).collect())
+    }
+
+    fn rounds(&self) -> &'static [Round] {
+        use Round::*;
+        &[
+            Random,
+            MovingCut,
+            InterruptedColdStart,
+            LastGoodCopy,
+            UnsyncedWrites,
+            DroppedWrites,
+            LostMajority,
+            AbandonedDisk,
+            StalledRelease,
+            IssuerPowerCuts,
+            LongChain,
+        ]
+    }
+
+    fn leader(&self, peers: Peers) -> Option<String> {
+        let ask = |node: Node| {
+            let soon =
+                async { tokio::time::timeout(Duration::from_millis(100), self.operator.status(&node)).await };
+            self.runtime.block_on(soon).ok()?.ok()?.replica.filter(|status| status.in_touch)?.leader
+        };
+        self.nodes()
+            .into_iter()
+            .filter(|node| node.role.is_replicated() && peers_of(node) == peers)
+            .find_map(ask)
+    }
+
+    fn set_clock_error(&self, server: &Server, machine: MachineId, error_s: i64) -> Result<()> {
+        // Written by the kernel, so that it works on a disk that is full or slow.
+        let plan = serde_json::to_vec(&ClockPlan { error_s, ..self.plan.clone() })?;
+        kernel().restore(machine, &server.folder.join("clock.json"), &Image::file(&plan));
+        Ok(())
+    }
+
+    fn until_next_close(&self) -> Option<Duration> {
+        let slot_at = |ms| protocol::Slot::at(self.plan.at(ms));
+        let now_ms = platform::real_ms();
+        let wait_ms = (0..5000).step_by(5).find(|wait_ms| slot_at(now_ms + wait_ms) != slot_at(now_ms));
+        wait_ms.map(Duration::from_millis)
+    }
+
+    fn detects_rollbacks(&self) -> bool {
+        true
+    }
+
+    fn service(&self) -> Service {
+        let receipts = (0..self.groups).map(|group| self.served.receipts(GroupId(group.into()))).collect();
+        Service { receipts, releases: Some(self.served.releases()) }
+    }
+
+    fn load_left(&self) -> Duration {
+        self.load_ends.saturating_sub(kernel().now)
+    }
+
+    fn declare_lost(&self, lost: &[Server]) -> Result<()> {
+        let lost: Vec<_> = lost.iter().map(|server| self.node_of(server)).collect();
+        self.runtime.block_on(machines::declare_lost(&self.deployment, &self.operator, &lost))
+    }
+
+    fn replace(&self, server: &Server, is_endorsed: bool) -> Result<()> {
+        machines::replace(&self.deployment, &self.node_of(server), is_endorsed)
+    }
+
+    fn endorse(&self, server: &Server) -> Result<()> {
+        self.runtime.block_on(machines::endorse(&self.deployment, &self.operator, &self.node_of(server)))
+    }
+
+    fn complaint(&self) -> Option<String> {
+        let nodes = self.nodes();
+        let statuses = self.runtime.block_on(self.operator.statuses(&nodes));
+        let complaints = nodes.iter().zip(statuses).filter_map(|(node, status)| match status {
+            Ok(status) => status.waiting_for().map(|what| format!("{} waits for {what}", node.name)),
+            Err(error) => Some(format!("{} does not answer: {error:#}", node.name)),
+        });
+        complaints.reduce(|all, next| format!("{all}; {next}"))
+    }
+}
+
+fn peers_of(node: &Node) -> Peers {
+    match (node.role, node.group) {
+        (_, Some(group)) => Peers::Group(group.0),
+        (Role::Ledger, _) => Peers::Ledger,
+        (Role::Witness, _) => Peers::Witnesses,
+        _ => Peers::Others,
+    }
+}

@@ -1,0 +1,49 @@
+//! The main function of each role. They call what `tally run` and `tally-aggregator` call.
+
+use std::{env, fs, os::unix::net::UnixStream, thread};
+
+use anyhow::Result;
+use deployment::{MachineFolder, Role, read_toml};
+use protocol::Hash;
+use tokio::runtime::Builder;
+
+/// Stands for the aggregator's binary. Every build runs the same code here, and only its measurement differs.
+pub const FIRST_BUILD: &str = "/tally-aggregator";
+
+pub fn run(role: Role, machine: &MachineFolder) -> Result<()> {
+    env::set_current_dir(machine.path())?;
+    let config = machine.config(role);
+    transport::heed_moves();
+    if role == Role::Aggregator {
+        return run_aggregator(machine, &read_toml(&config)?);
+    }
+    run_to_exit(Builder::new_multi_thread(), async {
+        match role {
+            Role::Witness => witness::run(read_toml(&config)?).await,
+            Role::Ledger => ledger::run(read_toml(&config)?, platform::shutdown_signal()).await,
+            Role::Front => front::run(read_toml(&config)?).await,
+            Role::Issuer => issuer::run(read_toml(&config)?).await,
+            Role::Relay => relay::run(read_toml(&config)?).await,
+            Role::Aggregator => unreachable!("it has a runtime of its own"),
+        }
+    })
+}
+
+/// Runs a process's main future. The runtime is not shut down afterwards, because the process ends.
+pub fn run_to_exit<T>(mut runtime: Builder, main: impl Future<Output = Result<T>>) -> Result<T> {
+    Box::leak(Box::new(runtime.enable_all().build()?)).block_on(main)
+}
+
+/// The enclave has threads in its host's process, since the two live and die as one anyway.
+fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Result<()> {
+    let (binary, trust) =
+        (fs::read(machine.own_build()).or_else(|_| fs::read(FIRST_BUILD))?, fs::read(&config.trust)?);
+    let hardware = config.chip.pretend(Hash::of(&binary), &trust)?;
+    let (to_enclave, to_host) = UnixStream::pair()?;
+    thread::spawn(move || aggregator::serve(hardware, to_host));
+    let host = serde_json::from_slice(&fs::read(&config.host)?)?;
+    run_to_exit(
+        Builder::new_current_thread(),
+        aggregator_host::run(host, protocol::decode(&trust)?, to_enclave),
+    )
+}

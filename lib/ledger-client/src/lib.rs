@@ -1,0 +1,286 @@
+//! The ledger's private interface, as its followers and writers use it. Nothing that it answers is trusted.
+//!
+//! Every request carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
+//! A front's writes have daily quotas (`ledger/src/quotas.rs`), past which the answer is 429.
+//! A replica that cannot answer says 503, and the next is tried.
+//!
+//! | Request | Answer |
+//! |---|---|
+//! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
+//! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
+//! | `POST /v1/entries/{group}/{read}` | The same for a group, but only if none of its watermarks comes after the first `read` entries |
+//! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
+//! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
+//! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
+//! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
+//! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
+//! | `POST /v1/withdrawals/{count}` | The operator's changes to the directory, to be made only if it still has so many withdrawals |
+//! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
+//! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
+//! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
+//! | `GET /v1/latest` | The size and time of the newest witnessed checkpoint, and a [`DirectoryCopy`]. None is older than the request |
+//! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above once what it withdraws is witnessed |
+//! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
+//! | `POST /v1/powers` | Records a front's [`Powers`], and answers with a [`DirectoryCopy`] |
+//! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
+
+mod directory;
+mod powers;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Method, StatusCode};
+use protocol::{
+    Advance, Endorsement, Endorsers, Entry, FollowError, GroupId, LogPosition, LogUpdate, Malformed, decode,
+    encode,
+};
+use serde::{Deserialize, Serialize};
+use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
+use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
+
+pub use crate::{
+    directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, SchemaVersion, Weighing},
+    powers::{Power, Powers, PowersConfig},
+};
+
+/// How long a replica holds a follower's request when it has nothing new.
+pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
+/// How long a replica waits for appended entries to be witnessed before it says 503.
+pub const APPEND_WAIT: Duration = Duration::from_secs(2);
+/// The largest blob.
+pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
+/// In the answer to `HEAD`: at most how many bytes the blob has.
+pub const BLOB_SIZE_HEADER: &str = "tally-blob-bytes";
+
+/// Added to the waits above, after which a replica is taken to be gone.
+const MARGIN: Duration = Duration::from_secs(1);
+/// The slowest transfer of a blob that is waited for.
+const BLOB_BYTES_PER_SECOND: usize = 1 << 20;
+const BLOB_READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The ledger's replicas.
+#[derive(Clone)]
+pub struct Ledger(Replicas);
+
+/// Who may read a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Visibility {
+    /// Anyone: builds, models and long lists of names.
+    Public,
+    /// Engineers: releases.
+    Private,
+}
+
+/// How the log vouches for one chip.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChipStanding {
+    /// What it should show its peers.
+    pub endorsements: Vec<Endorsement>,
+    /// For how many days, from today on, it has a quorum both of the endorsers whom aggregators heed and of the ledger's.
+    pub days_endorsed: u32,
+}
+
+/// Why the ledger was of no use this time. Every request is safe to repeat.
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    /// No replica answered.
+    #[error("the ledger cannot be reached: {0}")]
+    Call(#[from] CallError),
+    /// A replica said no.
+    #[error("the ledger refused: {0}")]
+    Refused(#[from] Problem),
+    /// The answer was not what was asked for.
+    #[error("the ledger's answer is unusable: {0}")]
+    Malformed(#[from] Malformed),
+    /// The answer failed its proof.
+    #[error(transparent)]
+    Follow(#[from] FollowError),
+}
+
+impl Ledger {
+    /// The ledger at `addresses`, each `host:port`.
+    pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
+        Self(Replicas::new(
+            Client::plain().with_response_limit(MAX_BLOB_BYTES).with_token(token.shown_to(Party::Ledger)),
+            addresses,
+        ))
+    }
+
+    /// Where it is.
+    pub fn replicas(&self) -> &Replicas {
+        &self.0
+    }
+
+    /// Waits a little for news after `position`, and checks what comes. There may be nothing new in it.
+    pub async fn follow(
+        &self,
+        position: LogPosition,
+        policy: &Policy,
+    ) -> Result<(Advance, Witnessed), LedgerError> {
+        let mut entries = Vec::new();
+        loop {
+            let size = position.size() + entries.len() as u64;
+            let path = format!("/v1/follow/{size}/{}", position.time());
+            let answer = self.0.call(Method::GET, &path, Bytes::new(), FOLLOW_WAIT + MARGIN).await?.ok()?;
+            let page: LogUpdate = decode(&answer.body)?;
+            let done = page.entries.is_empty() || size + page.entries.len() as u64 >= page.size;
+            // So what is held unchecked is bounded by the size of a witnessed log, however long that has grown.
+            if !done
+                && policy.verify(&page.checkpoint, &Ed25519).map_err(FollowError::from)?.checkpoint().size
+                    != page.size
+            {
+                return Err(FollowError::Inconsistent.into());
+            }
+            if page.entries.iter().any(|entry| entry.len() > MAX_ENTRY_BYTES) {
+                return Err(Malformed("entry").into());
+            }
+            entries.extend(page.entries);
+            if done {
+                return Ok(position.check(LogUpdate { entries, ..page }, policy)?);
+            }
+        }
+    }
+
+    /// Logs `entries`, and returns once the ledger says that they are witnessed.
+    pub async fn append(&self, entries: &[Entry]) -> Result<(), LedgerError> {
+        self.post_entries("/v1/entries", entries).await
+    }
+
+    /// The same, unless a watermark of `group` has been logged after the first `read` entries.
+    pub async fn append_fenced(
+        &self,
+        entries: &[Entry],
+        group: GroupId,
+        read: u64,
+    ) -> Result<(), LedgerError> {
+        self.post_entries(&format!("/v1/entries/{}/{read}", group.0), entries).await
+    }
+
+    /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs' entries.
+    pub async fn append_job(&self, entry: &Entry, count: usize) -> Result<(), LedgerError> {
+        self.post(&format!("/v1/jobs/{count}"), encode(entry)).await.map(drop)
+    }
+
+    /// Stores `blob` for good, and returns its name.
+    pub async fn put_blob(&self, shelf: Visibility, blob: Bytes) -> Result<Hash, LedgerError> {
+        let timeout = APPEND_WAIT + MARGIN + Duration::from_secs((blob.len() / BLOB_BYTES_PER_SECOND) as u64);
+        self.0
+            .call(Method::PUT, &format!("/v1/blobs/{}", shelf.name()), blob.clone(), timeout)
+            .await?
+            .ok()?;
+        Ok(Hash::of(&blob))
+    }
+
+    /// Whether the blob named `hash` is stored.
+    pub async fn has_blob(&self, shelf: Visibility, hash: &Hash) -> Result<bool, LedgerError> {
+        Ok(self.blob_size(shelf, hash).await?.is_some())
+    }
+
+    /// At most how many bytes the blob named `hash` has, if it is stored.
+    async fn blob_size(&self, shelf: Visibility, hash: &Hash) -> Result<Option<usize>, LedgerError> {
+        let path = format!("/v1/blobs/{}/{hash}", shelf.name());
+        let answer = self.0.call(Method::HEAD, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        if answer.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        let said = answer.ok()?.headers.get(BLOB_SIZE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        Ok(Some(MAX_BLOB_BYTES.min(said.unwrap_or(usize::MAX))))
+    }
+
+    /// The hashes of the charged releases whose numbers the blob store lacks, perhaps as of a moment ago.
+    pub async fn unstored_releases(&self) -> Result<Vec<Hash>, LedgerError> {
+        let answer = self.0.call(Method::GET, "/v1/unstored", Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        Ok(decode(&answer.ok()?.body)?)
+    }
+
+    /// The blob named `hash`, checked against its name, or `None` if it has not been stored.
+    pub async fn blob(&self, shelf: Visibility, hash: &Hash) -> Result<Option<Bytes>, LedgerError> {
+        // Asked first, so that a large blob has as long as it had to be stored, and a small one does not.
+        let Some(size) = self.blob_size(shelf, hash).await? else { return Ok(None) };
+        let timeout = BLOB_READ_TIMEOUT + Duration::from_secs((size / BLOB_BYTES_PER_SECOND) as u64);
+        let path = format!("/v1/blobs/{}/{hash}", shelf.name());
+        let answer = self.0.call(Method::GET, &path, Bytes::new(), timeout).await?;
+        if answer.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        let blob = answer.ok()?.body;
+        if Hash::of(&blob) != *hash {
+            return Err(Malformed("copy of the blob").into());
+        }
+        Ok(Some(blob))
+    }
+
+    /// Whose endorsements count. Phones and readers have lists of their own, which the operator keeps this one in step with.
+    pub async fn endorsers(&self) -> Result<Endorsers, LedgerError> {
+        Ok(decode(&self.0.call(Method::GET, "/v1/endorsers", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// How the log vouches for the chip `id`.
+    pub async fn chip_standing(&self, id: &Hash) -> Result<ChipStanding, LedgerError> {
+        Ok(decode(
+            &self.0.call(Method::GET, &format!("/v1/chips/{id}"), Bytes::new(), MARGIN).await?.ok()?.body,
+        )?)
+    }
+
+    /// What the operator has changed.
+    pub async fn directory(&self) -> Result<Directory, LedgerError> {
+        Ok(self.directory_copy().await?.directory)
+    }
+
+    /// The same, in the form in which it can be [given back](Self::give_back).
+    pub async fn directory_copy(&self) -> Result<DirectoryCopy, LedgerError> {
+        Ok(decode(&self.0.call(Method::GET, "/v1/directory", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// The size and time of the newest witnessed checkpoint, and the directory. They hold all that was acknowledged before this call.
+    pub async fn latest(&self) -> Result<(u64, u64, DirectoryCopy), LedgerError> {
+        Ok(decode(&self.0.call(Method::GET, "/v1/latest", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// Adds `changes` to the directory, for good, and returns a copy that includes them.
+    pub async fn amend(&self, changes: &Directory) -> Result<DirectoryCopy, LedgerError> {
+        Ok(decode(&self.post("/v1/directory", encode(changes)).await?)?)
+    }
+
+    /// Adds `changes` that were checked against a directory with so many [`withdrawals`](Directory::withdrawals). False,
+    /// and nothing is changed, if it has gained another since, or if their schema replaces another than the present
+    /// one. Only the operator may.
+    pub async fn amend_checked(&self, withdrawals: usize, changes: &Directory) -> Result<bool, LedgerError> {
+        Ok(decode(&self.post(&format!("/v1/withdrawals/{withdrawals}"), encode(changes)).await?)?)
+    }
+
+    /// Adds to the directory whatever it has lost since `copy` was made.
+    pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
+        self.post("/v1/directory/copies", encode(copy)).await.map(drop)
+    }
+
+    /// Records the powers that a front gives, and returns a copy in which those that it used to give are revoked.
+    pub async fn record_powers(&self, powers: &Powers) -> Result<DirectoryCopy, LedgerError> {
+        Ok(decode(&self.post("/v1/powers", encode(powers)).await?)?)
+    }
+
+    /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.
+    pub async fn confirm_time(&self, time: u64) -> Result<(), LedgerError> {
+        self.post(&format!("/v1/time/{time}"), Vec::new()).await.map(drop)
+    }
+
+    async fn post_entries(&self, path: &str, entries: &[Entry]) -> Result<(), LedgerError> {
+        let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
+        self.post(path, encode(&entries)).await.map(drop)
+    }
+
+    async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {
+        Ok(self.0.call(Method::POST, path, body.into(), APPEND_WAIT + MARGIN).await?.ok()?.body)
+    }
+}
+
+impl Visibility {
+    /// Its name in paths.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Public => "public",
+            Self::Private => "private",
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! What untrusted roles need from their machines: a [`Clock`], a [`DataFolder`], secrets, logs and signals.
+//!
+//! No aggregator links this crate. They take their time from the witnesses, not from a host.
+
+mod authorities;
+mod clock;
+mod folder;
+mod logging;
+mod pinned;
+mod plan;
+mod process;
+mod registers;
+mod seed;
+mod steady;
+
+pub use authorities::{read_authorities, system_authorities};
+pub use clock::{Clock, real_ms};
+pub use folder::{DataFolder, create_folder, remove_unfinished, replace_file};
+pub use logging::init_logging;
+pub use pinned::pinned_tls;
+pub use plan::{ClockPlan, Leg};
+pub use process::shutdown_signal;
+pub use registers::{FencingToken, IssuanceLog, RegisterName};
+pub use seed::Seed;
+pub use steady::{ClockReading, SteadyClock, describe_offset};

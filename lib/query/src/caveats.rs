@@ -1,0 +1,142 @@
+//! What a job's numbers may lack that their intervals do not cover. Every form of a release carries these.
+
+use std::fmt;
+
+use phone::HOURS_AGO;
+use protocol::{CheckedJob, Job, Slots};
+use question::{CHECK_INS, Notes, Question, WARNINGS};
+use serde::{Deserialize, Serialize};
+
+use crate::{Schema, Values, noise::can_run_out};
+
+/// An export repeats them in each row.
+const MAX_OUTGROWN: usize = 16;
+/// The tables that every schema has, and the columns that the library works out, whatever the schema.
+const TABLES_IN_EVERY_APP: [&str; 2] = [WARNINGS, CHECK_INS];
+const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
+
+/// One such thing. `Display` gives its name in exports.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Caveat {
+    /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
+    MayHoldBack,
+    /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
+    SharedLimit,
+    /// The release is of part of a day, and uploads may not be even around the clock, by habit or through a daily outage.
+    TimeOfDay,
+    /// The release is of whole days whose last hours lack uploads, so phones may have waited over midnight and skipped a day.
+    SkippedDays,
+    /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
+    OlderApps,
+    /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
+    /// sure that those are still the whole ranges.
+    MayBeOutgrown,
+    /// The schema has widened a column that the job sums, averages or takes a percentile of.
+    Outgrown {
+        /// Its name.
+        column: String,
+        /// Its least value when the job was made.
+        from: i64,
+        /// Its greatest value then.
+        to: i64,
+    },
+}
+
+impl Caveat {
+    /// Those that follow from `job` alone.
+    pub fn of(job: &Job) -> Vec<Self> {
+        let loses_rows = job.question.parse().is_ok_and(|question| loses_rows_of_old_apps(job, &question));
+        can_run_out(job)
+            .then_some(Self::MayHoldBack)
+            .into_iter()
+            .chain(loses_rows.then_some(Self::OlderApps))
+            .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
+            .collect()
+    }
+
+    /// For the release of `job` over `slots`, given all the jobs that are `logged`, itself among them. A job that
+    /// [may hold back](Self::MayHoldBack) by itself needs no second mark.
+    pub fn shared_limit<'a>(
+        job: &Job,
+        slots: Slots,
+        logged: impl Iterator<Item = &'a CheckedJob>,
+    ) -> Option<Self> {
+        let is_unmarked = job.budget.is_some() && !can_run_out(job);
+        (is_unmarked && admission::spending::can_pass_the_limit(&logged.collect::<Vec<_>>(), slots))
+            .then_some(Self::SharedLimit)
+    }
+
+    /// Whether any schema could [outgrow](Self::outgrown) `job`.
+    pub fn can_be_outgrown(job: &Job) -> bool {
+        !Notes::of(job).ranges.is_empty()
+    }
+
+    /// One for each column whose range in `schema` is wider than the bounds of `job` were made for.
+    pub fn outgrown(job: &Job, schema: &Schema) -> Vec<Self> {
+        let Ok(question) = job.question.parse::<Question>() else { return Vec::new() };
+        let ranges = Notes::of(job).ranges;
+        let outgrown = schema.columns(&question.from).filter_map(|column| {
+            let &(from, to) = ranges.get(&column.name)?;
+            matches!(column.values, Values::Range { from: least, to: most } if least < from || to < most)
+                .then(|| Self::Outgrown { column: column.name.clone(), from, to })
+        });
+        outgrown.take(MAX_OUTGROWN).collect()
+    }
+
+    /// What it means, for people.
+    pub fn explanation(&self) -> String {
+        match self {
+            Self::MayHoldBack => "May be too low: this job asked for less noise than the worst case needs, so phones \
+                                  that have used up its budget hold their answers back. In a wave that can be a third \
+                                  of them or more, and no interval covers it."
+                .into(),
+            Self::SharedLimit => "May be too low: other jobs could have brought the phones \
+                                  with most events to their limit for all jobs together. Those hold back from this job too."
+                .into(),
+            Self::TimeOfDay => "Time of day: the log does not show that phones upload evenly around the clock, so \
+                                these counts and estimates may be too high or too low for their hours. Phones' habits \
+                                do that, and so does an outage that comes every day. Compare whole days."
+                .into(),
+            Self::SkippedDays => "May be too low: the last hours of the day had far fewer uploads than their share. \
+                                  Phones that wait over midnight, by habit or through an outage that comes every day, \
+                                  skip a day, and that day's counts lack them."
+                .into(),
+            Self::OlderApps => {
+                "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
+                 left out, or count as having none of the new values, until it is updated."
+                    .into()
+            }
+            Self::MayBeOutgrown => {
+                "If the schema has widened a column that this job sums, averages or takes a percentile of, the job \
+                 cuts the newer values."
+                    .into()
+            }
+            Self::Outgrown { column, from, to } => format!(
+                "Outgrown: this job was made when {column} ran from {from} to {to}, and the schema has since widened it. \
+                 Its sums, averages and percentiles of {column} may cut the newer values. Replace the job."
+            ),
+        }
+    }
+}
+
+/// A job does not say how old its table, columns and values are, so any that a schema declares may be new. That holds for
+/// those that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
+fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
+    !TABLES_IN_EVERY_APP.contains(&question.from.as_str())
+        || question.columns(job).iter().any(|column| !IN_EVERY_APP.contains(column))
+}
+
+impl fmt::Display for Caveat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::MayHoldBack => f.write_str("may_hold_back"),
+            Self::SharedLimit => f.write_str("shared_limit"),
+            Self::TimeOfDay => f.write_str("time_of_day"),
+            Self::SkippedDays => f.write_str("skipped_days"),
+            Self::OlderApps => f.write_str("older_apps"),
+            Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
+            Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
+        }
+    }
+}

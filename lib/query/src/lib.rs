@@ -1,0 +1,54 @@
+//! From a question in SQL to a [`protocol::Job`], and what that job will show and cost. No I/O.
+//!
+//! Nothing here is trusted: phones and aggregators see only the job, and check it for themselves.
+//!
+//! ```
+//! use query::{Fleet, Schema, compile, plan};
+//!
+//! let schema: Schema = Schema::EXAMPLE.parse()?;
+//! let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)
+//!              region, COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings
+//!            FROM warnings GROUP BY region";
+//! let job = compile("by-region", sql, &schema, protocol::Slot(500_000))?;
+//! let plan = plan(&job, &schema, &Fleet::default())?;
+//! assert!(plan.releases[0].share_released > 0.8);
+//! println!("{plan}");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod aggregate;
+mod budget;
+mod caveats;
+mod chances;
+mod compile;
+mod crowd;
+mod cuts;
+mod error;
+mod estimate;
+mod expression;
+mod forecast;
+mod held_back;
+mod hourly;
+mod lives;
+mod narrowing;
+mod needs;
+mod noise;
+mod nulls;
+mod options;
+mod parse;
+mod plan;
+mod set;
+mod words;
+
+pub use admission::spending::{Together, together};
+pub use caveats::Caveat;
+pub use compile::compile;
+pub use crowd::{Crowd, DrawnRow, PhoneDay};
+pub use cuts::without_bounds;
+pub use error::SqlError;
+pub use estimate::{Interval, Total, Z_95, estimate};
+pub use forecast::{Fleet, FleetError};
+pub use held_back::{HeldBack, Turnout};
+pub use phone::{Column, Schema, SchemaError, Subject, Values};
+pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};
+pub use words::Section;

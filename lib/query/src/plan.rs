@@ -1,0 +1,208 @@
+//! What a job will show and what it will cost, before anything is spent.
+
+use std::f64::consts::SQRT_2;
+
+use phone::{Limits, UPLOADS};
+use privacy::Budget;
+use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, ServerCost, Slot, Slots};
+use question::{CHECK_INS, Notes, Question, WARNINGS};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Fleet, FleetError, Schema, cuts,
+    forecast::{Cohorts, Forecast, ratio},
+    lives::Lives,
+};
+
+/// Standard deviations that the noise stays within, either way and one way, 19 times in 20.
+const BOTH_WAYS: f64 = 1.96;
+const ONE_WAY: f64 = 1.645;
+
+/// A job's prospects. Shares run from 0 to 1. [`sections`](Self::sections) and `Display` put it in words.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The table whose rows the job counts.
+    pub table: String,
+    /// When it collects.
+    pub slots: Slots,
+    /// How many cohorts it has, most of which may be empty. `None` if it groups by values that nobody listed.
+    pub cohorts: Option<f64>,
+    /// The guesses that the forecasts rest on.
+    pub fleet: Fleet,
+    /// The share of phones that it takes to have any rows in the table on a day. For `check_ins`, it is of warnings.
+    pub share_with_rows: f64,
+    /// How many rows it takes each of those to have, on average.
+    pub rows_each: f64,
+    /// A forecast: the share of its true total that the bounds let phones report, for the counter that loses most. It is
+    /// 0 if the guesses give the job too little to count.
+    pub share_within_bounds: f64,
+    /// That counter. `None` in a job without any, where the share is of its rows.
+    pub most_cut: Option<String>,
+    /// One for each kind of release, shortest first.
+    pub releases: Vec<ReleasePlan>,
+    /// What phones pay.
+    pub phone: PhoneCost,
+    /// What the aggregators pay.
+    pub servers: ServersCost,
+}
+
+/// What a job costs the aggregators, with 40 million uploads a day. It does not depend on what phones report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServersCost {
+    /// An estimate of a day's processor time, on all replicas together.
+    pub cpu_seconds: u64,
+    /// The most disk that each replica needs for it at once. Only a job with very many cohorts needs any.
+    pub disk_bytes: u64,
+    /// The share that it takes of the processor time that all of an offer's jobs may have.
+    pub share_of_work: f64,
+    /// The same for the disk.
+    pub share_of_disk: f64,
+    /// Why aggregators would have no room for it.
+    pub refusal: Option<String>,
+}
+
+/// One kind of release, at its noisiest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleasePlan {
+    /// How long each covers.
+    pub hours: u32,
+    /// The longest from an upload until its release is due.
+    pub due_within_hours: u32,
+    /// On each of its numbers, `uploads` first.
+    pub noise: Vec<ColumnNoise>,
+    /// A cohort with this many uploads appears half the time.
+    pub threshold: u64,
+    /// A cohort with this many uploads appears 19 times in 20.
+    pub smallest_likely_cohort: u64,
+    /// The most uploads, empty ones too, that one release can cover. Only jobs with very many cohorts have a limit.
+    pub room: Option<u64>,
+    /// A forecast: how many cohorts appear.
+    pub cohorts_released: f64,
+    /// A forecast: the share of the job's rows that lie in cohorts that appear.
+    pub share_released: f64,
+}
+
+/// The noise on one number. It is the same for large and small cohorts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnNoise {
+    /// Its name in a release.
+    pub column: String,
+    /// The standard deviation.
+    pub sd: f64,
+    /// The noise is within this much, either way, 19 times in 20.
+    pub margin: f64,
+}
+
+/// What a job costs a phone with the default limits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhoneCost {
+    /// The most that a phone's meter lets it lose over the job's life. `None` for a test job without noise.
+    pub life: Option<Budget>,
+    /// Whether the job renews itself. Its `life` is then one term, and each term costs that again.
+    pub renews: bool,
+    /// What a phone with no meter would lose, if it reached every bound on every day.
+    pub without_meter: Option<Budget>,
+    /// A forecast: how many answers of middling size a phone can afford in 28 days. `None` if it never runs out, or if
+    /// the guesses give the job nothing to count.
+    pub uploads_afforded: Option<u32>,
+    /// A forecast: the share of answers that phones hold back, if a tenth of them have a third of the events.
+    pub share_held_back: f64,
+    /// The share that it takes of what a phone allows all jobs together each day. Unlike epsilons, these add up.
+    pub share_of_daily_cap: f64,
+    /// Why phones would refuse it. [`plan`] looks at the job alone, as it knows of no others.
+    pub refusal: Option<String>,
+}
+
+/// The plan for a job that was compiled against `schema`.
+pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetError> {
+    fleet.check()?;
+    let question: Question =
+        job.question.parse().map_err(|_| FleetError("the job's question cannot be read"))?;
+    let forecast = Forecast::of(job, &question, schema, fleet);
+    let cut = cuts::worst(job, &question, schema, fleet);
+    let (share_with_rows, again) =
+        fleet.rows_of(schema, if question.from == CHECK_INS { WARNINGS } else { &question.from });
+    let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
+    let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
+    let at_bounds = admission::spending::daily_rho_at_bounds(job) * days;
+    let can_run_out = job.budget.is_some_and(|budget| at_bounds > budget.rho());
+    let lives = can_run_out.then(|| Lives::of(job, schema, fleet));
+    Ok(Plan {
+        table: question.from.clone(),
+        slots: job.slots,
+        cohorts: (!job.is_opaque()).then(|| job.dimensions.iter().map(values).product()),
+        fleet: *fleet,
+        share_with_rows,
+        rows_each: 1.0 / (1.0 - again),
+        share_within_bounds: cut.as_ref().map_or(0.0, |cut| cut.kept),
+        most_cut: cut.and_then(|cut| cut.counter),
+        releases: job
+            .releases
+            .iter()
+            .filter_map(|kind| release(job, kind, fleet, &forecast.cohorts))
+            .collect(),
+        servers: ServersCost::of(job),
+        phone: PhoneCost {
+            life: job.budget,
+            renews: Notes::of(job).renews,
+            without_meter: job.budget.map(|life| Budget::from_rho(at_bounds, life.delta)),
+            uploads_afforded: lives.as_ref().and_then(|lives| lives.uploads_afforded(job)),
+            share_held_back: lives.map_or(0.0, |lives| lives.share_held_back(job)),
+            share_of_daily_cap: limits.share_of_day(job),
+            refusal: limits.would_accept(job, []).err().map(|excess| excess.to_string()),
+        },
+    })
+}
+
+impl ServersCost {
+    fn of(job: &Job) -> Self {
+        let cost = job.server_cost();
+        Self {
+            cpu_seconds: cost.cpu_seconds,
+            disk_bytes: cost.disk_bytes,
+            share_of_work: cost.work as f64 / ServerCost::MAX_WORK as f64,
+            share_of_disk: cost.disk_bytes as f64 / ServerCost::MAX_DISK_BYTES as f64,
+            refusal: admission::check_cost(job, []).err().map(|why| why.to_string()),
+        }
+    }
+}
+
+impl Plan {
+    /// The plan of `job` for phones that already answer `others`, and so may have no room for it.
+    pub fn beside(mut self, job: &Job, others: &[Job]) -> Self {
+        self.servers.refusal = admission::check_cost(job, others).err().map(|why| why.to_string());
+        self.phone.refusal =
+            Limits::default().would_accept(job, others).err().map(|excess| excess.to_string());
+        self
+    }
+}
+
+fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
+    let (_, calibration) = kind.calibrations.last_key_value()?;
+    let (days, (_, tightest)) = (f64::from(kind.length) / 24.0, kind.calibrations.first_key_value()?);
+    let room = job.room_in(tightest);
+    let raised = calibration.threshold + job.gate_raised_by(calibration, (fleet.phones as f64 * days) as u64);
+    let (variance, threshold) = (*calibration.variances.first()? as f64, raised as f64);
+    // A cohort's true size varies by chance too, with a variance equal to its mean.
+    let appears = |cohort: &Cohorts| {
+        let uploads = cohort.uploads * days;
+        libm::erfc((threshold - 0.5 - uploads) / (variance + uploads).sqrt() / SQRT_2) / 2.0
+    };
+    let sum = |of: &dyn Fn(&Cohorts) -> f64| cohorts.iter().map(|cohort| cohort.count * of(cohort)).sum();
+    let names = [UPLOADS].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()));
+    let noise = names.zip(&calibration.variances).map(|(column, &variance)| {
+        let sd = (variance as f64).sqrt();
+        ColumnNoise { column: column.into(), sd, margin: BOTH_WAYS * sd }
+    });
+    Some(ReleasePlan {
+        hours: kind.length,
+        due_within_hours: kind.length + Slot::at(GRACE_SECONDS).0,
+        noise: noise.collect(),
+        threshold: raised,
+        smallest_likely_cohort: (threshold + ONE_WAY * variance.sqrt()).ceil() as u64,
+        room,
+        // An empty cohort never passes the gate, however many of them there are.
+        cohorts_released: sum(&|cohort| appears(cohort) * cohort.uploads.min(1.0)),
+        share_released: ratio(sum(&|cohort| cohort.rows * appears(cohort)), sum(&|cohort| cohort.rows)),
+    })
+}

@@ -1,0 +1,139 @@
+//! `tally job plan`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow};
+use front::api::{Client, JobState, JobSummary, NamedSql, Query};
+use platform::Clock;
+use protocol::Job;
+use query::{Fleet, Plan, Together};
+use serde::Serialize;
+
+use super::{print, show_question};
+use crate::{
+    job_file::{JobFile, choose_schema},
+    output::{say, table},
+    target::Target,
+};
+
+#[derive(Serialize)]
+struct Planned<'a> {
+    name: &'a str,
+    #[serde(flatten)]
+    plan: Plan,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    /// The plan of a single job is at the top as well.
+    #[serde(flatten)]
+    only: Option<&'a Plan>,
+    jobs: &'a [Planned<'a>],
+    /// With the deployment's other jobs.
+    together: Together,
+}
+
+pub async fn run(
+    paths: &[PathBuf],
+    schema: Option<&Path>,
+    fleet: &Fleet,
+    json: bool,
+    target: &Target,
+) -> Result<()> {
+    let (schema, client) = choose_schema(schema, target).await?;
+    let now = match &client {
+        Some(client) => client.time().await?.witnessed_time,
+        None => Clock::system().now(),
+    };
+    let files =
+        paths.iter().map(|path| JobFile::with_schema(path, schema.clone())).collect::<Result<Vec<_>>>()?;
+    let mut all =
+        files.iter().map(|file| file.compile(front::api::earliest_start(now))).collect::<Result<Vec<_>>>()?;
+    if let Some(client) = &client {
+        all.extend(others(&all, client).await?);
+    }
+    let plan = |job| {
+        anyhow::Ok(Planned { plan: query::plan(job, &schema, fleet)?.beside(job, &all), name: &job.name })
+    };
+    let jobs = all[..paths.len()].iter().map(plan).collect::<Result<Vec<_>>>()?;
+    let only = if let [only] = &jobs[..] { Some(&only.plan) } else { None };
+    print(&Report { only, jobs: &jobs, together: query::together(&all) }, json, |report| {
+        match only {
+            Some(plan) => {
+                show_question(&all[0], question::Notes::of(&all[0]).renews);
+                say!("\n{plan}");
+            }
+            None => say!(
+                "{}",
+                table(
+                    ["JOB", "EPSILON", "NO METER", "OF THE LIMIT", "RELEASED", "HELD BACK"],
+                    jobs.iter().map(row)
+                )
+            ),
+        }
+        if all.len() > 1 {
+            show_together(&report.together);
+        }
+    })?;
+    if let Some((name, why)) = jobs.iter().find_map(|job| Some((job.name, job.plan.servers.refusal.clone()?)))
+    {
+        return Err(anyhow!(why).context(format!("the aggregators have no room for {name}")));
+    }
+    match jobs.iter().find_map(|job| Some((job.name, job.plan.phone.refusal.clone()?))) {
+        Some((_, why)) if only.is_some() => Err(anyhow!(why).context("phones would refuse this job")),
+        Some((name, why)) => Err(anyhow!(why).context(format!("phones would refuse {name}"))),
+        None => match &client {
+            Some(client) => ask_front(&files, client).await,
+            None => Ok(()),
+        },
+    }
+}
+
+/// Fails unless the front would admit all the `files`, in order. Only it knows of names, renewals and the offer's size.
+async fn ask_front(files: &[JobFile], client: &Client) -> Result<()> {
+    let Some((last, earlier)) = files.split_last() else { return Ok(()) };
+    let after = earlier.iter().map(JobFile::query).map(|Query { name, sql, .. }| NamedSql { name, sql });
+    match client.why_refused(&Query { after: after.collect(), ..last.query() }).await? {
+        Some(why) => Err(anyhow!(why).context("`tally job create` would be refused")),
+        None => Ok(()),
+    }
+}
+
+/// The logged jobs that run at the same time as any of `planned`. Of each name there is one at most.
+async fn others(planned: &[Job], client: &Client) -> Result<Vec<Job>> {
+    let competes = |other: &&JobSummary| {
+        other.state != JobState::Retired && planned.iter().any(|job| job.slots.overlaps(other.slots))
+    };
+    let mut others: Vec<Job> = Vec::new();
+    for other in client.jobs().await?.iter().filter(competes) {
+        if planned.iter().chain(&others).all(|job| job.name != other.name) {
+            others.push(client.job(other.id).await?.job);
+        }
+    }
+    Ok(others)
+}
+
+fn row(Planned { name, plan }: &Planned<'_>) -> Vec<String> {
+    let epsilons = [plan.phone.life, plan.phone.without_meter]
+        .map(|it| it.map_or("-".into(), |it| format!("{:.2}", it.epsilon)));
+    let released = plan.releases.last().map_or(0.0, |release| release.share_released);
+    let shares = [plan.phone.share_of_daily_cap, released, plan.phone.share_held_back]
+        .map(|share| format!("{:.1}%", 100.0 * share));
+    [name.to_string()].into_iter().chain(epsilons).chain(shares).collect()
+}
+
+fn show_together(Together { loss, epsilon_reserved, share_of_limit }: &Together) {
+    say!("\nAll {} jobs together, if each is renewed when it ends", loss.jobs);
+    say!(
+        "  They reserve {:.1}% of what a phone allows: epsilon {epsilon_reserved:.2} for each 28 days.",
+        100.0 * share_of_limit
+    );
+    if *share_of_limit <= 1.0 {
+        say!(
+            "  One installation of the app loses at most epsilon {:.2} (delta {:.0e}) in any 28 days.",
+            loss.epsilon,
+            loss.delta
+        );
+    }
+    say!("  With no meter it could lose {:.2}.", loss.epsilon_without_meter);
+}

@@ -1,0 +1,408 @@
+//! Disks that fill, rot, tear, go back in time or come back empty.
+
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use deployment::{Process, Role, Service};
+use ledger_client::{Directory, Visibility};
+use phone::Verdict;
+use protocol::{
+    Entry, Hash, Key, ReleaseEntry, decode, encode,
+    service::{KEYS_PATH, KeyRequest},
+};
+use transport::{Client, Method, Party};
+
+use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
+
+/// No test here gets as far as a checkpoint, so log segments are small and are numbered in order.
+const NO_CHECKPOINT: u64 = 1 << 20;
+const FRAME_BLOCK: usize = 4096;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disks_are_back() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Ledger, "old").await;
+    stage.save_some().await;
+    // The group never sees this entry, so it cannot give it back.
+    cut_power(stage.all(Role::Aggregator));
+    let forgotten = stage.publish(&job(2, 2, 2)).await;
+    let witnessed = eventually("the log", async || stage.log().await).await;
+
+    stop_and_copy(&stage, Role::Ledger, "newest");
+    // Nor can the witnesses.
+    cut_power(stage.all(Role::Witness));
+    for witness in stage.all(Role::Witness) {
+        fs::remove_file(witness.data_folder().join("entries")).unwrap();
+    }
+    restore(&stage, Role::Ledger, "old");
+    stage.until_waiting_for(stage.all(Role::Ledger), "rolled back").await;
+    let rival = job(2, 3, 3);
+    eventually("a refusal that says why", async || {
+        let refusal =
+            stage.api.create_job(&rival).await.expect_err("it would take a witnessed entry's place");
+        refusal.to_string().contains("rolled back").then_some(()).ok_or(refusal)
+    })
+    .await;
+    // The group has cold-started too, and cannot tell that its own disks are the newest.
+    let waiting = stage.seal().await;
+    assert_eq!(stage.send(&waiting).await, None);
+
+    restore(&stage, Role::Ledger, "newest");
+    assert_eq!(stage.deliver(&waiting).await, Verdict::Saved);
+    stage.save_some().await;
+    stage.go_to(2).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(1).await;
+    assert_eq!(stage.counted(forgotten, hours(2, 2)).await, stage.acknowledged(hours(2, 2)));
+    let log = eventually("the log", async || stage.log().await).await;
+    assert!(log.entries().starts_with(witnessed.entries()));
+    assert_eq!(log.jobs().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_a_restored_ledger_gets_back_an_entry_that_no_group_read_and_a_release_that_nobody_asked_for() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Ledger, "old").await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    let unread = stored(&stage, 1).await;
+    // Once the group has published a later release, it has forgotten that one.
+    stage.go_to(5).await;
+    stored(&stage, 3).await;
+    eventually("a spare copy", async || fs::metadata(spare(&stage, &unread))).await;
+    cut_power(stage.all(Role::Aggregator));
+    let retired = [stage.publish(&job(8, 2, 2)).await].into();
+    let (ledger, changes) =
+        (stage.cluster.deployment().ledger().unwrap(), Directory { retired, ..Directory::default() });
+    eventually("a retirement", async || ledger.amend(&changes).await).await;
+    let directory = stage.all(Role::Front)[0].data_folder().join("directory");
+    eventually("a spare copy of the directory", async || fs::metadata(&directory)).await;
+    let witnessed = eventually("the log", async || stage.log().await).await;
+
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Ledger, "old");
+    stage.go_to(6).await;
+    assert_eq!(stored(&stage, 1).await, unread);
+    assert_eq!(eventually("the directory", async || ledger.directory().await).await, changes);
+    stage.assert_whole(1).await;
+    let log = eventually("the log", async || stage.log().await).await;
+    assert!(log.entries().starts_with(witnessed.entries()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_a_restored_ledger_is_refilled_and_a_release_that_no_front_kept_comes_back_from_its_group() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Ledger, "old").await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    let (_, unread) = (stored(&stage, 1).await, stored(&stage, 2).await);
+    stage.assert_whole(1).await;
+    // Once the group has published a later release, it has forgotten the drafts of these two, and has read the whole log.
+    stage.go_to(5).await;
+    stored(&stage, 3).await;
+    stage.save_some().await;
+    eventually("a spare copy to destroy", async || fs::remove_file(spare(&stage, &unread))).await;
+
+    // The group restarts too, so the numbers come from its disks.
+    cut_power(stage.all(Role::Aggregator));
+    restore(&stage, Role::Ledger, "old");
+    stage.go_to(7).await;
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(9).await;
+    stage.assert_whole(5).await;
+    let numbers = stage.release(stage.hourly, hours(2, 1)).await;
+    assert_eq!(numbers.map(|numbers| protocol::Hash::of(&numbers)), Ok(unread.numbers));
+    stored(&stage, 1).await;
+    stage.assert_whole(1).await;
+    let log = eventually("the log", async || stage.log().await).await;
+    let redrawn = |entry| matches!(entry, Entry::Release(it) if it.slots == unread.slots && it != unread);
+    assert!(!log.entries().iter().filter_map(|entry| decode(entry).ok()).any(redrawn));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_aggregator_whose_disk_fills_stops_and_holds_all_that_it_acknowledged() {
+    let stage = Stage::with_checkpoints_every(NO_CHECKPOINT).await;
+    let [a, b, c] = stage.aggregators().await;
+    // From here every receipt needs B's word.
+    c.kill();
+    stage.save_some().await;
+    let full = segment(b, newest_segment(b) + 2);
+    symlink("/dev/full", &full).unwrap();
+    let mut upload = stage.seal().await;
+    let ending = eventually("a full disk", async || {
+        while stage.send(&upload).await.is_some() {
+            upload = stage.seal().await;
+            assert!(upload.serial < 10_000, "receipts go on");
+        }
+        b.check_alive().err().context("it still runs")
+    })
+    .await;
+    assert!(ending.to_string().contains("No space left on device"), "{ending}");
+    assert_eq!(stage.send(&upload).await, None);
+
+    // With A's disk gone and C's far behind, what was acknowledged can come only from B's.
+    a.kill();
+    fs::remove_dir_all(a.data_folder()).unwrap();
+    fs::remove_file(&full).unwrap();
+    fs::write(&full, []).unwrap();
+    stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_aggregator_with_a_flipped_bit_rebuilds_from_its_peers() {
+    let stage = Stage::start().await;
+    type IsHit = fn(&str) -> bool;
+    let is_number: IsHit = |name| name.parse::<u64>().is_ok();
+    let damage: [(&str, IsHit); 3] =
+        [("log", is_number), ("log", |name| name == "head"), ("checkpoint", |name| name != "manifest")];
+    // Each replica in turn, so that in the end every copy is a rebuilt one.
+    for (victim, (folder, is_hit)) in stage.all(Role::Aggregator).into_iter().zip(damage) {
+        let sealed = victim.data_folder().join("sealed");
+        stage.save_some().await;
+        let has_checkpoint = async || fs::metadata(sealed.join("checkpoint/manifest"));
+        eventually("a checkpoint", has_checkpoint).await;
+        cut_power(stage.all(Role::Aggregator));
+        for name in names(&sealed.join(folder)).iter().filter(|name| is_hit(name)) {
+            edit(&sealed.join(folder).join(name), |bytes| {
+                bytes.iter_mut().skip(30).take(1).for_each(|b| *b ^= 1)
+            });
+        }
+        stage.recover().await;
+        assert!(has_set_its_data_aside(victim), "{}", victim.log_tail());
+    }
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() {
+    let stage = Stage::with_checkpoints_every(NO_CHECKPOINT).await;
+    for victim in stage.all(Role::Aggregator) {
+        stage.save_some().await;
+        cut_power(stage.all(Role::Aggregator));
+        let newest = segment(victim, newest_segment(victim));
+        edit(&newest, |bytes| bytes.truncate(bytes.len().saturating_sub(FRAME_BLOCK - 30)));
+        stage.recover().await;
+        assert!(!has_set_its_data_aside(victim), "{}", victim.log_tail());
+    }
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_later_ones() {
+    lose_disks_in_hour_3(async |stage| {
+        // The witnesses forget their watermarks, so only the ledger's closes can show the rollback.
+        cut_power(stage.all(Role::Aggregator));
+        crate::rollbacks::forget_watermarks(&stage.all(Role::Witness));
+        restore(stage, Role::Aggregator, "hour 1");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f12_disks_that_are_all_wiped_lose_the_open_slots_and_count_the_later_ones() {
+    lose_disks_in_hour_3(async |stage| {
+        let old_key = stage.seal().await.header.key;
+        cut_power(stage.all(Role::Aggregator));
+        stage
+            .all(Role::Aggregator)
+            .iter()
+            .for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
+        stage.recover().await;
+        eventually("a new key on offer", async || {
+            let log = stage.log().await?;
+            ensure!(log.current_offer(slot(4)).is_some_and(|offer| offer.keys()[0].public != old_key));
+            Ok(())
+        })
+        .await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f12_two_voters_that_are_wiped_lose_the_open_slots_though_one_disk_is_left() {
+    lose_disks_in_hour_3(async |stage| {
+        stage.recover().await;
+        let [a, b, c] = stage.aggregators().await;
+        cut_power([a, b, c]);
+        for wiped in [b, c] {
+            fs::remove_dir_all(wiped.data_folder()).unwrap();
+            wiped.start().unwrap();
+        }
+        for wiped in [b, c] {
+            stage.until_waiting_for(vec![wiped], &format!("for {} to answer", a.node().machine)).await;
+        }
+        stage.recover().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f8_two_wiped_disks_lose_nothing_if_one_machine_had_been_dropped_and_is_still_away() {
+    let stage = Stage::start().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    // From here every receipt needs A's word, so its disk is known to hold them all.
+    stage.save_some().await;
+    b.kill();
+    [b, c].iter().for_each(|wiped| fs::remove_dir_all(wiped.data_folder()).unwrap());
+    b.start().unwrap();
+    // A's disk could be an old copy, from before C was taken in again. Only the operator can say that C's will not show it.
+    stage.until_waiting_for(vec![b], &format!("for {} to answer", c.node().machine)).await;
+    let line = format!("machine lost {}", c.node().machine);
+    eventually(&line, async || stage.tally(&line)).await;
+    stage.save_some().await;
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
+    let stage = Stage::start().await;
+    let long = stage.publish(&job(2, 4, 2)).await;
+    stage.save_some().await;
+    back_up(&stage, Role::Aggregator, "hour 1").await;
+    for hour in 1..=3 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    stage.assert_whole(1).await;
+    let released = stage.release(stage.hourly, hours(1, 1)).await;
+
+    accident(&stage).await;
+    let is_logged = async || {
+        let log = stage.log().await?;
+        ensure!(log.keys().any(|key| log.closing(&key.public, slot(3)) == Some(protocol::Closing::Lost)));
+        Ok(())
+    };
+    eventually("the loss to be logged", is_logged).await;
+    for hour in 4..=5 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    stage.go_to(7).await;
+
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, released, "what was out stays out");
+    for (job, slots) in [(stage.hourly, hours(2, 1)), (stage.hourly, hours(3, 1)), (long, hours(2, 2))] {
+        assert_eq!(stage.release(job, slots).await, Err("lost".into()), "{slots}");
+    }
+    let complaint = stage.tally("release get every-2h 1").unwrap_err();
+    assert!(complaint.contains("will never be released"), "{complaint}");
+    stage.assert_whole(4).await;
+    assert_eq!(stage.counted(long, hours(4, 2)).await, stage.acknowledged(hours(4, 2)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_keyring_is_older_than_its_log_gets_the_missing_upload_key_from_a_peer() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    // The last machine wins a cold start among equal logs.
+    // A leader does not ask its peers for the time, which would bring their keys too.
+    let victim = stage.all(Role::Aggregator)[2];
+    let keyring = victim.data_folder().join("keyring");
+    let older = fs::read(&keyring).unwrap();
+    let client = Client::plain()
+        .with_token(stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator));
+    let request = encode(&KeyRequest { slots: hours(5, 1), readers: [Hash([7; 32])].into() });
+    let ask_for_the_key = async || {
+        let address = victim.node().address(Service::Main);
+        let call =
+            client.call(Method::POST, &address, KEYS_PATH, request.clone().into(), Duration::from_secs(5));
+        anyhow::Ok(decode::<Key>(&call.await?.ok()?.body)?.terms)
+    };
+    let terms = eventually("a new key", ask_for_the_key).await;
+
+    // With every machine down, the key cannot come with an entry from a leader.
+    cut_power(stage.all(Role::Aggregator));
+    assert_ne!(fs::read(&keyring).unwrap(), older);
+    fs::write(&keyring, older).unwrap();
+    stage.recover().await;
+    assert_eq!(eventually("the same key", ask_for_the_key).await, terms);
+    stage.save_some().await;
+    stage.go_to(4).await;
+    stage.assert_whole(1).await;
+}
+
+/// Stops every node of `role` for as long as it takes to copy its disk.
+pub async fn back_up(stage: &Stage, role: Role, backup: &str) {
+    stop_and_copy(stage, role, backup);
+    stage.recover().await;
+}
+
+fn stop_and_copy(stage: &Stage, role: Role, backup: &str) {
+    cut_power(stage.all(role));
+    stage.all(role).iter().for_each(|process| copy(&process.data_folder(), &copy_of(process, backup)));
+}
+
+pub fn restore(stage: &Stage, role: Role, backup: &str) {
+    cut_power(stage.all(role));
+    for process in stage.all(role) {
+        fs::remove_dir_all(process.data_folder()).unwrap();
+        copy(&copy_of(process, backup), &process.data_folder());
+    }
+    stage.cluster.start_all().unwrap();
+}
+
+fn copy_of(process: &Process, backup: &str) -> PathBuf {
+    process.data_folder().with_file_name(backup)
+}
+
+pub fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+fn names(folder: &Path) -> Vec<String> {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(file).unwrap();
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+fn segment(process: &Process, number: u64) -> PathBuf {
+    process.data_folder().join(format!("sealed/log/{number}"))
+}
+
+fn newest_segment(process: &Process) -> u64 {
+    names(&process.data_folder().join("sealed/log"))
+        .iter()
+        .filter_map(|name| name.parse().ok())
+        .max()
+        .unwrap()
+}
+
+fn has_set_its_data_aside(process: &Process) -> bool {
+    names(&process.data_folder()).iter().any(|name| name.starts_with("set-aside-"))
+}
+
+/// Waits until the ledger holds the numbers of the hourly job for `hour`. It does not ask a front for them.
+async fn stored(stage: &Stage, hour: u32) -> ReleaseEntry {
+    eventually("a stored release", async || {
+        let log = stage.log().await?;
+        let job = log.jobs().get(&stage.hourly).context("no job")?;
+        let entry = *job.releases.get(&hours(hour, 1)).context("not logged")?;
+        let ledger = stage.cluster.deployment().ledger()?;
+        ensure!(ledger.has_blob(Visibility::Private, &entry.numbers).await?, "not stored");
+        Ok(entry)
+    })
+    .await
+}
+
+/// Where the front keeps its copy of a release.
+fn spare(stage: &Stage, release: &ReleaseEntry) -> PathBuf {
+    stage.all(Role::Front)[0].data_folder().join(format!("private-{}", release.numbers))
+}

@@ -1,0 +1,404 @@
+//! A real cluster whose clock the test moves, with phones, and a job that lists exactly which uploads counted.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    process::Command,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use deployment::{Binaries, Cluster, Loopback, Options, Process, Role, Shape, Topology, init};
+use fleet::VolatileDisks;
+use front::api;
+use phone::{Columns, Config, Limits, MemoryStorage, Outcome, Phone, Step, Verdict};
+use platform::ClockPlan;
+use privacy::Fraction;
+use protocol::{
+    AttestedRelease, Catalog, Day, Dimension, Domain, GroupId, Hash, Header, Job, ReleaseKind, Slot, Slots,
+    decode,
+};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+use transport::{Bytes, Client, Method, StatusCode};
+
+use crate::tap::Tap;
+
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const TALLY: &str = env!("CARGO_BIN_EXE_tally");
+const DAY: Day = Day(21915);
+/// So that every test's aggregators take checkpoints, and restart from them.
+const CHECKPOINT_EVERY_BYTES: u64 = 2 << 10;
+
+pub struct Stage {
+    pub cluster: Cluster,
+    /// Empty unless the stage was started [on volatile disks](Stage::on_volatile_disks).
+    pub disks: VolatileDisks,
+    pub tap: Arc<Tap>,
+    pub api: api::Client,
+    /// A job with a release for every hour.
+    pub hourly: Hash,
+    phones: Config,
+    https: Client,
+    front: String,
+    /// What new phones are shown, by path: the ledger as of the last [`Stage::look_again`].
+    cache: Mutex<BTreeMap<String, Bytes>>,
+    serials: AtomicU64,
+    acknowledged: Mutex<BTreeSet<(Slot, u64)>>,
+    pub folder: TempDir,
+    _loopback: Loopback,
+}
+
+/// An upload that is sealed, and may be sent any number of times.
+pub struct Upload {
+    pub serial: u64,
+    pub header: Header,
+    bytes: Bytes,
+    /// It alone can read the receipt.
+    phone: Phone<MemoryStorage>,
+}
+
+impl Stage {
+    /// Starts every process at once, and goes to hour 1.
+    pub async fn start() -> Self {
+        Self::with_checkpoints_every(CHECKPOINT_EVERY_BYTES).await
+    }
+
+    pub async fn with_checkpoints_every(checkpoint_every_bytes: u64) -> Self {
+        Self::new(Options { checkpoint_every_bytes, ..Options::default() }, false).await
+    }
+
+    /// The same, with groups to which a few seconds out of service are an outage.
+    pub async fn with_short_outages() -> Self {
+        Self::with_outages_after(Duration::from_millis(Options::SHORT_OUTAGE_MS)).await
+    }
+
+    pub async fn with_outages_after(silence: Duration) -> Self {
+        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, silence.as_millis() as u64);
+        Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, false).await
+    }
+
+    /// The same, with disks that can lose what was not synced.
+    pub async fn on_volatile_disks() -> Self {
+        Self::new(Options { checkpoint_every_bytes: CHECKPOINT_EVERY_BYTES, ..Options::default() }, true)
+            .await
+    }
+
+    pub async fn on_volatile_disks_with_outages_after(silence: Duration) -> Self {
+        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, silence.as_millis() as u64);
+        Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, true).await
+    }
+
+    async fn new(chosen: Options<'_>, are_disks_volatile: bool) -> Self {
+        let (folder, loopback) = (TempDir::new().unwrap(), Loopback::reserve().unwrap());
+        let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
+        ClockPlan::starting_now(slot(0).time(), 1.0).write(&clock).unwrap();
+        let mut dial = |link: deployment::Link<'_>| match (link.from.role, link.to.role) {
+            (Role::Aggregator, Role::Ledger) => tap.before(link.to.address(link.service)),
+            _ => link.to.address(link.service),
+        };
+        let options = Options {
+            no_noise_jobs: true,
+            clock_plan: Some(clock),
+            checkpoint_every_bytes: chosen.checkpoint_every_bytes,
+            outage_after_ms: chosen.outage_after_ms,
+            dial: Some(&mut dial),
+            ..Options::default()
+        };
+        let topology = Topology::local(Shape::default(), &loopback.address());
+        let deployment = init(&topology, folder.path().join("tally-local"), options).unwrap();
+        let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+        let mut stage = Self {
+            disks: VolatileDisks::of(cluster.present().filter(|_| are_disks_volatile)).unwrap(),
+            cluster,
+            tap,
+            api: deployment.api(api::Role::Engineer).unwrap(),
+            hourly: Hash([0; 32]),
+            phones: Config::shared(
+                deployment.trust().unwrap(),
+                deployment.endorsers().unwrap(),
+                Limits::for_tests(),
+            ),
+            https: Client::tls(deployment.tls().unwrap()),
+            front: deployment.fronts().unwrap().remove(0),
+            cache: Mutex::default(),
+            serials: AtomicU64::new(0),
+            acknowledged: Mutex::default(),
+            folder,
+            _loopback: loopback,
+        };
+        stage.recover().await;
+        eventually("logging the build", async || stage.cluster.publish_build("test").await).await;
+        stage.hourly = stage.publish(&job(1, 16, 1)).await;
+        stage.go_to(1).await;
+        stage
+    }
+
+    pub async fn publish(&self, job: &Job) -> Hash {
+        eventually("logging a job", async || self.api.create_job(job).await).await.summary.id
+    }
+
+    /// Sets every machine's clock. It then runs at real speed, so no test sees an hour end unless it asks to.
+    pub fn set_clock(&self, hour: u32) {
+        self.set_time(slot(hour).time());
+    }
+
+    /// The same, in Unix seconds.
+    pub fn set_time(&self, time: u64) {
+        ClockPlan::starting_now(time, 1.0).write(self.folder.path().join("clock.json")).unwrap();
+    }
+
+    /// From now on new phones seal for `hour`. Slots close two hours after they begin.
+    pub async fn go_to(&self, hour: u32) {
+        self.set_clock(hour);
+        self.look_again(hour).await;
+    }
+
+    /// Shows new phones the offer of every job that is logged for `hour`.
+    pub async fn look_again(&self, hour: u32) {
+        eventually("a view of the newest offer", async || {
+            let (log, now) = (self.log().await?, slot(hour));
+            let offer = log.current_offer(now).context("there is no offer")?;
+            let mut running = log.jobs().iter().filter(|(_, logged)| logged.job.slots.contains(now));
+            ensure!(running.all(|(id, _)| offer.offer().jobs.contains(id)), "a job is not offered");
+            self.cache.lock().unwrap().clear();
+            let header = self.try_seal().await?.header;
+            ensure!((header.slot, header.offer) == (now, offer.id()), "the front's view is behind");
+            Ok(())
+        })
+        .await;
+    }
+
+    /// The witnessed ledger.
+    pub async fn log(&self) -> Result<Catalog> {
+        let (ledger, trust) = (self.cluster.deployment().ledger()?, self.cluster.deployment().trust()?);
+        let mut log = Catalog::new(Arc::new(trust.clone()));
+        log.advance(ledger.follow(log.position().clone(), &trust.ledger).await?.0);
+        Ok(log)
+    }
+
+    /// A new phone's upload. This needs no server.
+    pub async fn seal(&self) -> Upload {
+        self.try_seal().await.unwrap()
+    }
+
+    /// One attempt, through the front. `None` means retry; an upload that is refused for good fails the test.
+    pub async fn send(&self, upload: &Upload) -> Option<Verdict> {
+        let answer = self.https.call(Method::POST, &self.front, "/v1/upload", upload.bytes.clone(), PATIENCE);
+        let answer = answer.await.ok().filter(|answer| answer.status != StatusCode::SERVICE_UNAVAILABLE)?;
+        let (mut phone, receipt) = (upload.phone.clone(), answer.ok().unwrap().body);
+        let step = phone.check_in(0).and_then(|_resend| phone.resume(vec![Some(receipt)])).unwrap();
+        let Step::Done(Outcome::Answered { verdict, slot }) = step else { panic!("not a receipt: {step:?}") };
+        if verdict == Verdict::Saved {
+            self.acknowledged.lock().unwrap().insert((slot, upload.serial));
+        }
+        Some(verdict)
+    }
+
+    /// Sends until there is a receipt.
+    pub async fn deliver(&self, upload: &Upload) -> Verdict {
+        eventually("a receipt", async || self.send(upload).await.context("told to retry")).await
+    }
+
+    /// Has some new phones' uploads saved, one by one.
+    pub async fn save_some(&self) -> Vec<Upload> {
+        let mut uploads = Vec::new();
+        for _ in 0..10 {
+            uploads.push(self.seal().await);
+            assert_eq!(self.deliver(&uploads[uploads.len() - 1]).await, Verdict::Saved);
+        }
+        uploads
+    }
+
+    /// Waits for an engineer's last word on a release: its bytes, or the code that came with 410.
+    pub async fn release(&self, job: Hash, slots: Slots) -> Result<Bytes, String> {
+        eventually("a release", async || match self.api.raw_release(job, slots).await {
+            Err(api::Error::Refused(problem)) if problem.status == StatusCode::GONE => {
+                Ok(Err(problem.code.to_string()))
+            }
+            answer => answer.map(Ok),
+        })
+        .await
+    }
+
+    /// The serial numbers in a release. Each must be there once.
+    pub async fn counted(&self, job: Hash, slots: Slots) -> BTreeSet<u64> {
+        let AttestedRelease { release, .. } = decode(&self.release(job, slots).await.unwrap()).unwrap();
+        release.rows.iter().for_each(|row| assert_eq!(row.values, [1], "upload {}", row.cohort));
+        release.rows.iter().map(|row| row.cohort.number().unwrap()).collect()
+    }
+
+    /// The serial numbers of the uploads that were told `saved`.
+    pub fn acknowledged(&self, slots: Slots) -> BTreeSet<u64> {
+        let all = self.acknowledged.lock().unwrap();
+        all.iter().filter(|(slot, _)| slots.contains(*slot)).map(|(_, serial)| *serial).collect()
+    }
+
+    /// Demands that the release of `hour` holds just what was acknowledged, and that this is not nothing.
+    pub async fn assert_whole(&self, hour: u32) {
+        let acknowledged = self.acknowledged(hours(hour, 1));
+        assert!(!acknowledged.is_empty());
+        assert_eq!(self.counted(self.hourly, hours(hour, 1)).await, acknowledged, "in hour {hour}");
+    }
+
+    /// Starts whatever is not running, and waits until every node serves and every replica votes.
+    pub async fn recover(&self) {
+        self.cluster.start_all().unwrap();
+        self.cluster.wait_until_ready(PATIENCE).await.unwrap();
+    }
+
+    pub fn all(&self, role: Role) -> Vec<&Process> {
+        self.cluster.with_role(role).collect()
+    }
+
+    /// The aggregators, the leader first.
+    pub async fn aggregators(&self) -> [&Process; 3] {
+        let leader = async || self.cluster.leader(Some(GroupId(0))).await.context("there is none");
+        let (leader, mut all) = (eventually("a leader", leader).await, self.all(Role::Aggregator));
+        all.sort_by_key(|other| other.node() != leader.node());
+        [all[0], all[1], all[2]]
+    }
+
+    /// From now on, nothing that `from` dials at `addresses` is answered. With none, all is well again.
+    pub fn block(&self, from: &[&Process], addresses: impl IntoIterator<Item = String>) {
+        self.divert(from, addresses.into_iter().map(|address| (address, "127.0.0.1:1".to_owned())));
+    }
+
+    /// The same, but their calls to the first address of each pair go to the second.
+    pub fn divert(&self, from: &[&Process], moves: impl IntoIterator<Item = (String, String)>) {
+        let moves: String = moves.into_iter().map(|(old, new)| format!("{old} {new}\n")).collect();
+        for process in from {
+            let folder = self.cluster.deployment().machine(&process.node().machine);
+            std::fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
+        }
+    }
+
+    /// Waits until both `survivors` know that the third machine has been dropped.
+    pub async fn until_two_vote(&self, survivors: [&Process; 2]) {
+        eventually("the dead machine's removal", async || {
+            for survivor in survivors {
+                let replica = self.cluster.status(survivor).await?.replica.unwrap();
+                ensure!(replica.voters.len() == 2, "the voters are {:?}", replica.voters);
+            }
+            Ok(())
+        })
+        .await;
+    }
+
+    /// Waits until one of `processes` says that it waits for something with these words in it.
+    pub async fn until_waiting_for(&self, processes: Vec<&Process>, words: &str) {
+        eventually(words, async || {
+            for process in &processes {
+                let Ok(status) = self.cluster.status(process).await else { continue };
+                if [status.waiting_for(), status.note.as_deref()]
+                    .iter()
+                    .flatten()
+                    .any(|it| it.contains(words))
+                {
+                    return Ok(());
+                }
+            }
+            Err("no node says so")
+        })
+        .await;
+    }
+
+    /// What `tally` printed: its output if it succeeded, and otherwise its complaint.
+    pub fn tally(&self, line: &str) -> Result<String, String> {
+        let mut command = Command::new(TALLY);
+        command
+            .args(line.split(' '))
+            .current_dir(&self.folder)
+            .env_remove("TALLY_DIR")
+            .env_remove("TALLY_TOKEN");
+        let output = command.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    async fn try_seal(&self) -> Result<Upload> {
+        let serial = self.serials.fetch_add(1, Relaxed);
+        let mut phone = Phone::open(self.phones.clone(), MemoryStorage::default())?;
+        phone.describe(Columns::default().integer("serial", serial as i64))?;
+        let mut step = phone.check_in(slot(0).time())?;
+        while let Step::Send(requests) = step {
+            let mut answers = Vec::new();
+            for request in requests {
+                if let Some(bytes) = request.body {
+                    return Ok(Upload {
+                        serial,
+                        header: protocol::Upload::parse(&bytes)?.header,
+                        bytes,
+                        phone,
+                    });
+                }
+                answers.push(Some(self.get(request.path).await?));
+            }
+            step = phone.resume(answers)?;
+        }
+        Err(anyhow!("the phone sealed nothing"))
+    }
+
+    async fn get(&self, path: String) -> Result<Bytes> {
+        if let Some(cached) = self.cache.lock().unwrap().get(&path) {
+            return Ok(cached.clone());
+        }
+        let body = self.https.call(Method::GET, &self.front, &path, Bytes::new(), PATIENCE).await?.ok()?.body;
+        Ok(self.cache.lock().unwrap().entry(path).or_insert(body).clone())
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        for process in self.cluster.processes().iter().filter(|_| std::thread::panicking()) {
+            eprintln!("{}:{}", process.node().name, process.log_tail());
+        }
+    }
+}
+
+/// Kills them all at the same instant. What they had written stays: the tests of `power` lose it.
+pub fn cut_power<'a>(processes: impl IntoIterator<Item = &'a Process> + Clone) {
+    processes.clone().into_iter().for_each(Process::pause);
+    processes.into_iter().for_each(Process::kill);
+}
+
+pub fn slot(hour: u32) -> Slot {
+    DAY.slots().start.plus(hour)
+}
+
+pub fn hours(first: u32, count: u32) -> Slots {
+    Slots::starting(slot(first), count)
+}
+
+/// A job with no noise, in which each upload is a cohort of its own.
+pub fn job(first_hour: u32, lasts: u32, window: u32) -> Job {
+    let serials = Dimension { column: "serial".into(), domain: Domain::Range { first: 0, count: 1 << 32 } };
+    let job = Job {
+        name: format!("every-{window}h"),
+        question: phone::Question::of(phone::CHECK_INS).text(),
+        notes: String::new(),
+        dimensions: vec![serials],
+        counters: Vec::new(),
+        max_cohorts: 1,
+        k: 1,
+        slots: hours(first_hour, lasts),
+        budget: None,
+        releases: vec![ReleaseKind::new(window, Fraction::ONE)],
+    };
+    job.calibrated().unwrap()
+}
+
+pub async fn eventually<T, E: Display>(what: &str, mut attempt: impl AsyncFnMut() -> Result<T, E>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(why) => assert!(Instant::now() < deadline, "gave up on {what}: {why:#}"),
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}

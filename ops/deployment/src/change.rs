@@ -1,0 +1,527 @@
+//! Changing a running deployment. Each procedure works out what is left to do from the topology and the ledger,
+//! so one that was interrupted can simply be run again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::ErrorKind,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use front::api;
+use ledger_client::{Directory, Lineup, Visibility, Weighing};
+use protocol::{Day, GroupId, Hash, Slot, Slots, Weight};
+use tokio::time::timeout;
+use transport::Bytes;
+
+use crate::{
+    Binaries, Group, Machine, Operator, Phase, Role, Survey,
+    extend::{Editing, addresses},
+    survey::{follow_to_the_end, persist},
+};
+
+/// Phones are offered the first build a moment after `tally build publish` has returned.
+const FIRST_OFFER_WITHIN: Duration = Duration::from_secs(5);
+const NOWHERE_TO_UPLOAD: &str =
+    "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first";
+
+/// An upgrade whose new groups have their folders, and are in the directory.
+#[derive(Debug)]
+pub struct Upgrade {
+    /// The groups of the new build.
+    pub new: Vec<Group>,
+    /// The groups of other builds that are not drained.
+    pub old: Vec<Group>,
+}
+
+impl Survey {
+    /// Makes a group of the build that phones are offered, with a replica at each of `at`, or if that is empty
+    /// beside those of a serving group. It can be offered, under `weight`, once someone has started it. Until
+    /// [`finish_adding`](Self::finish_adding), the same request gives the same group.
+    pub async fn add_group(&mut self, at: &[String], weight: Weight) -> Result<Group> {
+        let groups = self.undrained_groups()?;
+        let one_serves =
+            |survey: &Self| groups.is_empty() || groups.iter().any(|group| survey.is_ready(group.id));
+        timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
+
+        let mut editing = self.begin_change().await?;
+        // A group that has given a key may run a newer build than any that this folder knows.
+        self.require_groups(|id| self.keys_of(id).next().is_some())?;
+        let request = format!("at = {at:?}\nweight = {weight}\n");
+        // A request with no particulars is also how the groups are listed anew, after the ledger has lost them.
+        let is_bare = at.is_empty() && weight == Weight::default();
+        let is_unfinished = |group: &Group| {
+            let is_unlisted =
+                group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id);
+            is_unlisted && is_bare
+                || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
+        };
+        let id = match self.undrained_groups()?.into_iter().find(is_unfinished) {
+            Some(interrupted) => interrupted.id,
+            None => {
+                let (like, binary) = self.newest_serving_group().await?;
+                let (at, beside) =
+                    if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
+                let id = self.claim_id(&editing, &at).await?;
+                platform::replace_file(self.unfinished_note(id), request.as_bytes())?;
+                editing.add_group(id, weight, &at, &binary, beside)?;
+                id
+            }
+        };
+        self.list_groups().await?;
+        self.group(id)
+    }
+
+    /// Notes that the operator has been told that `group` is ready, so that his next request is for another.
+    pub fn finish_adding(&self, group: GroupId) -> Result<()> {
+        let note = self.unfinished_note(group);
+        match fs::remove_file(&note) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {}", note.display())),
+        }
+    }
+
+    /// With the binary that it runs. If every group is drained, it is the newest whose build is not retired.
+    pub async fn newest_serving_group(&self) -> Result<(Group, Bytes)> {
+        let undrained = self.undrained_groups()?;
+        let group = if undrained.is_empty() {
+            let is_usable = |group: &Group| {
+                self.was_ever_offered(group.id)
+                    && group.build.is_some_and(|it| !self.directory.retired.contains(&it))
+            };
+            let group = self.groups()?.into_iter().rfind(is_usable);
+            group.context(
+                "every group is drained, and no build that has served is left; run `tally upgrade`",
+            )?
+        } else {
+            let group = undrained.into_iter().rfind(|group| self.is_ready(group.id));
+            group.context("no group is serving yet; `tally status` says why")?
+        };
+        let build = group.build.expect("it has given a key");
+        let binary = match persist(|| self.ledger.blob(Visibility::Public, &build)).await? {
+            Some(binary) => binary,
+            None => self.local_copy(&group, build).context(
+                "neither the ledger nor this machine has the serving build's binary; \
+                 publish it again with `tally build publish`",
+            )?,
+        };
+        Ok((group, binary))
+    }
+
+    /// A ledger that has lost every disk gets its entries back from the witnesses, but not the binaries.
+    fn local_copy(&self, group: &Group, build: Hash) -> Option<Bytes> {
+        let own = group.machines.iter().map(|machine| self.deployment.machine(&machine.name).own_build());
+        let installed = Binaries::current().ok().map(|binaries| binaries.aggregator);
+        let mut copies = own.chain(installed).filter_map(|path| fs::read(path).ok());
+        copies.find(|binary| Hash::of(binary) == build).map(Bytes::from)
+    }
+
+    /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token.
+    pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
+        self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit).await
+    }
+
+    /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
+    /// [ready](Self::wait_until_ready), the upgrade can be [finished](Self::finish_upgrade).
+    pub async fn begin_upgrade_as(
+        &mut self,
+        publisher: &api::Client,
+        binary: Bytes,
+        commit: &str,
+    ) -> Result<Upgrade> {
+        let build = Hash::of(&binary);
+        ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        let publish = || async {
+            match self.deployment.publish_build_as(publisher, binary.clone(), commit).await {
+                Err(error) if error.downcast_ref().is_some_and(api::Error::is_transient) => Err(error),
+                outcome => Ok(outcome),
+            }
+        };
+        persist(publish).await??;
+        let mut editing = self.begin_change().await?;
+        self.make_successors(&mut editing, &binary, |_| true).await
+    }
+
+    /// Drains every group of another build than `binary`, and returns true. But if groups were added to the old builds
+    /// since the `upgrade` began, it makes their successors instead, which must be waited for in turn.
+    pub async fn finish_upgrade(&mut self, upgrade: &mut Upgrade, binary: &[u8]) -> Result<bool> {
+        let mut editing = self.begin_change().await?;
+        self.require_undrained(&upgrade.new)?;
+        // Were two upgrades to make successors for each other's groups, neither would end.
+        let was_there =
+            |group: &Group| upgrade.old.iter().any(|old| old.build.is_none() || old.build == group.build);
+        let now = self.make_successors(&mut editing, binary, was_there).await?;
+        if !now.new.iter().all(|group| self.is_ready(group.id)) {
+            upgrade.new = now.new;
+            return Ok(false);
+        }
+        self.withdraw(editing, &now.old).await?;
+        *upgrade = now;
+        Ok(true)
+    }
+
+    /// Waits for as long as it takes for each of `groups` to be [serving](Phase::Serving) or [ready](Phase::Ready). It
+    /// fails if one is drained meanwhile, since the ledger asks such a group for no key.
+    pub async fn wait_until_ready(&mut self, groups: &[Group]) -> Result<()> {
+        loop {
+            self.require_undrained(groups)?;
+            if groups.iter().all(|group| self.is_ready(group.id)) {
+                return Ok(());
+            }
+            self.look_again().await?;
+        }
+    }
+
+    /// Takes the drained `groups` out of the days that are on offer already, except a day that would have no other, and
+    /// waits for those offers. Their places stay vacant. Without tokens no drain waits, and this changes nothing.
+    pub async fn hurry(&mut self, groups: &[Group]) -> Result<()> {
+        let hurried: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
+        self.amend(Directory { hurried: hurried.clone(), ..Directory::default() }).await?;
+        let lags = |survey: &Self, (day, staying): (Day, Lineup)| {
+            let offer = survey.catalog.offers_during(day.slots()).next_back();
+            let mut offered = offer.into_iter().flat_map(|offer| offer.weights());
+            offered.any(|place| hurried.contains(&place.0) && !staying.contains(&place))
+        };
+        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
+    }
+
+    /// Whether today's uploads need tokens, so that a change of the groups waits for a later day.
+    pub fn needs_tokens(&self) -> bool {
+        self.settled_days().next().is_some()
+    }
+
+    /// The day from which every phone has a group again, if some have none today or tomorrow.
+    pub fn vacant_until(&self) -> Option<Day> {
+        let has_vacancy = |day: &Day| {
+            self.catalog.offers_during(day.slots()).next_back().is_some_and(|it| it.offer().has_vacancy())
+        };
+        self.settled_days().map(|(day, _)| day).filter(has_vacancy).last().map(|day| Day(day.0 + 1))
+    }
+
+    /// Gives groups new weights. Waits for an offer that has them, except those that are
+    /// [for a later day](Self::weighed_from), and returns the groups.
+    pub async fn weigh(&mut self, weights: &BTreeMap<GroupId, Weight>) -> Result<Vec<Group>> {
+        for &id in weights.keys() {
+            ensure!(!self.directory.drained.contains(&self.group(id)?.id), "group {id} is drained for good");
+        }
+        // The time as well, since a ledger that lost its disks may be given earlier weighings back after this one.
+        let next = self.directory.weights.values().map(|earlier| earlier.serial.saturating_add(1));
+        let serial = next.fold(platform::real_ms(), u64::max);
+        let changes = weights.iter().map(|(&id, &weight)| (id, Weighing { serial, weight })).collect();
+        self.amend(Directory { weights: changes, ..Directory::default() }).await?;
+        loop {
+            let groups = weights.keys().map(|id| self.group(*id)).collect::<Result<Vec<_>>>()?;
+            let lags = |group: &Group| self.offered_weight(group.id).is_some_and(|now| now != group.weight);
+            if !groups.iter().any(|group| lags(group) && self.weighed_from(group).is_none()) {
+                return Ok(groups);
+            }
+            self.look_again().await?;
+        }
+    }
+
+    /// Has offers leave `groups` out for good. Waits for the first that does, unless that is
+    /// [for a later day](Self::drained_from).
+    pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
+        let editing = self.begin_change().await?;
+        self.withdraw(editing, groups).await
+    }
+
+    /// If `group` is one of the first groups and has been removed, makes sure that the ledger knows, and returns true.
+    pub async fn confirm_removed(&mut self, group: GroupId) -> Result<bool> {
+        if !self.removed_first_groups()?.contains(&group) {
+            return Ok(false);
+        }
+        let _editing = self.begin_change().await?;
+        self.list_groups().await.map(|()| true)
+    }
+
+    /// Waits for as long as it takes for the drained `group` to be [finished](Phase::Finished).
+    pub async fn wait_until_finished(&mut self, group: GroupId) -> Result<()> {
+        while self.phase(group).await? != Phase::Finished {
+            self.look_again().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a finished group out of the topology, and returns the machines that ran it.
+    pub async fn remove_group(&mut self, group: GroupId) -> Result<Vec<Machine>> {
+        // First by the log as we have it, so that a request that is refused logs nothing.
+        self.require_finished(group).await?;
+        follow_to_the_end(&self.ledger, &mut self.catalog).await?;
+        self.require_finished(group).await?;
+        let revoked = [removal_of(group)].into();
+        self.amend(Directory { removed: [group].into(), revoked, ..Directory::default() }).await?;
+        self.finish_adding(group)?;
+        Editing::when_free(&self.deployment).await?.remove_group(group)
+    }
+
+    async fn require_finished(&mut self, group: GroupId) -> Result<()> {
+        ensure!(
+            self.phase(self.group(group)?.id).await? == Phase::Finished,
+            "group {group} is still needed; once it is drained, `tally group list` says until when"
+        );
+        Ok(())
+    }
+
+    /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
+    /// cannot wait for a later day. Returns those groups, once no offer names them and every front and relay knows it.
+    pub async fn retire_build(&mut self, start: &str) -> Result<Vec<Group>> {
+        let editing = self.begin_change().await?;
+        let builds = self.catalog.builds().values().map(|build| build.measurement);
+        let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
+        ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
+        let build = *builds.first().with_context(|| format!("no logged build starts with {start}"))?;
+        let changes = self.withdraw_checked(editing, |survey| survey.retirement_of(build)).await?;
+        let groups = changes.drained.iter().map(|id| self.group(*id)).collect::<Result<_>>()?;
+        // It is by the entry in the log that fronts refuse what was sealed to the build earlier.
+        self.wait_until(|survey| {
+            survey.catalog.is_retired(&build)
+                && ledger::retired_on_offer(&survey.catalog, &changes, survey.slots_ahead()).is_none()
+        })
+        .await?;
+        self.wait_until_shown().await?;
+        Ok(groups)
+    }
+
+    /// The changes that retire `build`, unless they would leave phones with no group.
+    fn retirement_of(&self, build: Hash) -> Result<Directory> {
+        let (groups, others): (Vec<_>, Vec<_>) =
+            self.groups()?.into_iter().partition(|group| group.build == Some(build));
+        let drained = groups.iter().map(|group| group.id).collect();
+        let changes = Directory { drained, retired: [build].into(), ..Directory::default() };
+        // An offer ends only when another replaces it, and that needs some other group's key for the day.
+        let is_named =
+            |slot| ledger::retired_on_offer(&self.catalog, &changes, Slots::starting(slot, 1)).is_some();
+        let has_successor =
+            |day| others.iter().any(|group| self.is_in_use(group) && self.has_key(group.id, day));
+        let is_last = changes.drained.iter().any(|id| !self.directory.drained.contains(id))
+            && !has_successor(self.slots_ahead().start.day());
+        ensure!(
+            !is_last && self.slots_ahead().iter().all(|slot| !is_named(slot) || has_successor(slot.day())),
+            NOWHERE_TO_UPLOAD
+        );
+        Ok(changes)
+    }
+
+    fn slots_ahead(&self) -> Slots {
+        ledger::slots_ahead(Slot::at(self.catalog.position().time()))
+    }
+
+    /// A build that was retired from another copy of `admin/` may have groups which that copy did not know, and so did not drain.
+    fn is_in_use(&self, group: &Group) -> bool {
+        !self.directory.drained.contains(&group.id)
+            && group.build.is_none_or(|build| !self.directory.retired.contains(&build))
+    }
+
+    /// Waits until every front and relay has followed the log as far as we have. One that we cannot reach may be cut off
+    /// from the ledger too, and still be reached by phones.
+    async fn wait_until_shown(&self) -> Result<()> {
+        let (operator, mut nodes) = (Operator::new(&self.deployment)?, self.deployment.topology()?.nodes());
+        nodes.retain(|node| matches!(node.role, Role::Front | Role::Relay));
+        persist(|| async {
+            for (node, status) in nodes.iter().zip(operator.statuses(&nodes).await) {
+                let Ok(status) = status else {
+                    anyhow::bail!(
+                        "the build is retired, but {} does not answer, and if it is running it may still show phones \
+                         the old offer",
+                        node.name
+                    );
+                };
+                let size = status.log_size.filter(|size| *size > 0);
+                ensure!(
+                    size.is_none_or(|size| size >= self.catalog.position().size()),
+                    "{} is behind the ledger, and may still show phones the old offer",
+                    node.name
+                );
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Has offers leave a model out for good, and waits for the first that does.
+    pub async fn retire_model(&mut self, version: u32) -> Result<()> {
+        let models = self.catalog.models().iter().filter(|(_, model)| model.version == version);
+        let retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
+        ensure!(!retired.is_empty(), "no model of version {version} is logged");
+        self.amend(Directory { retired: retired.clone(), ..Directory::default() }).await?;
+        self.wait_until(|survey| {
+            survey.offer().is_none_or(|offer| !offer.offer().models.iter().any(|id| retired.contains(id)))
+        })
+        .await
+    }
+
+    /// The group `id` of the topology.
+    pub fn group(&self, id: GroupId) -> Result<Group> {
+        let group = self.groups()?.into_iter().find(|group| group.id == id);
+        group.with_context(|| format!("there is no group {id}; `tally group list` shows them"))
+    }
+
+    async fn withdraw(&mut self, editing: Editing, groups: &[Group]) -> Result<()> {
+        let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
+        let check = |survey: &Self| {
+            let remains = |group: &Group| {
+                !drained.contains(&group.id) && survey.is_in_use(group) && survey.is_ready(group.id)
+            };
+            ensure!(
+                drained.is_subset(&survey.directory.drained) || survey.groups()?.iter().any(remains),
+                NOWHERE_TO_UPLOAD
+            );
+            Ok(Directory { drained: drained.clone(), ..Directory::default() })
+        };
+        self.withdraw_checked(editing, check).await?;
+        let lags = |survey: &Self, group| {
+            !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
+        };
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
+    }
+
+    /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.
+    pub fn is_ready(&self, group: GroupId) -> bool {
+        self.is_offered(group) || self.ready_from(group).is_some()
+    }
+
+    fn upgrade_to(&self, build: Hash) -> Result<Upgrade> {
+        let (new, old) = self.undrained_groups()?.into_iter().partition(|group| group.build == Some(build));
+        Ok(Upgrade { new, old })
+    }
+
+    fn undrained_groups(&self) -> Result<Vec<Group>> {
+        Ok(self.groups()?.into_iter().filter(|group| !self.directory.drained.contains(&group.id)).collect())
+    }
+
+    fn require_undrained(&self, groups: &[Group]) -> Result<()> {
+        for Group { id, .. } in groups {
+            ensure!(
+                !self.directory.drained.contains(id),
+                "group {id} was drained meanwhile, so this change is called off; see `tally group list`"
+            );
+        }
+        Ok(())
+    }
+
+    /// Gives each undrained group of another build that is `wanted` a group of `binary` beside it, unless it has one.
+    async fn make_successors(
+        &mut self,
+        editing: &mut Editing,
+        binary: &[u8],
+        wanted: impl Fn(&Group) -> bool,
+    ) -> Result<Upgrade> {
+        let build = Hash::of(binary);
+        ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        self.require_every_group()?;
+        let Upgrade { new, old } = self.upgrade_to(build)?;
+        // The groups of an earlier upgrade that never came to serve stand beside others already.
+        let has_served = |group: &Group| {
+            let serves = |it: &Group| self.was_ever_offered(it.id) || self.is_ready(it.id);
+            group.machines[0].build.is_none() || old.iter().any(|it| it.build == group.build && serves(it))
+        };
+        let mut places: Vec<_> =
+            old.iter().filter(|group| wanted(group) && has_served(group)).cloned().collect();
+        if places.is_empty() {
+            // Every group may have been drained, and there must be a way back.
+            places.extend(self.groups()?.pop());
+        }
+        for group in places.iter().skip(new.len()) {
+            let id = self.claim_id(editing, &group.addresses()).await?;
+            self.finish_adding(id)?;
+            editing.add_group(id, group.weight, &group.addresses(), binary, Some(group.id))?;
+        }
+        self.list_groups().await?;
+        self.upgrade_to(build)
+    }
+
+    fn was_ever_offered(&self, group: GroupId) -> bool {
+        let mut offers = self.keys_of(group).flat_map(|key| self.catalog.offers_during(key.slots));
+        offers.any(|offer| offer.keys().iter().any(|key| key.group == group))
+    }
+
+    /// Takes a number for a group that is to run `at` those addresses, before anything can run under it. The ledger gives each
+    /// number once, so a command from another copy of `admin/` cannot make a second group that speaks for the first.
+    async fn claim_id(&mut self, editing: &Editing, at: &[String]) -> Result<GroupId> {
+        let mark = Hash(rand::random());
+        loop {
+            let id = self.unused_id(editing)?;
+            // A request that is refused uses up no number.
+            editing.with_group(id, Weight::default(), at, Hash::default())?;
+            let claim = Directory { claimed: [(id, mark)].into(), ..Directory::default() };
+            let current = persist(|| self.ledger.amend(&claim)).await?.directory;
+            let is_ours = current.claimed.get(&id) == Some(&mark)
+                && !current.added.contains_key(&id)
+                && !current.revoked.contains(&taken(id));
+            self.directory.merge(current);
+            if is_ours {
+                // The claim is lost with the directory, and the log is not.
+                self.amend(Directory { revoked: [taken(id)].into(), ..Directory::default() }).await?;
+                return Ok(id);
+            }
+        }
+    }
+
+    /// A number that no group has ever had.
+    fn unused_id(&self, editing: &Editing) -> Result<GroupId> {
+        let listed =
+            self.directory.added.keys().chain(&self.directory.drained).chain(&self.first_groups).copied();
+        let used = addresses(&editing.topology)
+            .into_keys()
+            .chain(listed)
+            .chain(self.directory.claimed.keys().copied());
+        let last = used.chain(self.catalog.keys().map(|key| key.group)).max().map_or(0, |last| last.0);
+        let mut later =
+            std::iter::successors(last.checked_add(1), |number| number.checked_add(1)).map(GroupId);
+        later
+            .find(|id| !self.directory.revoked.contains(&taken(*id)))
+            .context("no number is left for another group")
+    }
+
+    /// It holds the request for `group` from just before the group is made until it is ready.
+    fn unfinished_note(&self, group: GroupId) -> PathBuf {
+        self.deployment.path().join(format!("admin/adding-group-{group}.txt"))
+    }
+
+    /// The topology has had each first group from the start, and loses one only when it is removed.
+    fn removed_first_groups(&self) -> Result<BTreeSet<GroupId>> {
+        let present = addresses(&self.deployment.topology()?);
+        Ok(self.first_groups.iter().copied().filter(|id| !present.contains_key(id)).collect())
+    }
+
+    /// Tells the ledger how the topology differs from its configuration. It may have lost that with its disks.
+    async fn list_groups(&mut self) -> Result<()> {
+        let topology = self.deployment.topology()?;
+        let came_later = topology.machines.iter().filter(|machine| machine.build.is_some());
+        let came_later: BTreeSet<_> =
+            came_later.filter_map(|machine| Some(machine.aggregator?.group)).collect();
+        let added = addresses(&topology).into_iter().filter(|(id, _)| came_later.contains(id)).collect();
+        let first = |id| (id, Weighing { serial: 0, weight: topology.weight(id) });
+        let unweighed = came_later.into_iter().filter(|id| !self.directory.weights.contains_key(id));
+        let weights = unweighed.map(first).collect();
+        let drained = self.removed_first_groups()?;
+        // One that still ran may have been offered again, and must be left to close its slots.
+        let removed = drained.iter().copied().filter(|id| self.open_keys(*id).next().is_none()).collect();
+        self.amend(Directory { added, weights, drained, removed, ..Directory::default() }).await
+    }
+
+    async fn amend(&mut self, changes: Directory) -> Result<()> {
+        persist(|| self.ledger.amend(&changes)).await?;
+        self.directory.merge(changes);
+        Ok(())
+    }
+}
+
+/// What the log revokes when `group`'s number is given, so that it is never given again.
+fn taken(group: GroupId) -> Hash {
+    Hash::of_parts(&[b"tally group number v1\n", &group.0.to_be_bytes()])
+}
+
+/// What the log revokes when `group` is removed, since the directory can forget that.
+pub(crate) fn removal_of(group: GroupId) -> Hash {
+    Hash::of_parts(&[b"tally removed group v1\n", &group.0.to_be_bytes()])
+}
+
+impl Group {
+    fn addresses(&self) -> Vec<String> {
+        self.machines.iter().map(|machine| machine.address.clone()).collect()
+    }
+}

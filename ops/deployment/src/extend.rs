@@ -1,0 +1,199 @@
+//! Adding a group to a deployment's folder, and taking one out. The ledger is not told here.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+};
+
+use anyhow::{Context, Result};
+use ledger_client::Addresses;
+use protocol::{GroupId, Hash, Weight};
+use transport::{MOVES_FILE, Party};
+
+use crate::{
+    AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
+    chips::{ChipMaker, EndorsedChip},
+    files::{PROGRAM, SECRET, write, write_toml},
+    folder::TOPOLOGY,
+    moves::Moves,
+};
+
+/// The right to change the topology and the groups, which one command has at a time.
+pub(crate) struct Editing {
+    deployment: Deployment,
+    pub topology: Topology,
+    _lock: File,
+}
+
+impl Editing {
+    pub fn begin(deployment: &Deployment) -> Result<Self> {
+        let admin = deployment.path().join("admin");
+        let lock = File::open(&admin).with_context(|| format!("cannot read {}", admin.display()))?;
+        lock.lock().with_context(|| format!("cannot lock {}", admin.display()))?;
+        Ok(Self { deployment: deployment.clone(), topology: deployment.topology()?, _lock: lock })
+    }
+
+    /// The same, without blocking other tasks, one of which may have the right.
+    pub async fn when_free(deployment: &Deployment) -> Result<Self> {
+        let deployment = deployment.clone();
+        tokio::task::spawn_blocking(move || Self::begin(&deployment)).await?
+    }
+
+    /// Makes a machine of `group` at each of `addresses`, on ports above any in use there. Each gets its own copy of
+    /// `binary`. It gets a new chip, unless it runs `beside` another group's machines and so on their chips.
+    pub fn add_group(
+        &mut self,
+        group: GroupId,
+        weight: Weight,
+        addresses: &[String],
+        binary: &[u8],
+        beside: Option<GroupId>,
+    ) -> Result<()> {
+        let is_host = |machine: &&Machine| machine.aggregator.is_some_and(|it| Some(it.group) == beside);
+        let hosts: Vec<_> = self
+            .topology
+            .machines
+            .iter()
+            .filter(is_host)
+            .map(|it| self.deployment.machine(&it.name))
+            .collect();
+        let before = self.topology.machines.len();
+        self.topology = self.with_group(group, weight, addresses, Hash::of(binary))?;
+        let maker = ChipMaker::of(&self.deployment)?;
+        for (place, machine) in self.topology.machines[before..].iter().enumerate() {
+            let chip = hosts.get(place).map_or_else(|| Ok(maker.make()), MachineFolder::chip)?;
+            self.write_folder(machine, binary, chip)?;
+        }
+        // Commit point. Folders that the topology does not name have never run, and are made again.
+        self.save()
+    }
+
+    /// The topology as it would be with that group, or why it cannot be.
+    pub fn with_group(
+        &self,
+        group: GroupId,
+        weight: Weight,
+        addresses: &[String],
+        build: Hash,
+    ) -> Result<Topology> {
+        let mut topology = self.topology.clone();
+        let moves = Moves::read(&self.deployment)?;
+        for (number, address) in (1..).zip(addresses) {
+            let here = || topology.machines.iter().filter(|machine| machine.address == *address);
+            let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
+            let usual = topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
+            let port = here().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
+            let mut machine = Machine {
+                name: format!("aggregator-{group}-{number}"),
+                address: address.clone(),
+                listen: here().find_map(|machine| machine.listen.clone()),
+                aggregator: Some(AggregatorPort { group, port }),
+                build: Some(build),
+                ..Machine::default()
+            };
+            while moves.diverts(&machine.nodes()[0]) {
+                machine.aggregator.iter_mut().for_each(|at| at.port = at.port.wrapping_add(1));
+            }
+            topology.machines.push(machine);
+        }
+        topology.weights.insert(group, weight);
+        topology.check()?;
+        Ok(topology)
+    }
+
+    /// Takes the aggregator off each of the group's machines, and returns them. Their data is left where it is.
+    pub fn remove_group(&mut self, group: GroupId) -> Result<Vec<Machine>> {
+        let mut changed = Vec::new();
+        for machine in &mut self.topology.machines {
+            if machine.aggregator.take_if(|aggregator| aggregator.group == group).is_some() {
+                changed.push(machine.clone());
+            }
+        }
+        self.topology.weights.remove(&group);
+        self.topology.machines.retain(|machine| !machine.nodes().is_empty());
+        self.topology.check()?;
+        for machine in &changed {
+            let folder = self.deployment.machine(&machine.name);
+            platform::create_folder(folder.path())?;
+            platform::replace_file(folder.description(), toml::to_string_pretty(machine)?.as_bytes())?;
+        }
+        self.save().map(|()| changed)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let text = toml::to_string_pretty(&self.topology)?;
+        platform::replace_file(self.deployment.path().join(TOPOLOGY), text.as_bytes())
+    }
+
+    /// The configuration of any aggregator's host, for the secrets that they all share.
+    fn any_host(&self) -> Result<aggregator_host::HostConfig> {
+        let of_machine = |node: &Node| -> Result<aggregator_host::HostConfig> {
+            let folder = self.deployment.machine(&node.machine);
+            let path = folder
+                .path()
+                .join(crate::read_toml::<tee_emulator::Config>(&folder.config(Role::Aggregator))?.host);
+            Ok(serde_json::from_slice(&fs::read(path)?)?)
+        };
+        let nodes = self.topology.nodes();
+        let found =
+            nodes.iter().filter(|node| node.role == Role::Aggregator).find_map(|node| of_machine(node).ok());
+        anyhow::Context::context(
+            found,
+            "no aggregator's folder is here; put one back under machines/, and try again",
+        )
+    }
+
+    fn write_folder(&self, machine: &Machine, binary: &[u8], chip: EndorsedChip) -> Result<()> {
+        let (deployment, nodes) = (&self.deployment, self.topology.nodes());
+        let (folder, node) = (deployment.machine(&machine.name), &machine.nodes()[0]);
+        if folder.path().exists() && !folder.data(Role::Aggregator).exists() {
+            fs::remove_dir_all(folder.path())?;
+        }
+        let listen = |service| machine.listens_at(node, service);
+        let peer =
+            |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
+        let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
+        let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
+        let (operator, fellow) = (deployment.operator_token()?, self.any_host()?);
+        // While the roles' tokens are being rotated, the others accept a second set.
+        let mut callers = operator.callers_of(Party::Aggregator);
+        callers.extend(fellow.callers);
+        let host = aggregator_host::HostConfig {
+            group: node.group.expect("an aggregator has a group"),
+            machine: node.machine.clone(),
+            machines: nodes.iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
+            chip_endorsements: Vec::new(),
+            folder: MachineFolder::relative_data(node.role),
+            listen_host: listen(Service::Main),
+            listen_peers: listen(Service::Peers),
+            listen_partials: listen(Service::Partials),
+            peer_seed: fellow.peer_seed,
+            witnesses: witnesses.map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
+            watermark_key: fellow.watermark_key,
+            ledger: ledger.map(|node| node.address(Service::Main)).collect(),
+            groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
+            token: operator.for_role(Party::Aggregator),
+            callers,
+            checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
+            outage_after_ms: Options::default().outage_after_ms,
+            standstill_after_ms: aggregator_host::HostConfig::usual_standstill_ms(),
+        };
+        let chip = chip.install(&folder, &deployment.trust()?, host)?;
+        write_toml(&folder.config(node.role), &chip)?;
+        write_toml(&folder.description(), machine)?;
+        write(&folder.path().join(MOVES_FILE), SECRET, Moves::read(deployment)?.text())?;
+        write(&folder.own_build(), PROGRAM, binary)
+    }
+}
+
+/// Where every group listens.
+pub(crate) fn addresses(topology: &Topology) -> BTreeMap<GroupId, Addresses> {
+    let nodes = topology.nodes();
+    let of = |group, service| {
+        nodes.iter().filter(|node| node.group == Some(group)).map(|node| node.address(service)).collect()
+    };
+    let both = |group| {
+        (group, Addresses { hosts: of(group, Service::Main), partials: of(group, Service::Partials) })
+    };
+    nodes.iter().filter_map(|node| node.group).map(both).collect()
+}

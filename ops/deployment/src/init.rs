@@ -1,0 +1,467 @@
+//! Making a deployment's keys, and giving each machine its own.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf, absolute},
+};
+
+use anyhow::{Context, Result, ensure};
+use front::api::{self, TokenGrant};
+use ledger_client::{Power, PowersConfig};
+use platform::Seed;
+use protocol::{Endorsers, GroupId, RunLength, Trust};
+use tee_emulator::Vendor;
+use tlog::{Policy, Signer};
+use transport::{BearerToken, Party, RoleToken};
+
+use crate::{
+    Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
+    authority::Authority,
+    chips::ChipMaker,
+    endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
+    files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
+    folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
+    outside_witness::Witnesses,
+    topology::WITNESS_QUORUM,
+};
+
+/// What a deployment may change. The default is production.
+pub struct Options<'a> {
+    /// The text of its [`query::Schema`].
+    pub schema: String,
+    /// See [`Trust::no_noise_jobs`].
+    pub no_noise_jobs: bool,
+    /// See [`Trust::days_per_token`].
+    pub days_per_token: RunLength,
+    /// A [`platform::ClockPlan`] for every node to follow. It must exist before they start.
+    pub clock_plan: Option<PathBuf>,
+    /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
+    pub checkpoint_every_bytes: u64,
+    /// How long no front must have been able to commit before a group takes that for an outage. A deployment whose
+    /// clock runs fast wants [`Options::SHORT_OUTAGE_MS`].
+    pub outage_after_ms: u64,
+    /// The aggregator that the first groups are to run. Each of their folders gets it as its
+    /// [own build](MachineFolder::own_build). Without one they run whichever is installed.
+    pub build: Option<Vec<u8>>,
+    /// Redirects links, for instance through proxies that can cut them.
+    pub dial: Option<Dial<'a>>,
+}
+
+/// Gives the address that a link's caller is to dial. It is asked once for each link.
+pub type Dial<'a> = &'a mut (dyn FnMut(Link<'_>) -> String + Send);
+
+/// One node's way to one service of another. A node's way to itself is no link.
+#[derive(Clone, Copy, Debug)]
+pub struct Link<'a> {
+    /// The caller.
+    pub from: &'a Node,
+    /// The callee.
+    pub to: &'a Node,
+    /// Where it listens is `to.address(service)`.
+    pub service: Service,
+}
+
+impl Options<'_> {
+    /// Longer than an election. A test that moves its clock by hand must not use it: if a starved machine falls
+    /// silent for this long just as the clock jumps, the jump gives no grace, and the slot stays open.
+    pub const SHORT_OUTAGE_MS: u64 = 3000;
+}
+
+impl Default for Options<'_> {
+    fn default() -> Self {
+        Self {
+            schema: query::Schema::EXAMPLE.into(),
+            no_noise_jobs: false,
+            days_per_token: RunLength::DEFAULT,
+            clock_plan: None,
+            checkpoint_every_bytes: 64 << 20,
+            outage_after_ms: 60_000,
+            build: None,
+            dial: None,
+        }
+    }
+}
+
+/// Makes a new deployment in `folder`, which must be empty or absent.
+pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>) -> Result<Deployment> {
+    topology.check()?;
+    let deployment = Deployment { path: absolute(folder)? };
+    ensure!(
+        fs::read_dir(deployment.path()).into_iter().flatten().next().is_none(),
+        "{} is not empty, and keys are never replaced; choose another folder, or delete that one",
+        deployment.path().display()
+    );
+    let nodes = topology.nodes();
+    let secrets = Secrets::generate(topology, &options)?;
+    let mut writer = Writer { topology, secrets: &secrets, nodes: &nodes, options };
+    for machine in topology.machines.iter().filter(|machine| machine.witness_key.is_none()) {
+        writer.write_machine(machine, &deployment.machine(&machine.name))?;
+    }
+    write(&deployment.schema_path(), PUBLIC, &writer.options.schema)?;
+    secrets.write_admin(&deployment, topology)?;
+    secrets.write_public(&deployment, topology)?;
+    Ok(deployment)
+}
+
+/// Every secret that more than one file depends on.
+struct Secrets {
+    trust: Trust,
+    endorsers: Endorsers,
+    trial_endorsers: TrialEndorsers,
+    vendor_seed: Seed,
+    vendor: Vendor,
+    log: Seed,
+    ledger_peers: Seed,
+    aggregator_peers: Seed,
+    watermark_key: witness::WatermarkKey,
+    /// Behind the credentials that the issuer takes, if there is one.
+    accounts: Option<Seed>,
+    gateway: Option<Seed>,
+    /// By machine, which is also the witness's name in the policy. Other parties' are not here.
+    witnesses: BTreeMap<String, Seed>,
+    authority: Authority,
+    operator: RoleToken,
+    relay: BearerToken,
+    tokens: [(api::Role, BearerToken); 3],
+}
+
+struct Writer<'a, 'o> {
+    topology: &'a Topology,
+    secrets: &'a Secrets,
+    nodes: &'a [Node],
+    options: Options<'o>,
+}
+
+impl Secrets {
+    fn generate(topology: &Topology, options: &Options<'_>) -> Result<Self> {
+        // Data folders remember this name, so no two deployments may share it.
+        let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
+        let witnesses = topology.own_nodes().into_iter().filter(|node| node.role == Role::Witness);
+        let witnesses: BTreeMap<_, _> = witnesses.map(|node| (node.machine, Seed::generate())).collect();
+        let (vendor_seed, log) = (Seed::generate(), Seed::generate());
+        let vendor = Vendor::from_seed(vendor_seed.bytes());
+        let own_keys = witnesses.iter().map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey());
+        let outside_keys = topology.machines.iter().filter_map(|machine| machine.witness_key.clone());
+        let ledger = Policy {
+            log: Signer::log(&format!("{deployment}/log"), log.bytes()).vkey(),
+            witnesses: own_keys.chain(outside_keys).collect(),
+            quorum: WITNESS_QUORUM,
+        };
+        ledger.check().context("a witness_key is unusable")?;
+        let (endorsers, trial_endorsers) = match topology.endorsers.clone() {
+            Some(other_parties) => (other_parties, TrialEndorsers::default()),
+            None => {
+                let trial = TrialEndorsers::generate();
+                (endorsing::policy_of(&trial.signers()), trial)
+            }
+        };
+        Ok(Self {
+            trial_endorsers,
+            authority: Authority::generate(&deployment)?,
+            trust: Trust {
+                deployment,
+                no_noise_jobs: options.no_noise_jobs,
+                days_per_token: options.days_per_token,
+                vendor: vendor.key(),
+                chip_endorsers: endorsers.clone(),
+                ledger,
+            },
+            endorsers,
+            vendor_seed,
+            vendor,
+            watermark_key: witness::WatermarkKey::generate(&log),
+            log,
+            ledger_peers: Seed::generate(),
+            aggregator_peers: Seed::generate(),
+            accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
+            gateway: topology.gateway.then(Seed::generate),
+            witnesses,
+            operator: RoleToken::generate(),
+            relay: BearerToken::generate(),
+            tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
+        })
+    }
+
+    fn write_admin(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
+        let tokens = self.tokens.iter().map(|(role, token)| (role.name(), token.reveal()));
+        for (holder, token) in tokens.chain([(OPERATOR, self.operator.reveal())]) {
+            write(&deployment.token_path(holder), SECRET, token)?;
+        }
+        let path = |name| deployment.path().join(name);
+        write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor_seed)]))?;
+        if topology.endorsers.is_none() {
+            write_toml(&path(TRIAL_ENDORSERS), &self.trial_endorsers)?;
+        }
+        if let Some(seed) = &self.accounts {
+            write_toml(&path(ACCOUNTS), &BTreeMap::from([("seed", seed)]))?;
+        }
+        write(&path(CA_KEY), SECRET, self.authority.key_pem())?;
+        write_toml(&path(TOPOLOGY), topology)
+    }
+
+    fn write_public(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
+        let path = |name| deployment.path().join(name);
+        for (name, text) in public_addresses(topology)? {
+            write(&path(name), PUBLIC, text)?;
+        }
+        write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
+        write(&path("public/policy.txt"), PUBLIC, self.trust.ledger.text())?;
+        write(&path(ENDORSERS), PUBLIC, toml::to_string_pretty(&self.endorsers)?)?;
+        // Last, since it is what makes the folder a deployment.
+        write(&path(TRUST), PUBLIC, toml::to_string_pretty(&self.trust)?)
+    }
+}
+
+impl<'a> Writer<'a, '_> {
+    fn write_machine(&mut self, machine: &Machine, folder: &MachineFolder) -> Result<()> {
+        write_toml(&folder.description(), machine)?;
+        for node in &machine.nodes() {
+            let listen = |service| machine.listens_at(node, service);
+            let path = folder.config(node.role);
+            match node.role {
+                Role::Witness => write_toml(&path, &self.witness(node, listen)?),
+                Role::Ledger => write_toml(&path, &self.ledger(node, listen)?),
+                Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
+                Role::Front => write_toml(&path, &self.front(node, listen, folder)?),
+                Role::Issuer => write_toml(&path, &self.issuer(node, listen, folder)?),
+                Role::Relay => write_toml(&path, &self.relay(node, listen, folder)?),
+            }?;
+        }
+        Ok(())
+    }
+
+    fn witness(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<witness::Config> {
+        Ok(witness::Config {
+            name: node.machine.clone(),
+            seed: self.secrets.witnesses[&node.machine].clone(),
+            listen: listen(Service::Main),
+            folder: MachineFolder::relative_data(node.role),
+            clock_plan: self.clock_plan()?,
+            policy: self.secrets.trust.ledger.clone(),
+            peers: self.witnesses(node),
+        })
+    }
+
+    fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
+        let groups = self.groups(node, Service::Main).into_iter();
+        Ok(ledger::Config {
+            tokens: self.secrets.accounts.is_some(),
+            gateway: self.secrets.gateway.as_ref().map(crate::gateway::public),
+            gateway_replaces: Vec::new(),
+            machine: node.machine.clone(),
+            folder: MachineFolder::relative_data(node.role),
+            listen: listen(Service::Main),
+            listen_peers: listen(Service::Peers),
+            clock_plan: self.clock_plan()?,
+            token: self.secrets.operator.for_role(Party::Ledger),
+            callers: self.secrets.operator.callers_of(Party::Ledger),
+            endorsers: self.secrets.endorsers.clone(),
+            powers: self.powers(node, Power::of_endorsers(&self.secrets.endorsers)),
+            trial_endorsers: self.secrets.trial_endorsers.seeds.clone(),
+            log_seed: self.secrets.log.clone(),
+            peer_seed: self.secrets.ledger_peers.clone(),
+            witnesses: self.witnesses(node),
+            machines: self.peers(node),
+            checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
+            groups: groups
+                .map(|(id, addresses)| ledger::Group { id, weight: self.topology.weight(id), addresses })
+                .collect(),
+            trust: self.secrets.trust.clone(),
+        })
+    }
+
+    fn chip(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<tee_emulator::Config> {
+        let host = aggregator_host::HostConfig {
+            group: node.group.expect("an aggregator has a group"),
+            machine: node.machine.clone(),
+            machines: self.peers(node),
+            chip_endorsements: Vec::new(),
+            folder: MachineFolder::relative_data(node.role),
+            listen_host: listen(Service::Main),
+            listen_peers: listen(Service::Peers),
+            listen_partials: listen(Service::Partials),
+            ledger: self.ledger_replicas(node),
+            groups: self.groups(node, Service::Partials),
+            token: self.secrets.operator.for_role(Party::Aggregator),
+            peer_seed: self.secrets.aggregator_peers.clone(),
+            witnesses: self.witnesses(node),
+            watermark_key: self.secrets.watermark_key.clone(),
+            callers: self.secrets.operator.callers_of(Party::Aggregator),
+            checkpoint_every_bytes: self.options.checkpoint_every_bytes,
+            outage_after_ms: self.options.outage_after_ms,
+            standstill_after_ms: aggregator_host::HostConfig::usual_standstill_ms(),
+        };
+        if let Some(binary) = &self.options.build {
+            write(&folder.own_build(), PROGRAM, binary)?;
+        }
+        let Secrets { vendor, trust, trial_endorsers, .. } = self.secrets;
+        let maker = ChipMaker {
+            vendor: vendor.clone(),
+            trust: trust.clone(),
+            trial_endorsers: trial_endorsers.signers(),
+            clock_plan: self.clock_plan()?,
+        };
+        maker.make().install(folder, trust, host)
+    }
+
+    fn front(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<front::Config> {
+        let certificates = self.secrets.authority.issue(node, folder)?;
+        let groups = self.groups(node, Service::Main).into_iter();
+        let config = front::Config {
+            listen: listen(Service::Main),
+            listen_status: listen(Service::Status),
+            folder: MachineFolder::relative_data(node.role),
+            certificates,
+            behind_relay: self.nodes.iter().any(|node| node.role == Role::Relay),
+            relay_tokens: vec![protocol::Hash::of(self.secrets.relay.reveal().as_bytes())],
+            gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
+            schema: self.options.schema.clone(),
+            endorsers: self.secrets.endorsers.clone(),
+            trust: self.secrets.trust.clone(),
+            clock_plan: self.clock_plan()?,
+            ledger: self.ledger_replicas(node),
+            groups: groups.map(|(id, addresses)| front::Group { id, addresses }).collect(),
+            token: self.secrets.operator.for_role(Party::Front),
+            callers: self.secrets.operator.callers_of(Party::Front),
+            grants: self.secrets.tokens.iter().map(|(role, token)| TokenGrant::new(*role, token)).collect(),
+            oidc: None,
+            powers: PowersConfig::default(),
+        };
+        Ok(front::Config { powers: self.powers(node, config.given_powers()), ..config })
+    }
+
+    fn powers(&self, node: &Node, first: impl IntoIterator<Item = Power>) -> PowersConfig {
+        let node = format!("{}/{}", node.machine, node.role);
+        let first = first.into_iter().map(|power| power.hash()).collect();
+        PowersConfig { revision: 0, key: ledger::powers_key(&self.secrets.ledger_peers, &node), node, first }
+    }
+
+    fn issuer(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<issuer::Config> {
+        let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
+        let (log, addresses) = (witness::LogKey::new(&self.secrets.log), self.witnesses(node));
+        let witnesses = self.secrets.trust.ledger.witnesses.iter().map(|key| {
+            let (address, token) = (addresses[key.name()].clone(), log.issuer_token_for(key));
+            (key.name().to_owned(), issuer::WitnessLink { address, token })
+        });
+        let accounts = issuer::Accounts::Signed { seed };
+        Ok(issuer::Config {
+            witnesses: witnesses.collect(),
+            listen: listen(Service::Main),
+            listen_status: listen(Service::Status),
+            folder: MachineFolder::relative_data(node.role),
+            ledger: self.ledger_replicas(node),
+            token: self.secrets.operator.for_role(Party::Issuer),
+            callers: self.secrets.operator.callers_of(Party::Issuer),
+            seeds: vec![Seed::generate()],
+            first_accounts: accounts.hash(0),
+            accounts_revision: 0,
+            accounts,
+            trust: self.secrets.trust.clone(),
+            certificates: self.secrets.authority.issue(node, folder)?,
+        })
+    }
+
+    fn relay(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<relay::Config> {
+        let fronts = self.dial(node, Service::Main, |to| to.role == Role::Front);
+        let fronts_ca = PathBuf::from("ca.pem");
+        write(&folder.path().join(&fronts_ca), SECRET, self.secrets.authority.certificate_pem())?;
+        Ok(relay::Config {
+            listen: listen(Service::Main),
+            listen_status: listen(Service::Status),
+            fronts: fronts.into_iter().map(|(_, address)| address).collect(),
+            fronts_ca,
+            token: Some(self.secrets.relay.clone()),
+            clock_plan: self.clock_plan()?,
+            trust: self.secrets.trust.clone(),
+            certificates: self.secrets.authority.issue(node, folder)?,
+        })
+    }
+
+    fn clock_plan(&self) -> Result<Option<PathBuf>> {
+        Ok(self.options.clock_plan.as_ref().map(absolute).transpose()?)
+    }
+
+    fn witnesses(&mut self, from: &Node) -> BTreeMap<String, String> {
+        let links = self.dial(from, Service::Main, |to| to.role == Role::Witness && to != from);
+        links.into_iter().map(|(to, address)| (to.machine.clone(), address)).collect()
+    }
+
+    fn ledger_replicas(&mut self, from: &Node) -> Vec<String> {
+        let links = self.dial(from, Service::Main, |to| to.role == Role::Ledger);
+        links.into_iter().map(|(_, address)| address).collect()
+    }
+
+    fn peers(&mut self, from: &Node) -> Vec<replica::Machine> {
+        let links = self.dial(from, Service::Peers, |to| to.is_peer_of(from));
+        links
+            .into_iter()
+            .map(|(to, address)| replica::Machine { name: to.machine.clone(), address })
+            .collect()
+    }
+
+    fn groups(&mut self, from: &Node, service: Service) -> BTreeMap<GroupId, Vec<String>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (to, address) in self.dial(from, service, |to| to.role == Role::Aggregator) {
+            groups.entry(to.group.expect("an aggregator has a group")).or_default().push(address);
+        }
+        groups
+    }
+
+    /// The `wanted` nodes, and where `from` dials each for `service`.
+    fn dial(
+        &mut self,
+        from: &Node,
+        service: Service,
+        wanted: impl Fn(&Node) -> bool,
+    ) -> Vec<(&'a Node, String)> {
+        let address = |to: &'a Node| match &mut self.options.dial {
+            Some(dial) if to != from => (to, dial(Link { from, to, service })),
+            _ => (to, to.address(service)),
+        };
+        self.nodes.iter().filter(|to| wanted(to)).map(address).collect()
+    }
+}
+
+/// The public files that say where machines are, by name.
+pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 4]> {
+    let addresses = |role| {
+        let nodes = topology.nodes().into_iter().filter(move |node| node.role == role);
+        nodes.map(|node| node.address(Service::Main) + "\n").collect()
+    };
+    let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
+    let witnesses = witnesses.map(|all| Machine {
+        ledger: None,
+        aggregator: None,
+        front: None,
+        issuer: None,
+        relay: None,
+        ..all.clone()
+    });
+    Ok([
+        (FRONTS, addresses(Role::Front)),
+        (RELAYS, addresses(Role::Relay)),
+        (ISSUER, addresses(Role::Issuer)),
+        (WITNESSES, toml::to_string_pretty(&Witnesses { machine: witnesses.collect() })?),
+    ])
+}

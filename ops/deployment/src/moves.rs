@@ -1,0 +1,194 @@
+//! Giving a machine a new address. Other machines' configurations keep the old one, and are told where to dial
+//! instead by a [`MOVES_FILE`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, Permissions},
+    io::ErrorKind,
+    os::unix::fs::PermissionsExt,
+};
+
+use anyhow::{Context, Result, ensure};
+use platform::replace_file;
+use transport::{MOVES_FILE, WRITTEN_OFF};
+
+use crate::{
+    Deployment, Machine, Node, NodeStatus, Role, Service, Topology,
+    authority::Authority,
+    extend::Editing,
+    files::{PUBLIC, edit},
+    folder::{CA_KEY, MOVES},
+    init::public_addresses,
+    read_toml,
+};
+
+/// Each `host:port` that was left, and where its service is now.
+pub(crate) struct Moves(BTreeMap<String, String>);
+
+/// Has the machine `name` listen at `address`, on the same ports, and writes the move into every machine's folder.
+pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Result<()> {
+    let (mut editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
+    let machine = editing.topology.machines.iter_mut().find(|machine| machine.name == name);
+    let machine = machine.with_context(|| format!("there is no machine named {name}"))?;
+    for node in machine.nodes() {
+        for &service in node.role.services() {
+            moves.add(node.address(service), node.address_on(address, service))?;
+        }
+    }
+    machine.address = address.to_owned();
+    let machine = machine.clone();
+    editing.topology.check()?;
+
+    if machine.witness_key.is_none() {
+        machine.nodes().iter().try_for_each(|node| listen_anew(deployment, &machine, node))?;
+        replace_file(deployment.machine(name).description(), toml::to_string_pretty(&machine)?.as_bytes())?;
+    }
+    moves.write(deployment, &editing.topology)?;
+    for (name, text) in public_addresses(&editing.topology)? {
+        write_public(deployment, name, &text)?;
+    }
+    // Commit point. All the above is done again if it is not reached.
+    editing.save()
+}
+
+/// Writes into every machine's folder whether the machine `name` stands declared lost. Returns whether that is news.
+///
+/// Its peers forget a declaration with their data, and this is how they still know not to rely on its old disk.
+pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool) -> Result<bool> {
+    let (editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
+    let before = moves.text();
+    let nodes = editing.topology.nodes().into_iter();
+    for node in nodes.filter(|node| node.machine == name && node.role.is_replicated()) {
+        let address = node.address(Service::Peers);
+        _ = if is_written_off {
+            moves.0.insert(address, WRITTEN_OFF.into())
+        } else {
+            moves.0.remove(&address)
+        };
+    }
+    let is_news = moves.text() != before;
+    if is_news {
+        moves.write(deployment, &editing.topology)?;
+    }
+    Ok(is_news)
+}
+
+/// The machines that stand declared lost, although by these `answers` of the `nodes` all their replicas have caught up and vote.
+/// Their disks are no longer old, so the mark only makes a cold start wait.
+pub fn written_off_but_back(
+    deployment: &Deployment,
+    nodes: &[Node],
+    answers: &[Result<NodeStatus>],
+) -> Result<BTreeSet<String>> {
+    let moves = Moves::read(deployment)?;
+    let (mut marked, mut absent) = (BTreeSet::new(), BTreeSet::new());
+    for (node, answer) in nodes.iter().zip(answers).filter(|(node, _)| node.role.is_replicated()) {
+        if moves.0.get(&node.address(Service::Peers)).is_some_and(|now| now == WRITTEN_OFF) {
+            marked.insert(node.machine.clone());
+        }
+        if !answer.as_ref().is_ok_and(|status| status.replica.as_ref().is_some_and(|it| it.is_serving())) {
+            absent.insert(node.machine.clone());
+        }
+    }
+    Ok(&marked - &absent)
+}
+
+/// It is no secret, and a copy that root makes must be readable by the user that the roles run as.
+fn write_public(deployment: &Deployment, name: &str, text: &str) -> Result<()> {
+    let path = deployment.path().join(name);
+    replace_file(&path, text.as_bytes())?;
+    Ok(fs::set_permissions(path, Permissions::from_mode(PUBLIC))?)
+}
+
+impl Moves {
+    /// The operator's own copy comes last, so that a command which is interrupted writes them all again.
+    fn write(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
+        let folders = topology.machines.iter().map(|machine| deployment.machine(&machine.name));
+        for folder in folders.filter(|folder| folder.path().exists()) {
+            replace_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
+        }
+        write_public(deployment, MOVES, &self.text())
+    }
+
+    pub fn read(deployment: &Deployment) -> Result<Self> {
+        let text = match fs::read_to_string(deployment.path().join(MOVES)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            text => text.with_context(|| format!("cannot read {MOVES}"))?,
+        };
+        let moves = text.lines().filter_map(|line| line.split_once(' '));
+        Ok(Self(moves.map(|(old, new)| (old.to_owned(), new.to_owned())).collect()))
+    }
+
+    pub fn text(&self) -> String {
+        self.0.iter().map(|(old, new)| format!("{old} {new}\n")).collect()
+    }
+
+    /// Whether a call to one of `node`'s ports would be sent elsewhere.
+    pub fn diverts(&self, node: &Node) -> bool {
+        node.role.services().iter().any(|service| self.0.contains_key(&node.address(*service)))
+    }
+
+    /// A dial follows one line, so earlier moves are brought up to date.
+    fn add(&mut self, old: String, new: String) -> Result<()> {
+        ensure!(
+            self.0.get(&new).is_none_or(|now| *now == old),
+            "another machine has moved away from {new}, and is still dialled there; choose another address"
+        );
+        self.0.values_mut().filter(|now| **now == old).for_each(|now| now.clone_from(&new));
+        self.0.insert(old, new);
+        self.0.retain(|old, new| old != new);
+        Ok(())
+    }
+}
+
+fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Result<()> {
+    let (folder, at) = (deployment.machine(&machine.name), |service| machine.listens_at(node, service));
+    let path = folder.config(node.role);
+    if matches!(node.role, Role::Front | Role::Issuer | Role::Relay) {
+        let key = fs::read_to_string(deployment.path().join(CA_KEY)).context(CA_KEY)?;
+        Authority::with_key(&deployment.trust()?.deployment, &key)?.issue(node, &folder)?;
+    }
+    match node.role {
+        Role::Witness => edit(&path, |old| Ok(witness::Config { listen: at(Service::Main), ..old })),
+        Role::Ledger => edit(&path, |old| {
+            Ok(ledger::Config { listen: at(Service::Main), listen_peers: at(Service::Peers), ..old })
+        }),
+        Role::Front => edit(&path, |old| {
+            let (listen, listen_status) = (at(Service::Main), at(Service::Status));
+            Ok(front::Config { listen, listen_status, ..old })
+        }),
+        Role::Issuer => edit(&path, |old| {
+            let (listen, listen_status) = (at(Service::Main), at(Service::Status));
+            Ok(issuer::Config { listen, listen_status, ..old })
+        }),
+        Role::Relay => edit(&path, |old| {
+            let (listen, listen_status) = (at(Service::Main), at(Service::Status));
+            Ok(relay::Config { listen, listen_status, ..old })
+        }),
+        Role::Aggregator => {
+            let path = folder.path().join(read_toml::<tee_emulator::Config>(&path)?.host);
+            let host = aggregator_host::HostConfig {
+                listen_host: at(Service::Main),
+                listen_peers: at(Service::Peers),
+                listen_partials: at(Service::Partials),
+                ..serde_json::from_slice(&fs::read(&path)?)?
+            };
+            replace_file(&path, &serde_json::to_vec_pretty(&host)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_old_address_leads_to_the_newest_and_to_no_other_machine() {
+        let mut moves = Moves(BTreeMap::new());
+        let mut add = |old: &str, new: &str| moves.add(old.into(), new.into()).map(|()| moves.text()).ok();
+        add("a:1", "b:1");
+        assert_eq!(add("b:1", "c:1").unwrap(), "a:1 c:1\nb:1 c:1\n");
+        assert_eq!(add("other:1", "a:1"), None);
+        assert_eq!(add("c:1", "a:1").unwrap(), "b:1 a:1\nc:1 a:1\n");
+    }
+}

@@ -1,0 +1,87 @@
+//! A witness that another party runs. Its seed is made on its own machine and never leaves it: the operator is
+//! given a public key, and the party is given `public/`.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, absolute},
+};
+
+use anyhow::{Context, Result, ensure};
+use platform::Seed;
+use serde::{Deserialize, Serialize};
+use tlog::{Signer, VerifierKey};
+
+use crate::{
+    Deployment, Machine, MachineFolder, Role, Service, files::write_toml, folder::WITNESSES, read_toml,
+    topology::check_name,
+};
+
+const KEY: &str = "witness-key.toml";
+
+/// What the witnesses must know of each other.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Witnesses {
+    pub machine: Vec<Machine>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Key {
+    name: String,
+    seed: Seed,
+}
+
+/// Where each witness listens, by its name, from a deployment's `public/witnesses.toml` at `path`.
+pub fn witness_addresses(path: &Path) -> Result<BTreeMap<String, String>> {
+    let Witnesses { machine: machines } = read_toml(path)?;
+    let nodes = machines.iter().flat_map(Machine::nodes);
+    Ok(nodes.map(|node| (node.machine.clone(), node.address(Service::Main))).collect())
+}
+
+/// Makes a witness's key in `folder`, and returns its public half, for the topology's `witness_key`.
+pub fn make_witness_key(folder: &Path, name: &str) -> Result<VerifierKey> {
+    check_name(name)?;
+    let (path, key) = (absolute(folder)?.join(KEY), Key { name: name.to_owned(), seed: Seed::generate() });
+    ensure!(!path.exists(), "{} holds a key already, and keys are never replaced", folder.display());
+    write_toml(&path, &key).map(|()| key.public())
+}
+
+/// Makes `folder`, where the key is, that of a machine which witnesses `deployment`. It reads only `public/`.
+pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
+    let folder = MachineFolder { path: absolute(folder)? };
+    let key: Key = read_toml(&folder.path().join(KEY)).context("first run `tally witness keygen`")?;
+    let policy = deployment.trust()?.ledger;
+    policy.check()?;
+    ensure!(
+        policy.witnesses.contains(&key.public()),
+        "this deployment does not name your key; its topology must say: witness_key = \"{}\"",
+        key.public()
+    );
+    let Witnesses { machine: machines } = read_toml(&deployment.path().join(WITNESSES))?;
+    let nodes: Vec<_> = machines.iter().flat_map(Machine::nodes).collect();
+    let own = machines.iter().zip(&nodes).find(|(machine, _)| machine.name == key.name);
+    let (machine, node) = own.with_context(|| format!("{WITNESSES} gives no address for {}", key.name))?;
+    let config = witness::Config {
+        listen: machine.listens_at(node, Service::Main),
+        folder: MachineFolder::relative_data(Role::Witness),
+        clock_plan: None,
+        peers: nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
+        name: key.name,
+        seed: key.seed,
+        policy,
+    };
+    // Both follow from the key and from `public/`, so joining again, after an address has changed, loses nothing.
+    for old in [folder.config(Role::Witness), folder.description()].iter().filter(|old| old.exists()) {
+        fs::remove_file(old)?;
+    }
+    write_toml(&folder.config(Role::Witness), &config)?;
+    write_toml(&folder.description(), machine)
+}
+
+impl Key {
+    fn public(&self) -> VerifierKey {
+        Signer::witness(&self.name, self.seed.bytes()).vkey()
+    }
+}

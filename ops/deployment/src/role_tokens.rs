@@ -1,0 +1,100 @@
+//! Rotating the operator's token, and with it every role's, without an outage.
+//!
+//! It takes three steps, with a rolling restart after each: servers learn to accept the new tokens, callers start to
+//! send them, and servers forget the old ones. Each step may be repeated.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use platform::replace_file;
+use transport::{Party, RoleToken};
+
+use crate::{Deployment, Operator, Role, extend::Editing, files::edit, folder::OPERATOR, read_toml};
+
+/// The holder of the token that is accepted already, but not yet sent.
+const NEXT_OPERATOR: &str = "next-operator";
+
+/// Makes a new operator's token, and has every machine's folder accept what follows from it, beside the present ones.
+pub fn add_role_tokens(deployment: &Deployment) -> Result<()> {
+    let (editing, path) = (Editing::begin(deployment)?, deployment.token_path(NEXT_OPERATOR));
+    if !path.exists() {
+        replace_file(path, RoleToken::generate().reveal().as_bytes())?;
+    }
+    configure(
+        deployment,
+        &editing,
+        &deployment.operator_token()?,
+        Some(&deployment.read_token(NEXT_OPERATOR)?),
+    )
+}
+
+/// Has every folder, and the operator, send the new tokens, once every node is running and accepts them.
+pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
+    let editing = Editing::begin(deployment)?;
+    let new: RoleToken = deployment.read_token(NEXT_OPERATOR).context("run `tally role-tokens add` first")?;
+    let operator = Operator::with_token(new.clone());
+    for node in editing.topology.nodes().iter().filter(|node| !node.role.is_outside()) {
+        let advice = || {
+            format!(
+                "{} does not accept the new tokens; run `tally machine update` there, and restart it",
+                node.name
+            )
+        };
+        operator.status(node).await.with_context(advice)?;
+    }
+    configure(deployment, &editing, &new, Some(&deployment.operator_token()?))?;
+    // Commit point. All the above is done again if it is not reached.
+    Ok(fs::rename(deployment.token_path(NEXT_OPERATOR), deployment.token_path(OPERATOR))?)
+}
+
+/// Has every folder accept only the tokens in use.
+pub fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
+    let editing = Editing::begin(deployment)?;
+    let is_switched = !deployment.token_path(NEXT_OPERATOR).exists();
+    ensure!(is_switched, "the old tokens are still the ones in use; run `tally role-tokens switch` first");
+    configure(deployment, &editing, &deployment.operator_token()?, None)
+}
+
+/// Both arguments are operator's tokens, from which each role's is derived.
+fn configure(
+    deployment: &Deployment,
+    editing: &Editing,
+    sent: &RoleToken,
+    also_accepted: Option<&RoleToken>,
+) -> Result<()> {
+    let of = |party| {
+        let mut callers = sent.callers_of(party);
+        also_accepted.inspect(|other| callers.extend(other.callers_of(party)));
+        (sent.for_role(party), callers)
+    };
+    for node in editing.topology.nodes() {
+        let folder = deployment.machine(&node.machine);
+        let path = folder.config(node.role);
+        match node.role {
+            Role::Witness | Role::Relay => {}
+            Role::Ledger => {
+                let (token, callers) = of(Party::Ledger);
+                edit(&path, |old| Ok(ledger::Config { token, callers, ..old }))?;
+            }
+            Role::Front => {
+                let (token, callers) = of(Party::Front);
+                edit(&path, |old| Ok(front::Config { token, callers, ..old }))?;
+            }
+            Role::Issuer => {
+                let (token, callers) = of(Party::Issuer);
+                edit(&path, |old| Ok(issuer::Config { token, callers, ..old }))?;
+            }
+            Role::Aggregator => {
+                let path = folder.path().join(read_toml::<tee_emulator::Config>(&path)?.host);
+                let (token, callers) = of(Party::Aggregator);
+                let host = aggregator_host::HostConfig {
+                    token,
+                    callers,
+                    ..serde_json::from_slice(&fs::read(&path)?)?
+                };
+                replace_file(&path, &serde_json::to_vec_pretty(&host)?)?;
+            }
+        }
+    }
+    Ok(())
+}

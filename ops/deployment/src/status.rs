@@ -1,0 +1,166 @@
+//! Asking nodes how they are, wherever they run.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use platform::ClockReading;
+use protocol::{Endorsers, GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
+use serde::Deserialize;
+use transport::{Bytes, CallError, Client, Method, Party, RoleToken};
+
+use crate::{Deployment, Node, Role, Service};
+
+/// A paused node never answers, and callers ask every node at once.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// One lost packet can cost a second, so a node is asked this often before it is called down.
+const STATUS_TRIES: usize = 4;
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the roles' answers to `GET /status` have in common.
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeStatus {
+    /// Of a ledger replica or an aggregator.
+    pub replica: Option<replica::Status>,
+    /// The entries that it knows to be witnessed.
+    #[serde(alias = "size")]
+    pub log_size: Option<u64>,
+    /// In Unix seconds.
+    #[serde(alias = "time")]
+    pub witnessed_time: Option<u64>,
+    /// The clock of a witness or a ledger replica. No other role's matters.
+    pub clock: Option<ClockReading>,
+    /// An aggregator's build.
+    pub measurement: Option<Hash>,
+    /// Whether the time that passes counts towards the grace of an aggregator's slots.
+    pub in_service: Option<bool>,
+    /// Those that a front can open.
+    #[serde(default)]
+    pub gateway_keys: Vec<PublicKey>,
+    /// The groups that a ledger replica has on offer now.
+    #[serde(default)]
+    pub weights: BTreeMap<GroupId, Weight>,
+    /// The groups that a ledger replica's configuration names.
+    #[serde(default)]
+    pub first_groups: Vec<GroupId>,
+    /// Whose endorsements a ledger replica demands.
+    pub endorsers: Option<Endorsers>,
+    /// What the deployment lacks, as this node sees it, though the node itself may be serving.
+    #[serde(rename = "waiting_for")]
+    pub note: Option<String>,
+    /// Why the ledger's leader cannot publish checkpoints.
+    pub stalled: Option<String>,
+    /// Whatever else the node knows to be wrong, in words.
+    #[serde(default)]
+    pub problems: Vec<String>,
+    /// The logged builds whose binaries a ledger replica lacks.
+    #[serde(default)]
+    pub missing_builds: Vec<Hash>,
+    /// Of a front.
+    pub front: Option<FrontStatus>,
+    /// What keeps an issuer from signing.
+    lacks: Option<String>,
+}
+
+/// Whether uploads can get through a front, and whether they do.
+#[derive(Clone, Debug, Deserialize)]
+pub struct FrontStatus {
+    /// Whether it has an offer for phones.
+    pub has_offer: bool,
+    /// Whether its last read of the ledger worked.
+    pub follows_ledger: bool,
+    /// The groups on offer from which it has lately had no word of a quorum.
+    pub unreachable_groups: Vec<GroupId>,
+    /// Or since it started, if there has been none.
+    pub seconds_since_receipt: u64,
+    /// In the hour that ended with that receipt.
+    pub receipts_in_hour_before: u64,
+}
+
+/// Reaches nodes with the operator's token. Clones share their connections.
+#[derive(Clone)]
+pub struct Operator {
+    token: RoleToken,
+    client: Client,
+}
+
+impl NodeStatus {
+    /// Whether it leads its replicas, and they still follow.
+    pub fn is_leader(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| replica.role == replica::Role::Leader && replica.in_touch)
+    }
+
+    /// What it is waiting for, in words. `None` means that it is serving, and voting if it is a replica.
+    pub fn waiting_for(&self) -> Option<&str> {
+        use replica::Role::{Learner, Starting};
+        match &self.replica {
+            Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
+            Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
+            Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
+            _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
+            _ => self.lacks.as_deref(),
+        }
+    }
+}
+
+impl Operator {
+    /// Needs the deployment's `admin/` folder.
+    pub fn new(deployment: &Deployment) -> Result<Self> {
+        deployment.operator_token().map(Self::with_token)
+    }
+
+    pub(crate) fn with_token(token: RoleToken) -> Self {
+        Self { token, client: Client::plain() }
+    }
+
+    /// How `node` is. It has a second to say.
+    pub async fn status(&self, node: &Node) -> Result<NodeStatus> {
+        let answer = self.call(node, Method::GET, STATUS_PATH, STATUS_TIMEOUT).await?;
+        serde_json::from_slice(&answer).context("its status makes no sense")
+    }
+
+    /// How each of `nodes` is, asked all at once.
+    pub async fn statuses(&self, nodes: impl IntoIterator<Item = &Node>) -> Vec<Result<NodeStatus>> {
+        join_all(nodes.into_iter().map(|node| self.status(node))).await
+    }
+
+    /// As [`statuses`](Self::statuses), for a person to read: a node that is silent is asked again.
+    pub async fn patient_statuses(&self, nodes: &[Node]) -> Vec<Result<NodeStatus>> {
+        let ask = async |node| {
+            for _ in 1..STATUS_TRIES {
+                match self.status(node).await {
+                    Err(error) if matches!(error.downcast_ref(), Some(CallError::TimedOut { .. })) => {}
+                    answer => return answer,
+                }
+            }
+            self.status(node).await
+        };
+        join_all(nodes.iter().map(ask)).await
+    }
+
+    /// The releases that should be out and are not, by the ledger replica `node`.
+    pub async fn backlog(&self, node: &Node) -> Result<Vec<ledger::Missing>> {
+        let answer = self.call(node, Method::GET, "/v1/backlog", COMMAND_TIMEOUT).await?;
+        serde_json::from_slice(&answer).context("its list of releases makes no sense")
+    }
+
+    /// Tells the replica `node` that its fellow on `machine` is gone for good, and not to be waited for.
+    pub async fn declare_lost(&self, node: &Node, machine: &str) -> Result<()> {
+        self.call(node, Method::POST, &format!("/v1/machines/{machine}/lost"), COMMAND_TIMEOUT)
+            .await
+            .map(drop)
+    }
+
+    async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
+        let with_token = |server| self.client.clone().with_token(self.token.shown_to(server));
+        let client = match node.role {
+            Role::Ledger => with_token(Party::Ledger),
+            Role::Aggregator => with_token(Party::Aggregator),
+            Role::Front => with_token(Party::Front),
+            Role::Issuer => with_token(Party::Issuer),
+            // These belong to other parties, who are not to see any token.
+            Role::Witness | Role::Relay => self.client.clone(),
+        };
+        Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
+    }
+}

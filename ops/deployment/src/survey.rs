@@ -1,0 +1,409 @@
+//! Where each group stands, judged from the ledger.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use ledger_client::{Directory, Ledger, Lineup, Visibility};
+use protocol::{
+    Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
+    ReleaseStatus, Slot, Slots, Weight, Withdrawal, decode,
+    service::{GROUP_HEADER, UNPUBLISHED_PATH, Unpublished},
+};
+use tokio::time::sleep;
+use transport::{Bytes, Client, Method, Party, Replicas};
+
+use crate::{
+    Deployment, Machine, Operator, Role,
+    change::removal_of,
+    extend::{Editing, addresses},
+};
+
+/// Outlasts an election in the ledger, and a restart of all of it.
+const PATIENCE: Duration = Duration::from_secs(30);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(200);
+/// A command may wait for days, during which the ledger may be restarted with other settings.
+const CONFIGURATION_LASTS: Duration = Duration::from_secs(10);
+
+/// The operator's copy of a running deployment's log and directory.
+pub struct Survey {
+    pub(crate) deployment: Deployment,
+    pub(crate) ledger: Ledger,
+    pub(crate) catalog: Catalog,
+    pub(crate) directory: Directory,
+    /// How many withdrawals the ledger had when we last [caught up](Self::catch_up).
+    withdrawals: usize,
+    /// Releases known to be in the blob store.
+    stored: BTreeSet<Hash>,
+    /// Whose endorsements phones demand.
+    endorsers: Endorsers,
+    /// Whose each ledger replica demands, when it last said. That is more while an endorser is being replaced.
+    ledgers_endorsers: BTreeMap<String, Endorsers>,
+    /// The groups that the ledger's configuration names.
+    pub(crate) first_groups: BTreeSet<GroupId>,
+    configuration_read: Instant,
+}
+
+/// One group of the topology.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// Its number.
+    pub id: GroupId,
+    /// Where its replicas run.
+    pub machines: Vec<Machine>,
+    /// The measurement of what they run. Unknown for one of the first groups until it has given a key.
+    pub build: Option<Hash>,
+    /// The last that the operator gave it.
+    pub weight: Weight,
+}
+
+/// Where a group stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// It is not drained, but has given no key that phones can be offered.
+    Joining,
+    /// It has given a key, and waits for a day whose groups are not settled yet.
+    Ready {
+        /// That day.
+        from: Day,
+    },
+    /// Phones are offered its key.
+    Serving,
+    /// It is drained, and must keep running: it has slots to close, or counts that releases need.
+    Draining {
+        /// How many releases need it.
+        releases: usize,
+        /// When the last of its work falls due, in Unix seconds.
+        until: u64,
+    },
+    /// It is drained, but the witnessed log does not show that yet, and so may lack its keys too.
+    Unwitnessed,
+    /// It is drained, and nothing will ever need it again.
+    Finished,
+}
+
+impl Survey {
+    /// Reads the whole log. Needs the deployment's `admin/` folder.
+    pub async fn of(deployment: &Deployment) -> Result<Self> {
+        let mut survey = Self {
+            deployment: deployment.clone(),
+            ledger: deployment.ledger()?,
+            catalog: Catalog::new(Arc::new(deployment.trust()?)),
+            endorsers: deployment.endorsers()?,
+            ledgers_endorsers: BTreeMap::new(),
+            first_groups: BTreeSet::new(),
+            configuration_read: Instant::now(),
+            directory: Directory::default(),
+            withdrawals: 0,
+            stored: BTreeSet::new(),
+        };
+        survey.refresh().await?;
+        survey.read_configuration().await.map(|()| survey)
+    }
+
+    /// The groups of the topology, in order.
+    pub fn groups(&self) -> Result<Vec<Group>> {
+        let (topology, mut groups) = (self.deployment.topology()?, BTreeMap::new());
+        for machine in topology.machines.iter().cloned() {
+            let Some(id) = machine.aggregator.map(|aggregator| aggregator.group) else { continue };
+            let newest_key = || self.keys_of(id).max_by_key(|key| key.slots.start);
+            let build = machine.build.or_else(|| newest_key().map(|key| key.build()));
+            let weight = self.directory.weights.get(&id).map_or(topology.weight(id), |newest| newest.weight);
+            groups
+                .entry(id)
+                .or_insert(Group { id, machines: Vec::new(), build, weight })
+                .machines
+                .push(machine);
+        }
+        Ok(groups.into_values().collect())
+    }
+
+    /// Fails if the ledger knows of a group that is not removed and that the topology lacks, as in an old copy of `admin/`.
+    pub fn require_every_group(&self) -> Result<()> {
+        self.require_groups(|_| true)
+    }
+
+    /// The same, for those that `matter`.
+    pub(crate) fn require_groups(&self, matter: impl Fn(GroupId) -> bool) -> Result<()> {
+        let known = addresses(&self.deployment.topology()?);
+        // The directory can be lost with the ledger's disks, and the log cannot.
+        let in_use = self.catalog.keys().filter(|key| {
+            key.slots.start.day() >= self.today() && self.open_keys(key.group).next().is_some()
+        });
+        let mut listed = self.directory.added.keys().copied().chain(in_use.map(|key| key.group));
+        // A first group that the topology lacks has been removed.
+        let is_settled = |id: &GroupId| {
+            self.directory.removed.contains(id)
+                || self.directory.revoked.contains(&removal_of(*id))
+                || self.first_groups.contains(id)
+        };
+        match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {
+            Some(id) => bail!(lacks_group(id)),
+            None => Ok(()),
+        }
+    }
+
+    /// Where `group` stands.
+    pub async fn phase(&mut self, group: GroupId) -> Result<Phase> {
+        if !self.directory.drained.contains(&group) {
+            let waiting = self.ready_from(group).map_or(Phase::Joining, |from| Phase::Ready { from });
+            return Ok(if self.is_offered(group) { Phase::Serving } else { waiting });
+        }
+        let catalog = &self.catalog;
+        let mut ends: Vec<_> = self.open_keys(group).map(|key| key.slots.end).collect();
+        // While it keeps a place in some day's lineup, it may be asked for another key.
+        ends.extend(self.drained_from(group).map(|day| day.slots().start));
+        let open_keys = ends.len();
+        for ((_, slots), standing) in self.releases_of(group) {
+            let needed = match standing {
+                // Until its numbers are stored, only the group that drew them has them.
+                ReleaseStatus::Charged(entry) => {
+                    catalog.drafter(&entry).is_some_and(|key| key.group == group)
+                        && !catalog.draft_is_lost(&entry)
+                        && !is_stored(&self.ledger, &mut self.stored, entry.numbers).await?
+                        && !self.has_handed_over(group, &entry).await?
+                }
+                standing => standing.needs_counts(),
+            };
+            ends.extend(needed.then_some(slots.end));
+        }
+        let idle = if self.shows_drain(group) { Phase::Finished } else { Phase::Unwitnessed };
+        Ok(ends.iter().max().map_or(idle, |end| Phase::Draining {
+            releases: ends.len() - open_keys,
+            until: end.time() + GRACE_SECONDS,
+        }))
+    }
+
+    /// Whether our copy of the log reaches the drain of `group`. The directory has it sooner, since it needs no witness.
+    pub(crate) fn shows_drain(&self, group: GroupId) -> bool {
+        self.catalog.index_of(&Entry::Withdrawal(Withdrawal::Drained(group)).id()).is_some()
+    }
+
+    /// The weight under which phones are offered `group` now, if they are.
+    pub fn offered_weight(&self, group: GroupId) -> Option<Weight> {
+        self.offer()?.weights().find_map(|(id, weight)| (id == group).then_some(weight))
+    }
+
+    /// The day for which the weight of `group` waits, if tokens have been offered another until then.
+    pub fn weighed_from(&self, group: &Group) -> Option<Day> {
+        let has_other_weight = |(id, weight): &(GroupId, Weight)| *id == group.id && *weight != group.weight;
+        self.day_after(|lineup| lineup.iter().any(has_other_weight))
+    }
+
+    /// The day from which the drained `group` is left out, if tokens have been offered it until then.
+    pub fn drained_from(&self, group: GroupId) -> Option<Day> {
+        self.day_after(|lineup| names(lineup, group))
+    }
+
+    /// The day for which `group` waits, if it has given its keys and today's groups were settled without it.
+    pub(crate) fn ready_from(&self, group: GroupId) -> Option<Day> {
+        let without = self.settled_days().take_while(|(_, lineup)| !names(lineup, group));
+        let has_keys = self.settled_days().all(|(day, _)| self.has_key(group, day));
+        without.last().map(|(day, _)| Day(day.0 + 1)).filter(|_| has_keys)
+    }
+
+    /// From today on, each day that tokens have been offered for, with the groups that it keeps.
+    pub(crate) fn settled_days(&self) -> impl Iterator<Item = (Day, Lineup)> {
+        let days = (self.today().0..).map(Day);
+        days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.directory, day)?)))
+    }
+
+    /// Whether `group` has given a key for `day` that the ledger would offer and phones accept. A group whose build
+    /// waits for its endorsers must not count as ready, or an upgrade would drain the only groups that can serve.
+    pub(crate) fn has_key(&self, group: GroupId, day: Day) -> bool {
+        let is_endorsed = |subject| {
+            let mut demands = self.ledgers_endorsers.values().chain([&self.endorsers]);
+            demands.all(|it| it.require(subject, day, self.catalog.endorsements().values()).is_ok())
+        };
+        self.keys_of(group).any(|key| key.slots == day.slots() && key.subjects().all(is_endorsed))
+    }
+
+    /// The day after the last whose settled lineup `matches`.
+    fn day_after(&self, matches: impl Fn(&Lineup) -> bool) -> Option<Day> {
+        self.settled_days().filter(|(_, lineup)| matches(lineup)).last().map(|(day, _)| Day(day.0 + 1))
+    }
+
+    fn today(&self) -> Day {
+        Slot::at(self.catalog.position().time()).day()
+    }
+
+    /// Waits a little for news.
+    pub(crate) async fn refresh(&mut self) -> Result<()> {
+        let (ledger, catalog) = (&self.ledger, &self.catalog);
+        let (advance, _) =
+            persist(|| ledger.follow(catalog.position().clone(), &catalog.trust().ledger)).await?;
+        self.catalog.advance(advance);
+        self.directory.merge(persist(|| self.ledger.directory()).await?);
+        Ok(())
+    }
+
+    /// Asks the ledger's replicas what they were configured with. One answer will do.
+    async fn read_configuration(&mut self) -> Result<()> {
+        let (operator, mut nodes) = (Operator::new(&self.deployment)?, self.deployment.topology()?.nodes());
+        nodes.retain(|node| node.role == Role::Ledger);
+        let ask = || async {
+            let answers = nodes.iter().zip(operator.statuses(&nodes).await);
+            let answers: Vec<_> = answers.filter_map(|(node, status)| Some((node, status.ok()?))).collect();
+            Some(answers).filter(|it| !it.is_empty()).ok_or("no replica of the ledger gives its status")
+        };
+        for (node, status) in persist(ask).await? {
+            self.first_groups.extend(status.first_groups);
+            self.ledgers_endorsers.extend(status.endorsers.map(|it| (node.name.clone(), it)));
+        }
+        self.configuration_read = Instant::now();
+        Ok(())
+    }
+
+    /// Waits for the right to change the groups, and then learns of every change that was made before. The right keeps
+    /// out only commands that use the same `admin/` folder.
+    pub(crate) async fn begin_change(&mut self) -> Result<Editing> {
+        let editing = Editing::when_free(&self.deployment).await?;
+        self.catch_up().await.map(|()| editing)
+    }
+
+    /// Makes the withdrawals that `check` gives, if it passes. The ledger makes them only if nothing else has been withdrawn
+    /// meanwhile, as from another copy of `admin/`. Otherwise they are checked again.
+    pub(crate) async fn withdraw_checked(
+        &mut self,
+        _editing: Editing,
+        check: impl Fn(&Self) -> Result<Directory>,
+    ) -> Result<Directory> {
+        loop {
+            let changes = check(self)?;
+            if persist(|| self.ledger.amend_checked(self.withdrawals, &changes)).await? {
+                self.directory.merge(changes.clone());
+                return Ok(changes);
+            }
+            self.catch_up().await?;
+        }
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
+        // A replica may answer a read from behind the others, but not once it has made a change.
+        let nothing = Directory::default();
+        let current = persist(|| self.ledger.amend(&nothing)).await?.directory;
+        self.withdrawals = current.withdrawals().count();
+        self.directory.merge(current);
+        self.read_configuration().await?;
+        self.refresh().await
+    }
+
+    pub(crate) async fn wait_until(&mut self, mut done: impl FnMut(&Self) -> bool) -> Result<()> {
+        while !done(self) {
+            self.look_again().await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn look_again(&mut self) -> Result<()> {
+        sleep(PAUSE).await;
+        if self.configuration_read.elapsed() > CONFIGURATION_LASTS {
+            self.read_configuration().await?;
+        }
+        self.refresh().await
+    }
+
+    /// What phones are offered now.
+    pub(crate) fn offer(&self) -> Option<&Arc<CheckedOffer>> {
+        self.catalog.current_offer(Slot::at(self.catalog.position().time()))
+    }
+
+    pub(crate) fn is_offered(&self, group: GroupId) -> bool {
+        self.offered_weight(group).is_some()
+    }
+
+    /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
+    async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
+        let hosts = addresses(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
+        let client =
+            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
+        let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts.unwrap_or_default());
+        let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
+        let held = answer.ok().and_then(|answer| decode::<Unpublished>(&answer.ok().ok()?.body).ok());
+        let index = self.catalog.index_of(&Entry::Release(*entry).id());
+        Ok(held
+            .zip(index)
+            .is_some_and(|(held, index)| held.log_size > index && !held.numbers.contains(&entry.numbers)))
+    }
+
+    pub(crate) fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
+        self.catalog.keys().filter(move |key| key.group == group)
+    }
+
+    /// Those with a slot that is not closed.
+    pub(crate) fn open_keys(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
+        self.keys_of(group)
+            .filter(|key| key.slots.iter().any(|slot| self.catalog.closing(&key.public, slot).is_none()))
+    }
+
+    /// Every release that sums a key of `group`. An offer that was replaced counts too: a phone may have used it.
+    fn releases_of(&self, group: GroupId) -> BTreeMap<(Hash, Slots), ReleaseStatus> {
+        let days: BTreeSet<_> = self.keys_of(group).map(|key| key.slots).collect();
+        let offers = days.into_iter().flat_map(|slots| self.catalog.offers_during(slots));
+        let mut releases = BTreeMap::new();
+        for offer in offers.filter(|offer| offer.keys().iter().any(|key| key.group == group)) {
+            for job in offer.layout().jobs() {
+                for release in job.schedule_during(offer.slots()) {
+                    let standing = || self.catalog.standing(&self.catalog.jobs()[&job.id()], &release);
+                    releases.entry((job.id(), release.slots)).or_insert_with(standing);
+                }
+            }
+        }
+        releases
+    }
+}
+
+/// What to tell an operator whose topology lacks a `group` that is in use.
+pub fn lacks_group(group: GroupId) -> String {
+    format!(
+        "this folder's topology lacks group {group}, which was added from another copy of `admin/`; use that copy, \
+         or bring the group's machines into this one, as docs/changing.md says"
+    )
+}
+
+fn names(lineup: &Lineup, group: GroupId) -> bool {
+    lineup.iter().any(|(id, _)| *id == group)
+}
+
+async fn is_stored(ledger: &Ledger, known: &mut BTreeSet<Hash>, numbers: Hash) -> Result<bool> {
+    if !known.contains(&numbers) && persist(|| ledger.has_blob(Visibility::Private, &numbers)).await? {
+        known.insert(numbers);
+    }
+    Ok(known.contains(&numbers))
+}
+
+/// Brings `catalog` past all that the ledger has logged by now. A command must do so before it deletes what the log seems not to
+/// need: the checkpoint that is served leaves out entries that await the witnesses, and after a restore it is an old one.
+pub(crate) async fn follow_to_the_end(ledger: &Ledger, catalog: &mut Catalog) -> Result<()> {
+    let nonce = [Entry::Nonce(Hash(rand::random()))];
+    persist(|| ledger.append(&nonce)).await?;
+    while catalog.index_of(&nonce[0].id()).is_none() {
+        let (advance, _) =
+            persist(|| ledger.follow(catalog.position().clone(), &catalog.trust().ledger)).await?;
+        catalog.advance(advance);
+    }
+    Ok(())
+}
+
+/// Repeats a call that is safe to repeat, through a short outage.
+pub(crate) async fn persist<T, E: Display, F>(mut call: impl FnMut() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T, E>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match call().await {
+            Ok(value) => return Ok(value),
+            Err(error) if Instant::now() > deadline => {
+                bail!("{error}; see `tally status`, and then give the same command again")
+            }
+            Err(_) => {}
+        }
+        sleep(PAUSE).await;
+    }
+}

@@ -1,0 +1,106 @@
+//! Bringing rotated secrets to the folder that a machine runs from.
+//!
+//! They share their files with settings that may have been changed on the machine, such as the issuer's seeds. So to
+//! copy the operator's folder over the machine's would undo those.
+
+use std::{
+    collections::BTreeSet,
+    os::unix::fs::{MetadataExt, chown},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use platform::replace_file;
+use serde_json::{Map, Value};
+
+use crate::{MachineFolder, Node, Role, files::read, read_toml};
+
+/// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
+const ROTATED: [&str; 6] =
+    ["token", "callers", "gateway", "gateway_replaces", "gateway_seeds", "chip_endorsements"];
+
+/// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
+/// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
+pub fn update_machine(
+    installed: &MachineFolder,
+    source: &MachineFolder,
+) -> Result<Vec<(PathBuf, Vec<String>)>> {
+    let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
+    let stays = |own: &Node| offered.iter().any(|node| node.machine == own.machine && node.role == own.role);
+    let keeps_a_role = nodes.iter().any(stays);
+    nodes.retain(|node| !node.role.is_outside());
+    let mut files = Vec::new();
+    for own @ Node { role, name, .. } in &nodes {
+        // The operator has removed its group.
+        if *role == Role::Aggregator && offered.iter().all(|node| node.role != *role) && keeps_a_role {
+            continue;
+        }
+        ensure!(
+            stays(own) && trust_of(installed, *role)? == trust_of(source, *role)?,
+            "{} is the folder of another machine or deployment than {name}'s",
+            source.path().display()
+        );
+        if *role == Role::Aggregator {
+            ensure!(
+                installed.chip_evidence()?.certificate == source.chip_evidence()?.certificate,
+                "{} has another chip than {name}, so it is the folder of this machine's replacement",
+                source.path().display()
+            );
+        }
+        let path = settings_file(installed, *role)?;
+        files.push((read_settings(&path)?, read_settings(&settings_file(source, *role)?)?, path));
+    }
+
+    let mut differences = Vec::new();
+    for (mut ours, theirs, path) in files {
+        let before = ours.clone();
+        ours.extend(ROTATED.iter().filter_map(|&name| Some((name.to_owned(), theirs.get(name)?.clone()))));
+        if ours != before {
+            write_settings(&path, &ours)?;
+        }
+        let names = ours.keys().chain(theirs.keys()).filter(|name| ours.get(*name) != theirs.get(*name));
+        let names: BTreeSet<_> = names.cloned().collect();
+        differences.extend((!names.is_empty()).then(|| (path, Vec::from_iter(names))));
+    }
+    Ok(differences)
+}
+
+fn settings_file(folder: &MachineFolder, role: Role) -> Result<PathBuf> {
+    Ok(match role {
+        Role::Aggregator => folder.path().join(read_toml::<tee_emulator::Config>(&folder.config(role))?.host),
+        _ => folder.config(role),
+    })
+}
+
+fn trust_of(folder: &MachineFolder, role: Role) -> Result<Value> {
+    if role == Role::Aggregator {
+        let path = folder.path().join(read_toml::<tee_emulator::Config>(&folder.config(role))?.trust);
+        return Ok(std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?.into());
+    }
+    Ok(read_settings(&folder.config(role))?.remove("trust").unwrap_or_default())
+}
+
+fn is_json(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "json")
+}
+
+fn read_settings(path: &Path) -> Result<Map<String, Value>> {
+    if is_json(path) {
+        serde_json::from_str(&read(path)?).with_context(|| format!("cannot understand {}", path.display()))
+    } else {
+        read_toml(path)
+    }
+}
+
+/// The file keeps its owner, since root may do this for the user that the roles run as.
+fn write_settings(path: &Path, settings: &Map<String, Value>) -> Result<()> {
+    let text = if is_json(path) {
+        serde_json::to_string_pretty(settings)?
+    } else {
+        toml::to_string_pretty(settings)?
+    };
+    let old = path.metadata()?;
+    replace_file(path, text.as_bytes())?;
+    chown(path, Some(old.uid()), None)
+        .with_context(|| format!("cannot give {} back to its owner", path.display()))
+}

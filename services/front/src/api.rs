@@ -1,0 +1,275 @@
+//! The engineers' API: its documents, and a typed [`Client`]. `openapi.yaml` describes each request.
+//!
+//! Every request is safe to repeat. A refusal is an RFC 9457 problem. A release that is not out has its
+//! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
+
+mod client;
+mod console;
+mod export;
+mod lists;
+mod prometheus;
+mod selection;
+mod tokens;
+mod verified_log;
+mod verifying;
+
+use privacy::Fraction;
+use protocol::{Hash, Job, Slots};
+use query::{Caveat, Interval};
+use question::{Measure, Value};
+use serde::{Deserialize, Serialize};
+
+pub use crate::engineers::report::{label, logged_caveats};
+pub use admission::spending::Spending;
+pub use admission::{earliest_start, hours_missed, hours_uneven};
+pub use client::{Client, Error, tls_client};
+pub use console::*;
+pub use export::{Format, Table};
+pub use lists::move_long_lists_out;
+pub(crate) use prometheus::Samples;
+pub use selection::Selection;
+pub use tokens::{Role, TokenGrant};
+pub use verified_log::VerifiedLog;
+pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
+
+/// The deployment's clock, as one front knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Time {
+    /// In Unix seconds.
+    pub witnessed_time: u64,
+    /// Entries in the witnessed ledger.
+    pub log_size: u64,
+}
+
+/// A file is in the public blob store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// Its name there.
+    pub hash: Hash,
+}
+
+/// A build to be logged. The front adds the compilers that the binary names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewBuild {
+    /// The hash of the binary, which is stored already.
+    pub measurement: Hash,
+    /// The source commit from which it can be built again.
+    pub commit: String,
+}
+
+/// An entry is in the witnessed ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// The entry's id.
+    pub id: Hash,
+    /// Its place in the log.
+    pub index: u64,
+}
+
+/// One line about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSummary {
+    /// The id of its entry.
+    pub id: Hash,
+    /// It covers every job that has had it, one after another.
+    pub name: String,
+    /// Whom to ask about it. For a job in SQL that names nobody, the person or the token that created it.
+    pub owner: String,
+    /// What it is for. It may be empty.
+    pub description: String,
+    /// Whether it is a term of a job that will go on renewing itself. One that is retired or replaced will not.
+    pub renews: bool,
+    /// The term before, if the ledger logged this one as a renewal.
+    pub renewal_of: Option<Hash>,
+    /// When it collects.
+    pub slots: Slots,
+    /// Where witnessed time lies against those slots.
+    pub state: JobState,
+    /// How many releases it will have.
+    pub releases_scheduled: usize,
+    /// How many of them the ledger has charged.
+    pub releases_charged: usize,
+    /// `None` for a job without noise.
+    pub spending: Option<Spending>,
+}
+
+/// Whether a job collects now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Not yet.
+    Scheduled,
+    /// Yes.
+    Running,
+    /// No longer. Its last releases may still be to come.
+    Ended,
+    /// No longer, whatever its slots: it was withdrawn. What it had collected is still released.
+    Retired,
+}
+
+/// All about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobReport {
+    /// Where it stands.
+    pub summary: JobSummary,
+    /// As logged, which differs from what was sent if long lists of names became blobs.
+    pub job: Job,
+    /// What all the jobs that were asked about have spent together: for a name, every one that has had it.
+    pub running_cost: Option<privacy::Budget>,
+}
+
+/// One line about a scheduled release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseSummary {
+    /// The id of its job, which matters when a name covers several.
+    pub job: Hash,
+    /// What it covers.
+    pub slots: Slots,
+    /// What it spends of the budget for those slots.
+    pub share: Fraction,
+    /// Whether it can be read.
+    pub standing: ReleaseStanding,
+    /// See [`ReleaseReport::hours_missed`]. Only hours that have begun count.
+    pub hours_missed: u32,
+    /// See [`ReleaseReport::hours_uneven`]. It is 0 until the release is charged.
+    pub hours_uneven: u32,
+}
+
+/// Whether a scheduled release can be read, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReleaseStanding {
+    /// Its slots are not all closed.
+    Open,
+    /// They are, and the aggregators are at work on it, or it lacks endorsers that this front demands.
+    Pending,
+    /// It can be read, now and for good.
+    Released,
+    /// An aggregator group lost some of its uploads, so it will never be released.
+    Lost,
+    /// Phones were never offered the job in its slots.
+    NotCollected,
+    /// Entries that the schedule did not call for have used up its share of the budget.
+    Unaffordable,
+    /// It had more uploads than a job with so many cohorts has room for, so it will never be released.
+    TooLarge,
+    /// Its budget was charged for numbers that no endorsed build produced. They are not served.
+    Unattested,
+}
+
+impl ReleaseStanding {
+    /// Its name in JSON, and the code of the problem that a request for its numbers gets.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Pending => "pending",
+            Self::Released => "released",
+            Self::Lost => "lost",
+            Self::NotCollected => "not_collected",
+            Self::Unaffordable => "unaffordable",
+            Self::TooLarge => "too_large",
+            Self::Unattested => "unattested",
+        }
+    }
+
+    /// What it means, for people.
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::Open => {
+                "its window is still open; it comes out by itself about an hour after the window ends"
+            }
+            Self::Pending => {
+                "its window has closed and the release is being made, or lacks endorsers that this front demands; try again shortly, and if this lasts, see `tally status`"
+            }
+            Self::Released => "it is out",
+            Self::Lost => "some of its uploads were lost, so it will never be released",
+            Self::NotCollected => {
+                "phones were never offered the job in those hours, so there is nothing to release"
+            }
+            Self::Unaffordable => "entries outside the job's schedule have used up its share of the budget",
+            Self::TooLarge => {
+                "it had more uploads than the job has room for; make a job with fewer cohorts or shorter releases"
+            }
+            Self::Unattested => {
+                "its budget was spent on numbers that no endorsed build produced; find out who can write to the ledger"
+            }
+        }
+    }
+
+    /// Whether it will stay as it is.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Open | Self::Pending)
+    }
+}
+
+/// A release's numbers, with their names and their errors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseReport {
+    /// The job's id.
+    pub job: Hash,
+    /// What it covers.
+    pub slots: Slots,
+    /// In how many of those hours phones did not answer the job: it was not on offer, or phones with the default
+    /// limits declined it. The totals are of the uploads that phones made for it, and are not scaled up.
+    pub hours_missed: u32,
+    /// In how many of the hours that it rests on far more or fewer phones uploaded than usual, as in and around an
+    /// outage. The totals are of the uploads that were made, so they follow the outage and not what the fleet saw.
+    pub hours_uneven: u32,
+    /// What else the numbers may lack, which their intervals do not cover. A change of the schema can add to these.
+    pub caveats: Vec<Caveat>,
+    /// The hash that the ledger's entry gives for the raw release.
+    pub numbers: Hash,
+    /// What each row's labels are.
+    pub dimensions: Vec<String>,
+    /// What each row's estimates are: `uploads`, then the job's counters.
+    pub columns: Vec<Column>,
+    /// A cohort appears only if its noisy count of uploads reaches this.
+    pub threshold: u64,
+    /// What each row's measures are: the rates, averages and percentiles that the job selected.
+    pub measures: Vec<Measure>,
+    /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero. `None` for a job that
+    /// groups by domains, of which there is no list.
+    pub withheld: Option<u64>,
+    /// The cohorts that were released, in order.
+    pub rows: Vec<LabelledRow>,
+    /// The subtotals of a `ROLLUP` that were released. Each has labels only for its first few dimensions, and covers
+    /// every value of the rest. Phones counted them directly, so they include the cohorts that were withheld.
+    pub totals: Vec<LabelledRow>,
+}
+
+/// One number that every released cohort has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Of the noise in it.
+    pub standard_deviation: f64,
+    /// Whether it is there only for a measure, and was not selected itself.
+    pub is_part: bool,
+}
+
+/// One released cohort.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LabelledRow {
+    /// Its number in the raw release. A domain has none: its key spells it.
+    pub cohort: Option<u64>,
+    /// Its value in each dimension.
+    pub labels: Vec<Value>,
+    /// One for each column.
+    pub estimates: Vec<Estimate>,
+    /// One for each measure. `None` where the noise hides whether there is anything to divide by, and for an estimate
+    /// for each hour in a release that has missed or uneven hours.
+    pub measures: Vec<Option<Interval>>,
+}
+
+/// A noisy total. The interval holds the true total at least 95 times in 100, except for the uploads of a
+/// cohort near the threshold, which is likelier to appear when its noise is high.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// As released. Noise can make it negative.
+    pub value: i64,
+    /// The interval's lower end.
+    pub low: i64,
+    /// Its upper end.
+    pub high: i64,
+}

@@ -1,0 +1,280 @@
+//! Logging a job. Every route comes through [`log`], and so through one admission check.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use admission::Refusal;
+use axum::{Extension, Json, body::Body, extract::State};
+use bytes::Bytes;
+use ledger_client::Visibility;
+use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, Slot, Trust, decode};
+use question::{Notes, Question};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use transport::{Problem, StatusCode, read_body};
+
+use super::{
+    BODY_TIMEOUT, Shared,
+    auth::Caller,
+    compute, ledger_down, parse_document,
+    publish::{LOG_TIMEOUT, not_witnessed},
+};
+use crate::{
+    api::{JobReport, looks_like_id, move_long_lists_out},
+    oidc::Person,
+};
+
+/// Room for the longest lists that phones accept.
+const MAX_JOB_BYTES: usize = 40 << 20;
+const MAX_NAME_BYTES: usize = 100;
+/// Of one name. It bounds the schedule that a name's list of releases holds.
+const MAX_UNFINISHED_JOBS: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Bounds the memory that jobs on their way in can take.
+pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
+
+/// What a job would join: the jobs that still count, as of one state of the log.
+pub(super) struct Neighbours {
+    trust: Arc<Trust>,
+    pub now: Slot,
+    /// The first slot that a new job would have whole.
+    pub earliest: Slot,
+    /// Those that are not retired and did not end before today, oldest first.
+    pub jobs: Vec<Arc<CheckedJob>>,
+    /// Those that will be followed by another term.
+    renewing: Vec<Arc<CheckedJob>>,
+    /// How many jobs the log held, of any kind.
+    logged: usize,
+}
+
+pub(super) async fn from_json(
+    State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Extension(person): Extension<Option<Person>>,
+    body: Body,
+) -> Result<Json<JobReport>, Problem> {
+    let _turn = ARRIVING.acquire().await;
+    let body = read_body(body, MAX_JOB_BYTES, BODY_TIMEOUT).await?;
+    log(&shared, compute(move || Ok(owned_by(person, parse_document(&body)?))).await?, &caller).await
+}
+
+/// A job that names no owner belongs to the person who is signed in. With an API token it is logged as it was sent.
+fn owned_by(person: Option<Person>, job: Job) -> Job {
+    let notes = Notes::of(&job);
+    match person.filter(|_| notes.owner.is_empty()) {
+        Some(person) => Job { notes: Notes { owner: person.name, ..notes }.text(), ..job },
+        None => job,
+    }
+}
+
+/// Checks `job`, and logs it unless it is logged already.
+pub(super) async fn log(
+    shared: &Shared,
+    job: Job,
+    Caller(token): &Caller,
+) -> Result<Json<JobReport>, Problem> {
+    let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
+    let (job, lists) = compute(move || prepare(job, &trust)).await?;
+    shared.catch_up().await?;
+    if let Ok(report) = shared.describe(&job.id().to_string()) {
+        if shared.groups.is_retired(&job) {
+            let detail =
+                "this very job was logged and retired, which is for good; give it another start or name";
+            return Err(Problem::new(StatusCode::CONFLICT, "retired", detail));
+        }
+        return Ok(report);
+    }
+    shared.check_lists(&job, &lists).await?;
+    // Blobs are kept for good, so none is stored for a job that plainly has no room.
+    shared.admit(&job).await?;
+    for list in lists {
+        shared.ledger.put_blob(Visibility::Public, list).await.map_err(ledger_down)?;
+    }
+    let mut obstacle = not_witnessed();
+    let (id, name) = (job.id().short(), &job.name);
+    let logging = async {
+        let entry = Entry::Job(Job::clone(&job));
+        // Optimistic concurrency: the ledger refuses the job if another was logged since the check. So of two
+        // fronts that race for the last room, one wins, and the other checks again and finds none.
+        while let Some(logged) = shared.admit(&job).await? {
+            if let Err(error) = shared.ledger.append_job(&entry, logged).await {
+                obstacle = ledger_down(error);
+                if obstacle.status.is_client_error() {
+                    return Err(obstacle.clone());
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        tracing::info!(id, name, token, "created a job");
+        shared.describe(&job.id().to_string())
+    };
+    timeout(LOG_TIMEOUT, logging).await.unwrap_or_else(|_| {
+        tracing::warn!(id, name, token, "a job is not witnessed yet, and may still be logged");
+        Err(obstacle)
+    })
+}
+
+/// The job as it would be logged, and the lists that were moved out of it. Sizes are checked first.
+pub(super) fn prepare(mut job: Job, trust: &Trust) -> Result<(Arc<CheckedJob>, Vec<Bytes>), Problem> {
+    check_name(&job.name)?;
+    admission::check_size(&job).map_err(|why| Problem::bad_request("job_too_large", why))?;
+    if let Err(why) = job.question.parse::<Question>() {
+        return Err(Problem::bad_request(
+            "bad_job",
+            format!("phones could not read the job's question: {why}"),
+        ));
+    }
+    if let Some(why) = Notes::excess(&job) {
+        return Err(Problem::bad_request("bad_job", why));
+    }
+    if Notes::of(&job).renews && !admission::can_renew(&job) {
+        return Err(Problem::bad_request(
+            "bad_job",
+            "a job that renews itself must start and end at midnight UTC",
+        ));
+    }
+    let lists = move_long_lists_out(&mut job);
+    Ok((Arc::new(job.check(trust).map_err(|why| Problem::bad_request("bad_job", why))?), lists))
+}
+
+pub(super) fn check_name(name: &str) -> Result<(), Problem> {
+    // A name goes into paths, where dots alone mean something else.
+    if name.trim_matches([' ', '.']).is_empty() || name.len() > MAX_NAME_BYTES {
+        let detail = format!("give the job a name of 1 to {MAX_NAME_BYTES} bytes");
+        return Err(Problem::bad_request("bad_name", detail));
+    }
+    if looks_like_id(name) {
+        return Err(Problem::bad_request(
+            "bad_name",
+            "that name would be taken for a job's id; choose another",
+        ));
+    }
+    if name.contains(char::is_control) {
+        return Err(Problem::bad_request("bad_name", "a job's name cannot hold control characters"));
+    }
+    Ok(())
+}
+
+impl Shared {
+    pub(super) fn neighbours(&self, catalog: &Catalog) -> Neighbours {
+        let now = Slot::at(catalog.position().time());
+        let jobs = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| &logged.job);
+        let counts =
+            |job: &&Arc<CheckedJob>| job.slots.end > now.day().slots().start && !self.groups.is_retired(job);
+        let jobs = jobs.filter(counts).cloned().collect();
+        let renewing =
+            admission::renewing(catalog, &self.groups.directory().retired).into_iter().cloned().collect();
+        let earliest = admission::earliest_start(catalog.position().time());
+        Neighbours {
+            trust: catalog.trust().clone(),
+            now,
+            earliest,
+            jobs,
+            renewing,
+            logged: catalog.job_entries() as usize,
+        }
+    }
+
+    /// Checks `job` against the log as it is now, and returns how many jobs that holds. `None` if it holds this one.
+    async fn admit(&self, job: &Arc<CheckedJob>) -> Result<Option<usize>, Problem> {
+        let look =
+            |catalog: &Catalog| catalog.index_of(&job.id()).is_none().then(|| self.neighbours(catalog));
+        let (Some(neighbours), job) = (self.read(|catalog| Ok(look(catalog)))?, job.clone()) else {
+            return Ok(None);
+        };
+        compute(move || neighbours.admit(&job).map(|()| Some(neighbours.logged))).await
+    }
+
+    /// The job's own check cannot see names that are in a blob, whether stored already or still `at_hand`.
+    async fn check_lists(&self, job: &Job, at_hand: &[Bytes]) -> Result<(), Problem> {
+        for dimension in &job.dimensions {
+            let Domain::Listed { blob, count, bytes } = dimension.domain else { continue };
+            let at_hand = at_hand.to_vec();
+            let list = match compute(move || Ok(at_hand.into_iter().find(|it| Hash::of(it) == blob))).await? {
+                Some(list) => list,
+                None => self.stored_file(&blob).await?,
+            };
+            if list.len() as u64 != bytes || !compute(move || Ok(holds_names(&list, count))).await? {
+                let column = &dimension.column;
+                let detail =
+                    format!("dimension {column} is not a list of {count} different names in {bytes} bytes");
+                return Err(Problem::bad_request("bad_job", detail));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Neighbours {
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// Takes `job`, which was admitted, as logged.
+    pub fn add(&mut self, job: Arc<CheckedJob>) {
+        if self.jobs.iter().any(|logged| logged.id() == job.id()) {
+            return;
+        }
+        // Of the jobs of one name, only the last is renewed.
+        if self.jobs.iter().all(|it| it.name != job.name || it.slots.start < job.slots.start) {
+            self.renewing.retain(|it| it.name != job.name);
+            self.renewing.extend(admission::can_renew(&job).then(|| job.clone()));
+        }
+        self.jobs.push(job);
+    }
+
+    /// Refuses a job that phones would not answer from start to end, or whose name is in use then.
+    pub fn admit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
+        let conflict = |code, detail: String| Problem::new(StatusCode::CONFLICT, code, detail);
+        // Phones that have checked in this hour were not asked. A test deployment's phones wait for their jobs.
+        let earliest = if self.trust.no_noise_jobs { self.now } else { self.earliest };
+        if job.slots.start < earliest {
+            return Err(conflict(
+                "starts_in_past",
+                "the job's start is in the past, or under ten minutes away; start it with a later hour"
+                    .into(),
+            ));
+        }
+        let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();
+        let namesakes: Vec<_> = others.iter().filter(|other| other.name == job.name).collect();
+        if namesakes.len() >= MAX_UNFINISHED_JOBS || namesakes.iter().any(|it| it.slots.overlaps(job.slots)) {
+            let detail = format!(
+                "another job named {} has not ended; start after it ends, retire it, or choose another name",
+                job.name
+            );
+            return Err(conflict("name_taken", detail));
+        }
+        // Only the last job of a name is renewed. This one would end, and come back if the later one were retired.
+        if admission::can_renew(job) && namesakes.iter().any(|it| it.slots.start > job.slots.start) {
+            let detail = format!(
+                "a later job named {} is scheduled, so this one could not renew; leave out renew, or retire that job",
+                job.name
+            );
+            return Err(conflict("name_taken", detail));
+        }
+        // For the same reason, a successor ends the renewals at once, however late it starts.
+        if self.renewing.iter().any(|it| it.name == job.name && it.slots.end < job.slots.start) {
+            let detail = format!(
+                "this would end the renewals of {}, and nothing would be collected until it starts; \
+                 start it when the last term that is logged ends, or retire that job",
+                job.name
+            );
+            return Err(conflict("name_taken", detail));
+        }
+        admission::check_with_renewals(&self.trust, job, &others, &self.renewing).map_err(|refusal| {
+            match refusal {
+                Refusal::Declined(_) | Refusal::OnTheEdge => {
+                    conflict("phones_would_refuse", refusal.to_string())
+                }
+                Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
+                Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
+            }
+        })
+    }
+}
+
+fn holds_names(list: &[u8], count: u64) -> bool {
+    let names: Vec<String> = decode(list).unwrap_or_default();
+    names.len() as u64 == count && names.iter().collect::<BTreeSet<_>>().len() == names.len()
+}

@@ -1,0 +1,165 @@
+//! Saying where jobs stand, and retiring them.
+
+use std::collections::BTreeSet;
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+};
+use ledger_client::Directory;
+use protocol::{Catalog, Hash, Job, LoggedJob, Slot};
+use question::Notes;
+use transport::{Problem, StatusCode};
+
+use super::{Shared, auth::Caller, ledger_down};
+use crate::api::{JobReport, JobState, JobSummary};
+
+pub(super) async fn list(State(shared): State<Shared>) -> Result<Json<Vec<JobSummary>>, Problem> {
+    shared.read(|catalog| {
+        Ok(Json(shared.summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it))))
+    })
+}
+
+pub(super) async fn show(
+    State(shared): State<Shared>,
+    Path(job): Path<String>,
+) -> Result<Json<JobReport>, Problem> {
+    shared.describe(&job)
+}
+
+/// Retires every job of the series that has not ended, or else its newest. The id of one term stands for them all.
+pub(super) async fn retire(
+    State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Path(job): Path<String>,
+) -> Result<Json<JobSummary>, Problem> {
+    shared.catch_up().await?;
+    let (current, mut retired, known) = shared.read_series(&job, |catalog, series| {
+        let now = Slot::at(catalog.position().time());
+        // The last term too, which would be renewed even if it has ended.
+        let terms = admission::terms_of(catalog, &series.current().job);
+        let live = series.jobs.iter().map(|logged| &logged.job).chain(terms.iter().copied());
+        let live = live.filter(|job| job.slots.end > now).chain(terms.last().copied());
+        let current = series.current().job.id();
+        let mut retired: BTreeSet<_> = live.map(|job| job.id()).chain([current]).collect();
+        // Nor may one that has ended take their place as the last of the name.
+        let mut all = &shared.groups.directory().retired | &retired;
+        let is_own = |id: &Hash| series.jobs.iter().any(|logged| logged.job.id() == *id);
+        while let Some(id) = admission::renewing(catalog, &all).iter().map(|job| job.id()).find(is_own) {
+            all.insert(id);
+            retired.insert(id);
+        }
+        if !shared.groups.is_retired(&series.current().job) {
+            refuse_gap(catalog, &all, &current)?;
+        }
+        Ok((current, retired, catalog.position().size()))
+    })?;
+    loop {
+        let changes = Directory { retired: retired.clone(), ..Directory::default() };
+        let turn = super::ASKING.acquire().await;
+        shared.groups.learn(shared.ledger.amend(&changes).await.map_err(ledger_down)?);
+        // Catching up takes another.
+        drop(turn);
+        // The planner may have logged a further term just before the retirement, and would go on to renew that one.
+        shared.catch_up().await?;
+        shared.read(|catalog| {
+            let jobs = changes.retired.iter().filter_map(|id| catalog.jobs().get(id));
+            let terms = jobs.flat_map(|logged| admission::terms_of(catalog, &logged.job)).map(|job| job.id());
+            retired.extend(terms.filter(|id| catalog.index_of(id).is_some_and(|index| index >= known)));
+            Ok(())
+        })?;
+        if retired == changes.retired {
+            break;
+        }
+    }
+    tracing::info!(job, token = caller.0, "retired a job");
+    // A successor ends the renewals before it, and frees their room. So they can go on only if they are admitted again.
+    let resumed = |catalog: &Catalog| {
+        Ok(admission::term_to_resume(catalog, &shared.groups.directory().retired, &current))
+    };
+    if let Some(term) = shared.read(resumed)? {
+        let unrenewed = |why: Problem| {
+            let detail = format!(
+                "that job is retired, but the one that it was to replace is not renewed: {}",
+                why.detail
+            );
+            Problem::new(why.status, why.code, detail)
+        };
+        _ = super::create::log(&shared, Job::clone(&term), &caller).await.map_err(unrenewed)?;
+    }
+    shared.describe(&current.to_string()).map(|Json(report)| Json(report.summary))
+}
+
+/// Refuses to retire `successor` if the job before it could neither renew nor hand over, since another comes later.
+fn refuse_gap(catalog: &Catalog, retired: &BTreeSet<Hash>, successor: &Hash) -> Result<(), Problem> {
+    let Some(term) = admission::term_to_resume(catalog, retired, successor) else { return Ok(()) };
+    let jobs = catalog.jobs().values().map(|logged| &logged.job);
+    let later = jobs.filter(|job| job.name == term.name && job.slots.start > term.slots.start);
+    let later = later.filter(|job| !admission::is_retired(job, retired));
+    let Some(last) = later.max_by_key(|job| job.slots.start) else { return Ok(()) };
+    let detail = format!(
+        "the job before this one could not renew while a later job named {} is scheduled, \
+         and nothing would be collected in between; retire {} first, or retire the name",
+        term.name,
+        last.id().short()
+    );
+    Err(Problem::new(StatusCode::CONFLICT, "name_taken", detail))
+}
+
+impl Shared {
+    pub(super) fn describe(&self, job: &str) -> Result<Json<JobReport>, Problem> {
+        self.read_series(job, |catalog, series| {
+            let (logged, mut terms) =
+                (series.current(), self.summaries(catalog, series.jobs.iter().copied()));
+            let running_cost =
+                admission::spending::running_cost(terms.iter().filter_map(|term| term.spending));
+            terms.retain(|term| term.id == logged.job.id());
+            Ok(Json(JobReport { summary: terms.remove(0), job: Job::clone(&logged.job), running_cost }))
+        })
+    }
+
+    pub(super) fn summaries<'a>(
+        &self,
+        catalog: &Catalog,
+        jobs: impl Iterator<Item = &'a LoggedJob>,
+    ) -> Vec<JobSummary> {
+        let renewing = admission::renewing(catalog, &self.groups.directory().retired);
+        let terms = renewing.into_iter().flat_map(|job| admission::terms_of(catalog, job));
+        let renewing: BTreeSet<_> = terms.map(|job| job.id()).collect();
+        jobs.map(|logged| self.summary(catalog, logged, renewing.contains(&logged.job.id()))).collect()
+    }
+
+    fn summary(&self, catalog: &Catalog, logged: &LoggedJob, renews: bool) -> JobSummary {
+        let (job, now) = (&logged.job, Slot::at(catalog.position().time()));
+        let Notes { owner, description, renewal_of, .. } = Notes::of(job);
+        JobSummary {
+            id: job.id(),
+            name: job.name.clone(),
+            owner,
+            description,
+            renews,
+            renewal_of,
+            slots: job.slots,
+            state: match now {
+                _ if self.groups.is_retired(job) => JobState::Retired,
+                now if now < job.slots.start => JobState::Scheduled,
+                now if now < job.slots.end => JobState::Running,
+                _ => JobState::Ended,
+            },
+            releases_scheduled: releases_scheduled(job),
+            releases_charged: logged.releases.len(),
+            spending: admission::spending::spending(
+                job,
+                logged.releases.values().map(|it| (it.slots, it.share)),
+            ),
+        }
+    }
+}
+
+/// The length of the job's schedule, without the cost of making it. Kinds whose last releases coincide share one.
+fn releases_scheduled(job: &Job) -> usize {
+    let before_last = |length: u32| (job.slots.len() - 1) / length;
+    let lengths = job.releases.iter().map(|kind| kind.length);
+    let last_starts: BTreeSet<_> = lengths.clone().map(|length| before_last(length) * length).collect();
+    lengths.map(before_last).sum::<u32>() as usize + last_starts.len()
+}

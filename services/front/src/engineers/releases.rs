@@ -1,0 +1,237 @@
+//! Serving releases. The ledger names each by its hash, so every front serves the same numbers (P2).
+//! None is served unless an endorsed build produced it.
+
+use std::{
+    collections::HashSet,
+    sync::{MutexGuard, PoisonError},
+};
+
+use axum::{
+    Json,
+    extract::{Path, State},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use endorsing::QuotedRelease;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledger_client::Visibility;
+use protocol::{
+    AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Entry, Hash, ReleaseEntry, ReleaseStatus, Slot,
+    Slots, coordinator, decode,
+};
+use query::Caveat;
+use tokio::sync::Semaphore;
+use transport::{Problem, StatusCode};
+
+use super::{
+    Shared, compute, ledger_down,
+    report::{label, logged_caveats},
+    room::Room,
+    series::Listed,
+};
+use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
+
+/// How many releases one listing looks for in the blob store at once.
+const PARALLEL_LOOKUPS: usize = 8;
+/// How many releases all requests together may be fetching and checking.
+static FETCHING: Semaphore = Semaphore::const_new(4);
+/// How many of their jobs' lists they may be fetching and decoding.
+static LISTS: Semaphore = Semaphore::const_new(4);
+
+/// A job's id or name, a first slot and the slot after the last.
+type ReleasePath = Path<(String, String, String)>;
+
+pub(super) async fn list(
+    State(shared): State<Shared>,
+    Path(job): Path<String>,
+) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
+    let reader = shared.clone();
+    let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
+    let shared = &shared;
+    let summarise = |Listed { job, slots, share, hours_missed, hours_uneven, standing }| async move {
+        let standing = match charged(standing) {
+            Ok(entry) => shared.standing_of(&entry).await?,
+            Err(standing) => standing,
+        };
+        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed, hours_uneven })
+    };
+    stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
+}
+
+pub(super) async fn raw(State(shared): State<Shared>, path: ReleasePath) -> Result<Bytes, Problem> {
+    shared.release(path).await.map(|(_, blob)| blob)
+}
+
+pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) -> Result<Response, Problem> {
+    let mut room = Room::wait().await?;
+    let (release, blob) = shared.release(path).await?;
+    let (domains, caveats) = (shared.domains(&release.job).await?, shared.caveats(&release).await?);
+    compute(move || {
+        let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
+        Ok(Json(report.with_caveats(caveats)).into_response())
+    })
+    .await
+}
+
+/// `domains` are the job's, with any lists fetched. `make_fit` must bound the rows before they are labelled.
+pub(super) fn report(
+    release: &Listed,
+    domains: &[Domain],
+    blob: &[u8],
+    make_fit: impl FnOnce(&mut Vec<protocol::Row>) -> Result<(), Problem>,
+) -> Result<ReleaseReport, Problem> {
+    let AttestedRelease { release: mut numbers, attestation } = decode(blob).map_err(|_| unfit())?;
+    if !numbers.rows.is_sorted_by(|a, b| a.cohort < b.cohort) {
+        return Err(unfit());
+    }
+    make_fit(&mut numbers.rows)?;
+    let report =
+        label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed, release.hours_uneven);
+    let report = report.filter(|report| report.slots == release.slots).ok_or_else(unfit)?;
+    Ok(report.raised_by(attestation.terms.raised_by))
+}
+
+impl Shared {
+    /// Those that the log and the newest schema add to a release.
+    pub(super) async fn caveats(&self, release: &Listed) -> Result<Vec<Caveat>, Problem> {
+        let Listed { job, slots, hours_uneven, .. } = release;
+        let mut caveats = self.read(|catalog| Ok(logged_caveats(catalog, job, *slots, *hours_uneven)))?;
+        if Caveat::can_be_outgrown(job) {
+            caveats.extend(Caveat::outgrown(job, &self.schema().await?));
+        }
+        Ok(caveats)
+    }
+
+    /// The job's domains, with any lists fetched.
+    pub(super) async fn domains(&self, job: &CheckedJob) -> Result<Vec<Domain>, Problem> {
+        let mut domains = Vec::new();
+        for dimension in &job.dimensions {
+            domains.push(match &dimension.domain {
+                Domain::Listed { blob, .. } => {
+                    let _turn = LISTS.acquire().await;
+                    let list = self.stored_file(blob).await?;
+                    Domain::Names(compute(move || decode(&list).map_err(|_| unfit())).await?)
+                }
+                domain => domain.clone(),
+            });
+        }
+        Ok(domains)
+    }
+
+    async fn release(&self, path: ReleasePath) -> Result<(Listed, Bytes), Problem> {
+        let Path((job, start, end)) = path;
+        let slots = start.parse().ok().zip(end.parse().ok());
+        let slots = slots.map(|(start, end)| Slots { start: Slot(start), end: Slot(end) });
+        let reader = self.clone();
+        let release = compute(move || {
+            reader.read_series(&job, |_, series| {
+                let detail = "the job has no release of those slots; see `tally release list`";
+                let release = slots.and_then(|slots| series.release(slots));
+                release.ok_or_else(|| Problem::not_found("unknown_release", detail))
+            })
+        })
+        .await?;
+        let entry = charged(release.standing.clone()).map_err(not_out)?;
+        Ok((release, self.numbers(&entry).await?.map_err(not_out)?))
+    }
+
+    async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
+        if self.known_releases().contains(&Entry::Release(*entry).id()) {
+            return Ok(if entry.is_too_large {
+                ReleaseStanding::TooLarge
+            } else {
+                ReleaseStanding::Released
+            });
+        }
+        Ok(self.numbers(entry).await?.err().unwrap_or(ReleaseStanding::Released))
+    }
+
+    /// The numbers that `entry` names, or else why there are none to serve.
+    pub(super) async fn numbers(
+        &self,
+        entry: &ReleaseEntry,
+    ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
+        // A copy that is kept in memory is shared, and has been counted already.
+        let (blob, _turn) = match self.blobs.kept_copy(Visibility::Private, &entry.numbers) {
+            Some(blob) => (Some(blob), None),
+            None => {
+                let turn = FETCHING.acquire().await;
+                (self.blobs.get(Visibility::Private, &entry.numbers).await.map_err(ledger_down)?, Some(turn))
+            }
+        };
+        Ok(match blob {
+            // Never `lost`, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
+            None => Err(ReleaseStanding::Pending),
+            Some(blob) if !self.is_attested(entry, blob.clone()).await? => {
+                // This front's endorsers and quorum can change, and another front may serve the release now.
+                let is_genuine = self.holds_for(entry, blob, all_who_signed).await?;
+                Err(if is_genuine { ReleaseStanding::Pending } else { ReleaseStanding::Unattested })
+            }
+            Some(_) if entry.is_too_large => Err(ReleaseStanding::TooLarge),
+            Some(blob) => Ok(blob),
+        })
+    }
+
+    /// Whether an endorsed build produced `blob` for `entry`. A yes is remembered by the entry's id, and not by the
+    /// blob's hash, since a forged entry may name the genuine numbers of another release.
+    async fn is_attested(&self, entry: &ReleaseEntry, blob: Bytes) -> Result<bool, Problem> {
+        let id = Entry::Release(*entry).id();
+        if self.known_releases().contains(&id) {
+            return Ok(true);
+        }
+        let is_attested = self.holds_for(entry, blob, |_| self.endorsers()).await?;
+        if is_attested {
+            self.known_releases().insert(id);
+        }
+        Ok(is_attested)
+    }
+
+    /// Whether a build that the `endorsers` vouch for produced `blob` for `entry`.
+    async fn holds_for(
+        &self,
+        entry: &ReleaseEntry,
+        blob: Bytes,
+        endorsers: impl FnOnce(&Catalog) -> Endorsers,
+    ) -> Result<bool, Problem> {
+        let trust = self.read(|catalog| Ok(catalog.trust().clone()))?;
+        let quoted = compute(move || Ok(QuotedRelease::check(&blob, &trust))).await?;
+        let checked =
+            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &endorsers(catalog)))))?;
+        Ok(checked.is_ok_and(|it| (it.release().job, it.release().slots) == (entry.job, entry.slots)))
+    }
+
+    fn known_releases(&self) -> MutexGuard<'_, HashSet<Hash>> {
+        self.released.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The least that a sound front demands: any two of those who have an endorsement in the log. Nothing is served by this.
+fn all_who_signed(catalog: &Catalog) -> Endorsers {
+    let keys = catalog.endorsements().values().map(|it| (it.endorser.0.to_string(), it.endorser));
+    Endorsers { quorum: 2, keys: keys.collect() }
+}
+
+/// A charged release's entry, or else why there are no numbers.
+pub(super) fn charged(standing: ReleaseStatus) -> Result<ReleaseEntry, ReleaseStanding> {
+    match standing {
+        ReleaseStatus::Charged(entry) => Ok(entry),
+        ReleaseStatus::Open => Err(ReleaseStanding::Open),
+        // Only an offer that was logged by hand leaves no build that may read all the keys. The job only picks among those.
+        ReleaseStatus::Ready(keys) if coordinator(Hash::default(), keys[0].slots, &keys).is_none() => {
+            Err(ReleaseStanding::Lost)
+        }
+        ReleaseStatus::Ready(_) => Err(ReleaseStanding::Pending),
+        ReleaseStatus::Lost => Err(ReleaseStanding::Lost),
+        ReleaseStatus::NotCollected => Err(ReleaseStanding::NotCollected),
+        ReleaseStatus::Unaffordable => Err(ReleaseStanding::Unaffordable),
+    }
+}
+
+pub(super) fn unfit() -> Problem {
+    Problem::new(StatusCode::BAD_GATEWAY, "bad_release", "the logged release does not fit its job")
+}
+
+fn not_out(standing: ReleaseStanding) -> Problem {
+    let status = if standing.is_final() { StatusCode::GONE } else { StatusCode::CONFLICT };
+    Problem::new(status, standing.code(), standing.explanation())
+}

@@ -1,0 +1,97 @@
+//! What a path's `{job}` stands for. An id is one job. A name is a *series*: every job that has had the name, one
+//! after another, with one list of releases. No I/O.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use admission::{Evenness, hours_missed};
+use protocol::{Catalog, CheckedJob, Hash, LoggedJob, ReleaseStatus, Scheduled, Slot, Slots};
+
+/// One job or more, oldest first.
+pub(super) struct Series<'a> {
+    catalog: &'a Catalog,
+    pub jobs: Vec<&'a LoggedJob>,
+    retired: BTreeSet<Hash>,
+    evenness: Evenness<'a>,
+}
+
+/// One release of a series.
+pub(super) struct Listed {
+    pub job: Arc<CheckedJob>,
+    pub slots: Slots,
+    pub share: privacy::Fraction,
+    pub hours_missed: u32,
+    pub hours_uneven: u32,
+    pub standing: ReleaseStatus,
+}
+
+impl<'a> Series<'a> {
+    pub fn find(
+        catalog: &'a Catalog,
+        id_or_name: &str,
+        is_retired: impl Fn(&CheckedJob) -> bool,
+    ) -> Option<Self> {
+        let jobs: Vec<_> = match id_or_name.parse::<Hash>().ok().and_then(|id| catalog.jobs().get(&id)) {
+            Some(logged) => vec![logged],
+            None => {
+                let all = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| logged);
+                all.filter(|logged| logged.job.name == id_or_name).collect()
+            }
+        };
+        let retired = jobs.iter().filter(|it| is_retired(&it.job)).map(|it| it.job.id()).collect();
+        (!jobs.is_empty()).then_some(Self { catalog, jobs, retired, evenness: Evenness::of(catalog) })
+    }
+
+    /// The job that stands for the series: the one that runs now, or else the next to run, or else the newest.
+    pub fn current(&self) -> &'a LoggedJob {
+        let live = self
+            .jobs
+            .iter()
+            .filter(|it| it.job.slots.end > self.now() && !self.retired.contains(&it.job.id()));
+        live.min_by_key(|logged| logged.job.slots.start).or(self.jobs.last()).expect("a series has a job")
+    }
+
+    /// The releases that are `wanted`, by first slot and then by length.
+    pub fn releases(&self, wanted: impl Fn(&CheckedJob, Slots) -> bool) -> Vec<Listed> {
+        let mut all = Vec::new();
+        for (at, logged) in self.jobs.iter().enumerate() {
+            // A job that was retired early may have given its place to another. From then on, its releases are
+            // left out unless they hold something.
+            let successors = self.jobs[at + 1..].iter().map(|it| it.job.slots.start);
+            let replaced_at = successors.min().filter(|_| self.retired.contains(&logged.job.id()));
+            let end = replaced_at.map_or(logged.job.slots.end, |slot| slot.max(self.now().plus(1)));
+            let schedule = logged.job.schedule_during(Slots { end, ..logged.job.slots });
+            let listed =
+                schedule.iter().filter(|it| wanted(&logged.job, it.slots)).map(|it| self.list(logged, it));
+            all.extend(
+                listed.filter(|it| replaced_at.is_none_or(|at| it.slots.start < at) || self.has_uploads(it)),
+            );
+        }
+        all.sort_by_key(|release| release.slots);
+        all
+    }
+
+    /// The release of exactly these slots. If two jobs have one, it is the newer job's.
+    pub fn release(&self, slots: Slots) -> Option<Listed> {
+        self.jobs.iter().rev().find_map(|logged| Some(self.list(logged, &logged.job.scheduled(slots)?)))
+    }
+
+    fn list(&self, logged: &LoggedJob, release: &Scheduled<'_>) -> Listed {
+        Listed {
+            job: logged.job.clone(),
+            slots: release.slots,
+            share: release.share,
+            hours_missed: hours_missed(self.catalog, &logged.job.id(), release.slots),
+            hours_uneven: self.evenness.hours_uneven(&logged.job.id(), release.slots),
+            standing: self.catalog.standing(logged, release),
+        }
+    }
+
+    fn has_uploads(&self, release: &Listed) -> bool {
+        let begun = Slots { end: self.now().plus(1), ..release.slots }.within(release.slots);
+        release.hours_missed < begun.len()
+    }
+
+    fn now(&self) -> Slot {
+        Slot::at(self.catalog.position().time())
+    }
+}

@@ -1,0 +1,140 @@
+//! What anyone may read: the log as C2SP static files, single entries with their proofs, and public blobs.
+//! Everything but the checkpoint is immutable, so any HTTP cache can serve it.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Router,
+    extract::{Path, State},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use ledger_client::Visibility;
+use protocol::{Hash, encode, service::RELAY_CHECKPOINT_PATH};
+use serving::Kept;
+use tlog::TilePath;
+use tokio::{sync::Semaphore, time::timeout};
+use transport::{Problem, StatusCode};
+
+use crate::{
+    blobs::Blobs,
+    entrance::Entrance,
+    freshness::Freshness,
+    groups::Groups,
+    mirror::{Log, Mirror},
+};
+
+const FETCH_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+struct Shared {
+    mirror: Mirror,
+    blobs: Blobs,
+    groups: Arc<Groups>,
+    freshness: Freshness,
+    entrance: Entrance,
+    turns: Arc<Turns>,
+}
+
+/// For loading a blob from the disk or the ledger, with one turn of each kind. Anyone can ask for a blob, and each load can
+/// take a whole one of memory here, which no connection is charged for, and two at the ledger.
+struct Turns {
+    /// It is apart, so that requests for made-up hashes or for builds keep no phone from a model or a list.
+    for_phones: Semaphore,
+    others: Semaphore,
+}
+
+pub fn router(freshness: Freshness, blobs: Blobs, entrance: Entrance) -> Router {
+    let (mirror, groups) = (freshness.mirror.clone(), freshness.groups.clone());
+    Router::new()
+        .route("/log/checkpoint", get(checkpoint))
+        .route(RELAY_CHECKPOINT_PATH, get(checkpoint_for_relay))
+        .route("/log/{*tile}", get(tile))
+        .route("/v1/entry/{id}/{size}", get(entry))
+        .route("/v1/blobs/{hash}", get(blob))
+        .fallback(async || {
+            Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
+        })
+        .with_state(Shared {
+            mirror,
+            blobs,
+            groups,
+            freshness,
+            entrance,
+            turns: Turns { for_phones: Semaphore::new(1), others: Semaphore::new(1) }.into(),
+        })
+}
+
+async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
+    shared.look(|log| Ok(([(CACHE_CONTROL, "no-cache")], log.note.clone()).into_response()))
+}
+
+/// The status 203 tells the relay that this front can reach no group. A header would not do, since relays read none.
+async fn checkpoint_for_relay(shared: State<Shared>, headers: http::HeaderMap) -> Result<Response, Problem> {
+    // A relay takes any checkpoint as a sign that its hour is still the present one.
+    shared.freshness.check()?;
+    shared.entrance.hear_relay(&headers, &shared.groups);
+    let status =
+        if shared.groups.reaches_any() { StatusCode::OK } else { StatusCode::NON_AUTHORITATIVE_INFORMATION };
+    Ok((status, checkpoint(shared).await?).into_response())
+}
+
+async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<Response, Problem> {
+    let missing =
+        || Problem::not_found("no_such_tile", "the log has no such tile; read its checkpoint again");
+    let path: TilePath = path.parse().map_err(|_| missing())?;
+    let read = |log: &Log| match path {
+        TilePath::Hashes(id) => log.tree.tile(id).map(Bytes::from),
+        TilePath::Entries(id) => log.bundles.get(id, log.catalog.entries()),
+    };
+    shared.look(|log| read(log).ok_or_else(missing)).map(kept)
+}
+
+async fn entry(
+    State(shared): State<Shared>,
+    Path((id, size)): Path<(Hash, u64)>,
+) -> Result<Response, Problem> {
+    let proven = shared.look(|log| match log.prove(&id, size) {
+        Some(proven) => Ok(proven),
+        None if size > log.tree.size() => {
+            Err(Problem::unavailable("behind", "this front is behind you; try again"))
+        }
+        None => Err(Problem::not_found("no_such_entry", "the log did not hold that entry at that size")),
+    });
+    Ok(immutable(encode(&proven?)))
+}
+
+async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
+    if let Some(blob) = shared.blobs.kept_copy(Visibility::Public, &hash) {
+        return Ok(kept(blob));
+    }
+    let overloaded = |_| Problem::unavailable("overloaded", "too many blobs are being fetched; try again");
+    let turn =
+        if shared.blobs.is_for_phones(&hash) { &shared.turns.for_phones } else { &shared.turns.others };
+    let _fetching = timeout(FETCH_WAIT, turn.acquire()).await.map_err(overloaded)?;
+    // A crowd waits for the same new model, and the first of them has brought it by now.
+    let blob = shared.blobs.get(Visibility::Public, &hash).await;
+    let blob = blob.map_err(|why| Problem::unavailable("ledger_unavailable", why))?;
+    let blob = blob.ok_or_else(|| Problem::not_found("no_such_blob", "no public blob has that hash"))?;
+    Ok(kept(blob))
+}
+
+impl Shared {
+    fn look<T>(&self, look: impl FnOnce(&Log) -> Result<T, Problem>) -> Result<T, Problem> {
+        let starting =
+            || Problem::unavailable("starting", "this front has no witnessed checkpoint yet; try again");
+        self.mirror.look(look).ok_or_else(starting)?
+    }
+}
+
+/// A body that turns out to be the caller's own copy is charged to him all the same.
+fn kept(body: Bytes) -> Response {
+    (Extension(Kept), immutable(body)).into_response()
+}
+
+fn immutable(body: impl Into<Bytes>) -> Response {
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CACHE_CONTROL, "max-age=604800, immutable")];
+    (headers, body.into()).into_response()
+}

@@ -1,0 +1,84 @@
+//! Starting a front.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use ledger_client::{Ledger, Powers};
+use platform::Clock;
+use serving::{Callers, Certificates, Threads, Tls};
+use transport::{Client, Limits, Party, health_routes, listen, serve};
+
+use crate::{
+    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
+    freshness::Freshness, gateway::Gateway, groups::Groups, mirror::Mirror, oidc::Provider, phones::Phones,
+    public, spares::Spares, status,
+};
+
+/// Serves until SIGTERM or SIGINT, and then drains.
+pub async fn run(config: Config) -> anyhow::Result<()> {
+    let certificates = Certificates::watch(&config.certificates)?;
+    let tls = Tls::new(&certificates, Callers::Relays)?;
+    config.schema.parse::<query::Schema>().context("the schema in the front's configuration is unusable")?;
+    let given = config.given_powers();
+    let powers = Powers::new(config.powers, given.clone()).demanding(config.endorsers.quorum);
+    let gateway = Gateway::new(&config.gateway_seeds)?;
+    let threads = Arc::new(Threads::start()?);
+    let listener = threads.listen(&config.listen).await?;
+    let status_listener = listen(&config.listen_status).await?;
+    let spares = Spares::open(&config.folder, &config.trust.deployment)?;
+    tokio::spawn(spares.clone().keep_claiming());
+    let clock = Clock::new(config.clock_plan.as_deref())?;
+    let ledger = Ledger::new(config.ledger, &config.token);
+    let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
+
+    let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
+    let entrance = Entrance::new(config.behind_relay, config.relay_tokens);
+    let vouching = entrance.clone();
+    // Here and not on the serving threads, where each step of a batch would wait for a round.
+    let batcher =
+        move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders(&vouching));
+    let groups = Groups::follow(
+        config.groups,
+        client,
+        batcher,
+        ledger.clone(),
+        mirror.clone(),
+        spares.clone(),
+        powers,
+    )
+    .await;
+    let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
+    let provider = config.oidc.map(|oidc| Provider::follow(oidc, groups.clone())).transpose()?;
+    let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
+    tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
+    let others = public::router(freshness.clone(), blobs.clone(), entrance)
+        .merge(console::router_for(provider.clone()))
+        .merge(engineers::router(
+            mirror.clone(),
+            ledger,
+            blobs,
+            groups.clone(),
+            config.schema,
+            engineers::Access { tokens: config.grants, provider },
+            config.endorsers,
+        ));
+    let phones = Arc::new(Phones::new(freshness, gateway, others));
+    let vitals = phones.vitals.clone();
+
+    let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
+    let served = phones.clone();
+    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, move || {
+        spares
+            .problem()
+            .into_iter()
+            .chain(groups.problems(&given))
+            .chain(crate::gateway::problem(&served))
+            .collect()
+    });
+    tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
+    threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
+    tracing::info!(listen = config.listen, "started");
+    platform::shutdown_signal().await;
+    vitals.drain.run().await;
+    Ok(())
+}

@@ -1,0 +1,185 @@
+//! Whose a credential is: the one place where a messenger's account service is plugged in.
+
+use std::{sync::Mutex, time::Duration};
+
+use anyhow::{Context, Result};
+use aws_lc_rs::hmac;
+use http::{HeaderMap, HeaderValue, Request, StatusCode, header::AUTHORIZATION};
+use platform::Seed;
+use rustls::{
+    ClientConfig, RootCertStore,
+    crypto::aws_lc_rs::default_provider,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use serde::{Deserialize, Serialize};
+use transport::{BearerToken, Bytes, Client, Problem};
+
+const ACCOUNT_PATH: &str = "/v1/account";
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ANSWER_BYTES: usize = 4096;
+
+/// Who says whose a credential is.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum Accounts {
+    /// Whoever has this seed makes each account's [`credential`]. None expires or can be revoked.
+    Signed {
+        /// Of no use for anything else.
+        seed: Seed,
+    },
+    /// A service answers `GET /v1/account`, which carries the phone's `Authorization` header. 200 and a body that is
+    /// always the same for one account, and never for two, grants the token. 401 or 403 refuses it. After anything
+    /// else the phone is told to try later.
+    Service {
+        /// As `host:port`.
+        address: String,
+        /// The authority behind its HTTPS. Without one it is called in plain HTTP, which suits only this machine.
+        ca_pem: Option<String>,
+    },
+}
+
+impl Accounts {
+    /// What the ledger knows them by, under that `accounts_revision`.
+    pub fn hash(&self, revision: u32) -> protocol::Hash {
+        protocol::Hash::of(&protocol::encode(&("tally issuer accounts", self, revision)))
+    }
+}
+
+/// [`Accounts`], ready to be asked.
+pub(crate) enum Doorman {
+    Signed(Seed),
+    Service {
+        client: Client,
+        address: String,
+        /// Why the last question to it got no verdict, if it got none.
+        failure: Mutex<Option<String>>,
+    },
+}
+
+/// The credential that [`Accounts::Signed`] takes for `account`: both it and its HMAC-SHA256 in hex, with a dot between.
+pub fn credential(seed: &Seed, account: &[u8]) -> BearerToken {
+    let signature = hmac::sign(&signing_key(seed), account);
+    format!("{}.{}", hex::encode(account), hex::encode(signature)).parse().expect("hex is printable")
+}
+
+impl Doorman {
+    pub fn new(accounts: Accounts) -> Result<Self> {
+        match accounts {
+            Accounts::Signed { seed } => Ok(Self::Signed(seed)),
+            Accounts::Service { address, ca_pem } => {
+                let client = ca_pem.map_or(Ok(Client::plain()), |pem| https(&pem));
+                let client = client.context("the account service's ca_pem is not a certificate")?;
+                Ok(Self::Service {
+                    client: client.with_response_limit(MAX_ANSWER_BYTES),
+                    address,
+                    failure: Mutex::default(),
+                })
+            }
+        }
+    }
+
+    /// The account whose credential is in `headers`.
+    pub async fn account(&self, headers: &HeaderMap) -> Result<Bytes, Problem> {
+        let shown = headers.get(AUTHORIZATION).ok_or_else(unknown)?;
+        match self {
+            Self::Signed(seed) => signed_account(seed, shown).ok_or_else(unknown),
+            Self::Service { client, address, failure } => {
+                let verdict = ask(client, address, shown).await;
+                *failure.lock().expect("no holder panics") = verdict.as_ref().err().cloned();
+                verdict.map_err(|_| silent())?.ok_or_else(unknown)
+            }
+        }
+    }
+
+    /// For `tally status`.
+    pub fn problem(&self) -> Option<String> {
+        let Self::Service { failure, .. } = self else { return None };
+        let failure = failure.lock().expect("no holder panics").clone()?;
+        Some(format!("the account service gives no verdict: {failure}"))
+    }
+}
+
+fn signed_account(seed: &Seed, shown: &HeaderValue) -> Option<Bytes> {
+    let (account, signature) = shown.to_str().ok()?.strip_prefix("Bearer ")?.split_once('.')?;
+    let account = hex::decode(account).ok()?;
+    hmac::verify(&signing_key(seed), &account, &hex::decode(signature).ok()?).ok().map(|()| account.into())
+}
+
+/// The account, or `None` if the credential is refused. What the service says in refusing may name the account, so none
+/// of it is passed on.
+async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Option<Bytes>, String> {
+    let request = Request::get(ACCOUNT_PATH).header(AUTHORIZATION, shown).body(Bytes::new());
+    let Ok(request) = request else { return Ok(None) };
+    let answer = client.send(address, request, SERVICE_TIMEOUT).await.map_err(|error| error.to_string())?;
+    match answer.status {
+        StatusCode::OK if !answer.body.is_empty() => Ok(Some(answer.body)),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(None),
+        status => Err(format!("{address} answers {status}, and names no account")),
+    }
+}
+
+fn https(ca_pem: &str) -> Result<Client> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(ca_pem.as_bytes())?)?;
+    let tls = ClientConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()?;
+    Ok(Client::tls(tls.with_root_certificates(roots).with_no_client_auth().into()))
+}
+
+fn signing_key(seed: &Seed) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, seed.bytes())
+}
+
+fn silent() -> Problem {
+    Problem::unavailable("accounts_unavailable", "the account service gave no answer; try later")
+}
+
+fn unknown() -> Problem {
+    let detail = "this needs an account's credential, in the header `Authorization`";
+    Problem::new(StatusCode::UNAUTHORIZED, "bad_credential", detail)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, routing::get};
+
+    use super::*;
+
+    async fn account(doorman: &Doorman, credential: &str) -> Result<Bytes, u16> {
+        let headers =
+            HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {credential}").parse().unwrap())]);
+        doorman.account(&headers).await.map_err(|problem| problem.status.as_u16())
+    }
+
+    #[tokio::test]
+    async fn a_signed_credential_names_one_account_however_it_is_spelt() {
+        let seed = Seed::generate();
+        let (doorman, good) = (Doorman::Signed(seed.clone()), credential(&seed, b"zoe"));
+        for spelling in [good.reveal(), &good.reveal().to_uppercase()] {
+            assert_eq!(account(&doorman, spelling).await, Ok("zoe".into()));
+        }
+        let foreign = credential(&Seed::generate(), b"zoe");
+        for bad in [foreign.reveal(), &format!("00{}", good.reveal()), "7a6f65.", ".", ""] {
+            assert_eq!(account(&doorman, bad).await, Err(401));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_service_grants_refuses_or_defers() {
+        let answer = async |headers: HeaderMap| match headers[AUTHORIZATION].as_bytes() {
+            b"Bearer good" => (StatusCode::OK, "zoe"),
+            b"Bearer blank" => (StatusCode::OK, ""),
+            b"Bearer banned" => (StatusCode::FORBIDDEN, "zoe is banned"),
+            _ => (StatusCode::INTERNAL_SERVER_ERROR, "oops"),
+        };
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(transport::serve(listener, Router::new().route(ACCOUNT_PATH, get(answer))));
+        let doorman = Doorman::new(Accounts::Service { address, ca_pem: None }).unwrap();
+        let cases =
+            [("good", Ok("zoe".into())), ("banned", Err(401)), ("blank", Err(503)), ("other", Err(503))];
+        for (credential, expected) in cases {
+            assert_eq!(account(&doorman, credential).await, expected);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! An issuer's configuration.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use platform::Seed;
+use protocol::{Hash, Trust};
+use serde::{Deserialize, Serialize};
+use serving::Certificate;
+use transport::{BearerToken, Callers, RoleToken};
+
+use crate::Accounts;
+
+/// Everything that an issuer needs to know.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where it serves HTTPS.
+    pub listen: String,
+    /// Where it tells the operator its status, over plain HTTP.
+    pub listen_status: String,
+    /// Where it records which accounts have had their tokens.
+    pub folder: PathBuf,
+    /// The ledger's replicas.
+    pub ledger: Vec<String>,
+    /// The witnesses, by name. They keep copies of the register, as the ledger's replicas do.
+    pub witnesses: BTreeMap<String, WitnessLink>,
+    /// The issuer's own token, for calling the ledger.
+    pub token: RoleToken,
+    /// Who may call `listen_status`.
+    pub callers: Callers,
+    /// Each run's key follows from one of these. New runs take the first; the others are for keys already published.
+    pub seeds: Vec<Seed>,
+    /// The [hash](Accounts::hash) of the `accounts` that the deployment was made with. Leave it as it is.
+    pub first_accounts: Hash,
+    /// To go back on purpose to `accounts` that were replaced, give this a number that it has not had with them.
+    #[serde(default)]
+    pub accounts_revision: u32,
+    /// Who says whose a credential is.
+    pub accounts: Accounts,
+    /// What the ledger is checked against.
+    pub trust: Trust,
+    /// Its PEM files, in order of preference. They are read again when they change.
+    pub certificates: Vec<Certificate>,
+}
+
+/// How the issuer calls one witness.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessLink {
+    /// `host:port`, or `host:port/prefix`.
+    pub address: String,
+    /// No other witness accepts it, so one cannot pass for two.
+    pub token: BearerToken,
+}

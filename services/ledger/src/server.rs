@@ -1,0 +1,460 @@
+//! The HTTP interface, as `ledger-client` documents it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{self, Path, Request},
+    http::header::CONTENT_TYPE,
+    middleware::map_request_with_state,
+    response::IntoResponse,
+    routing::{get, post, put},
+};
+use bytes::Bytes;
+use ledger_client::{
+    APPEND_WAIT, BLOB_SIZE_HEADER, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Powers, Visibility,
+};
+use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
+use replica::Unavailable;
+use tlog::Hash;
+use tokio::{task::spawn_blocking, time::timeout};
+use transport::{Callers, Party, Problem, StatusCode, read_body};
+
+use crate::{
+    Status,
+    backlog::backlog,
+    blobs,
+    node::Node,
+    permissions::{may_amend, may_append, may_store},
+    powers::{self, powers_key},
+    quotas::Account,
+    state::{Command, Gate, State},
+};
+
+/// The longest list of entries in one request.
+const MAX_APPEND_BYTES: usize = 4 << 20;
+const MAX_AMENDMENT_BYTES: usize = 1 << 20;
+/// Each that is replaced is logged, so this bounds what a broken issuer can add to the log.
+const MAX_ISSUER_SETTINGS: usize = 1024;
+const APPEND_BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
+/// An answer to a follower ends with the entry that takes it past this.
+const PAGE_BYTES: usize = 1 << 20;
+
+type Shared = extract::State<Arc<Node>>;
+type Caller = Extension<Party>;
+/// A shelf and a hash.
+type BlobPath = Path<(String, String)>;
+
+pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
+    use Party::{Aggregator, Front, Issuer};
+    // What is written through these is checked again, by `permissions`.
+    let for_followers = Router::new()
+        .route("/v1/follow/{size}/{time}", get(follow))
+        .route("/v1/entries", post(append))
+        .route("/v1/blobs/{shelf}", put(put_blob))
+        .route("/v1/unstored", get(unstored_releases))
+        .route("/v1/endorsers", get(endorsers))
+        .route("/v1/chips/{id}", get(chip_standing))
+        .route("/v1/directory", get(directory).post(amend));
+    let for_groups = Router::new().route("/v1/entries/{group}/{read}", post(append_fenced));
+    let for_fronts = Router::new()
+        .route("/v1/latest", get(latest))
+        .route("/v1/jobs/{count}", post(append_job))
+        .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
+        .route("/v1/directory/copies", post(take_back))
+        .route("/v1/powers", post(record_powers))
+        .route(STATUS_PATH, get(status));
+    let for_the_operator = Router::new()
+        .route("/v1/machines/{name}/lost", post(declare_lost))
+        .route("/v1/withdrawals/{count}", post(amend_checked))
+        .route("/v1/time/{time}", post(confirm_time))
+        .route("/v1/backlog", get(missing_releases));
+    callers
+        .guard(&[Front, Aggregator, Issuer], for_followers)
+        .merge(callers.guard(&[Aggregator], for_groups))
+        .merge(callers.guard(&[Front], for_fronts))
+        .merge(callers.guard(&[], for_the_operator))
+        .route_layer(map_request_with_state(node.clone(), count))
+        .with_state(node)
+}
+
+async fn count(node: Shared, request: Request) -> Request {
+    node.requests.fetch_add(1, Relaxed);
+    request
+}
+
+async fn follow(node: Shared, Path((size, time)): Path<(u64, u64)>) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    let news = node.wait_for(|state| {
+        let published = state.published.as_ref()?;
+        (published.size > size || (published.size == size && published.time > time)).then_some(())
+    });
+    if timeout(FOLLOW_WAIT, news).await.is_err() {
+        // Silence is an answer only if it is not because this replica was cut off meanwhile.
+        require_in_touch(&node)?;
+    }
+    Ok(encode(&node.replica.read(|state| page(state, size)).map_err(unavailable)??))
+}
+
+/// The witnessed entries from number `from` on, or the first of them.
+fn page(state: &State, from: u64) -> Result<LogUpdate, Problem> {
+    let Some(published) = state.published.as_ref().filter(|published| published.size >= from) else {
+        let detail = format!("this replica has no witnessed checkpoint of {from} entries or more yet");
+        return Err(Problem::unavailable("behind", state.gate.refusal().unwrap_or(&detail)));
+    };
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for entry in &state.catalog.entries()[from as usize..published.size as usize] {
+        if bytes > PAGE_BYTES {
+            break;
+        }
+        bytes += entry.len();
+        entries.push(entry.clone());
+    }
+    Ok(LogUpdate { checkpoint: published.note.clone(), size: published.size, entries })
+}
+
+/// The entries in `body`, if `caller` may append them all.
+async fn entries_of(caller: Party, body: Body) -> Result<Vec<Bytes>, Problem> {
+    let body = read_body(body, MAX_APPEND_BYTES, APPEND_BODY_TIMEOUT).await?;
+    let entries: Vec<Bytes> = decode(&body)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded list of entries"))?;
+    if let Some(entry) = entries.iter().find(|entry| !(1..=MAX_ENTRY_BYTES).contains(&entry.len())) {
+        let detail = format!("an entry must have 1 to {MAX_ENTRY_BYTES} bytes, and one has {}", entry.len());
+        return Err(Problem::bad_request("entry_size", detail));
+    }
+    if !entries.iter().all(|entry| may_append(caller, entry)) {
+        return Err(caller.may_not("append that kind of entry"));
+    }
+    Ok(entries)
+}
+
+async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
+    let entries = entries_of(caller, body).await?;
+    let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+    let endorsers = node.replica.read(|state| node.endorsers(state)).map_err(unavailable)?;
+    let charged = |entry: Bytes| (Account::of(&entry, &endorsers), entry);
+    let command = match caller {
+        Party::Front => Command::AppendWithin(entries.into_iter().map(charged).collect()),
+        _ => Command::Append(entries),
+    };
+    commit(&node, ids, command).await
+}
+
+async fn append_fenced(
+    node: Shared,
+    Extension(caller): Caller,
+    Path((group, read)): Path<(u32, u64)>,
+    body: Body,
+) -> Result<(), Problem> {
+    let entries = entries_of(caller, body).await?;
+    let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+    commit(&node, ids, Command::AppendFenced { group: GroupId(group), read, entries }).await
+}
+
+async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(), Problem> {
+    let entry = read_body(body, MAX_ENTRY_BYTES, APPEND_BODY_TIMEOUT).await?;
+    if !matches!(decode(&entry), Ok(protocol::Entry::Job(_))) {
+        return Err(Problem::bad_request("malformed", "the body must be a job's entry"));
+    }
+    commit(&node, vec![Hash::leaf(&entry)], Command::AppendJob { jobs, entry }).await
+}
+
+/// Proposes `command`, and waits until the entries `ids` are witnessed.
+async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Problem> {
+    require_in_touch(node)?;
+    // The state machine checks again. If it refuses, the caller hears why at its next try.
+    node.replica.read(|state| state.admit(&command)).map_err(unavailable)??;
+    let all_witnessed = |state: &State| ids.iter().all(|id| state.is_witnessed(id));
+    let commit_and_wait = async {
+        let settled = |state: &State| (state.gate != Gate::Unchecked).then(|| all_witnessed(state));
+        if node.wait_for(settled).await? {
+            return Ok(true);
+        }
+        // Commit point. Whatever happens next, some leader will have the entries witnessed.
+        let taken = node.replica.propose(command).await?;
+        if taken {
+            node.wait_for(|state| all_witnessed(state).then_some(())).await?;
+        }
+        Ok(taken)
+    };
+    if timeout(APPEND_WAIT, commit_and_wait).await.unwrap_or(Ok(false)).map_err(unavailable)? {
+        return Ok(());
+    }
+    Err(match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
+        Some(reason) => Problem::unavailable("not_appending", reason),
+        None => Problem::unavailable(
+            "not_witnessed",
+            "the entries are not witnessed yet; send them again, and if this lasts look at the witnesses",
+        ),
+    })
+}
+
+async fn put_blob(
+    node: Shared,
+    Extension(caller): Caller,
+    Path(shelf): Path<String>,
+    body: Body,
+) -> Result<(), Problem> {
+    let shelf = shelf_named(&shelf)?;
+    if !may_store(caller, shelf) {
+        return Err(caller.may_not(&format!("store {} blobs", shelf.name())));
+    }
+    require_in_touch(&node)?;
+    let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
+    let reserve = Command::Reserve(blob.len());
+    let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
+    if node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable)? {
+        return Ok(());
+    }
+    // A front may give back any number of releases that the log names.
+    let is_release = |state: &State| {
+        let mut releases = state.catalog.jobs().values().flat_map(|job| job.releases.values());
+        shelf == Visibility::Private && releases.any(|release| release.numbers == name)
+    };
+    if caller == Party::Front && !node.replica.read(is_release).map_err(unavailable)? {
+        node.replica.read(|state| state.admit(&reserve)).map_err(unavailable)??;
+        if !node.replica.propose(reserve).await.map_err(unavailable)? {
+            return Err(Problem::unavailable(
+                "quota_used",
+                "other files have just taken the rest of today's quota",
+            ));
+        }
+    }
+    // One at a time, so that another command never waits behind more than one piece.
+    for command in commands {
+        let needed = node.replica.read(|state| state.blobs.needs(&command)).map_err(unavailable)?;
+        if needed && !node.replica.propose(Command::Store(command)).await.map_err(unavailable)? {
+            return Err(Problem::unavailable("piece_lost", "part of the blob was lost; send it again"));
+        }
+    }
+    Ok(())
+}
+
+async fn get_blob(node: Shared, path: BlobPath) -> Result<Vec<u8>, Problem> {
+    let (shelf, name) = stored_blob(&node, path).await?;
+    let pieces = blobs::read(&node.replica, shelf, name).await.map_err(unavailable)?;
+    let pieces = pieces.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
+    in_background(move || pieces.concat()).await
+}
+
+/// Reads nothing from the disk.
+async fn head_blob(node: Shared, path: BlobPath) -> Result<impl IntoResponse, Problem> {
+    let (shelf, name) = stored_blob(&node, path).await?;
+    let bytes = node.replica.read(|state| state.blobs.most_bytes(shelf, name)).map_err(unavailable)?;
+    Ok([(BLOB_SIZE_HEADER, bytes.to_string())])
+}
+
+async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Visibility, Hash), Problem> {
+    let shelf = shelf_named(&shelf)?;
+    let name: Hash =
+        name.parse().map_err(|_| Problem::bad_request("bad_hash", "a blob's name is 64 hex digits"))?;
+    require_in_touch(node)?;
+    let is_here = || node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable);
+    if !is_here()? {
+        // Another replica may have acknowledged it a moment ago.
+        node.replica.barrier().await.map_err(unavailable)?;
+    }
+    let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
+    is_here()?.then_some((shelf, name)).ok_or_else(missing)
+}
+
+async fn chip_standing(node: Shared, Path(id): Path<String>) -> Result<Vec<u8>, Problem> {
+    let id = id.parse().map_err(|_| Problem::bad_request("bad_hash", "a chip's id is 64 hex digits"))?;
+    require_in_touch(&node)?;
+    let look = |state: &State| {
+        Some(crate::chips::standing(&state.catalog, &node.endorsers(state), id, state.slot()?.day()))
+    };
+    let standing = node.replica.read(look).map_err(unavailable)?;
+    Ok(encode(&standing.ok_or_else(|| unavailable(Unavailable::CatchingUp))?))
+}
+
+async fn endorsers(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_withdrawals(&node)?;
+    node.replica.read(|state| encode(&node.endorsers(state))).map_err(unavailable)
+}
+
+async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_withdrawals(&node)?;
+    directory_copy(&node)
+}
+
+/// Until the log is known to be whole, it may lack withdrawals, and a front would accept a revoked token.
+fn require_withdrawals(node: &Node) -> Result<(), Problem> {
+    require_in_touch(node)?;
+    match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
+        Some(reason) => Err(Problem::unavailable("unchecked", reason)),
+        None => Ok(()),
+    }
+}
+
+async fn record_powers(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
+    let powers: Powers = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be a node's encoded powers"))?;
+    // Hashes are compared, so the time taken says nothing of use about the key.
+    if Hash::of(&powers.config.key.0) != Hash::of(&powers_key(&node.peer_seed, &powers.config.node).0) {
+        return Err(caller.may_not("speak for that node without its `key`"));
+    }
+    require_withdrawals(&node)?;
+    powers::record(&node, &powers).await?;
+    directory_copy(&node)
+}
+
+/// Whatever any replica had acknowledged before this call is within what it answers.
+async fn latest(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    node.replica.barrier().await.map_err(unavailable)?;
+    require_withdrawals(&node)?;
+    let look = |state: &State| state.published.as_ref().map(|it| (it.size, it.time, state.directory.clone()));
+    let (size, time, directory) = node
+        .replica
+        .read(look)
+        .map_err(unavailable)?
+        .ok_or_else(|| Problem::unavailable("behind", "this replica has no witnessed checkpoint yet"))?;
+    Ok(encode(&(size, time, node.copy_key.copy(directory))))
+}
+
+fn directory_copy(node: &Node) -> Result<Vec<u8>, Problem> {
+    let directory = node.replica.read(|state| state.directory.clone()).map_err(unavailable)?;
+    Ok(encode(&node.copy_key.copy(directory)))
+}
+
+async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
+    let changes = read_changes(body).await?;
+    require_in_touch(&node)?;
+    let is_allowed =
+        || node.replica.read(|state| may_amend(caller, &changes, &state.catalog)).map_err(unavailable);
+    if !is_allowed()? {
+        // The job that is to be retired may have been logged through another replica a moment ago.
+        node.replica.barrier().await.map_err(unavailable)?;
+    }
+    if !is_allowed()? {
+        return Err(caller.may_not("make that change to the directory"));
+    }
+    let has_room = |state: &State| {
+        let count = |held: &BTreeMap<Hash, u64>, new: &BTreeMap<Hash, u64>| {
+            held.len() + new.keys().filter(|it| !held.contains_key(it)).count()
+        };
+        count(&state.directory.issuer_seeds, &changes.issuer_seeds)
+            + count(&state.directory.issuer_accounts, &changes.issuer_accounts)
+            <= MAX_ISSUER_SETTINGS
+    };
+    let is_reporting = !(changes.issuer_seeds.is_empty() && changes.issuer_accounts.is_empty());
+    if is_reporting && !node.replica.read(has_room).map_err(unavailable)? {
+        return Err(caller.may_not("report that many seeds and `accounts`"));
+    }
+    // First, so that a withdrawal takes effect even while the witnesses are down.
+    merge(&node, changes.clone()).await?;
+    log_withdrawals(&node, &changes).await?;
+    if caller == Party::Issuer {
+        let replaced = node.replica.read(|state| state.directory.unlogged_replacements());
+        powers::append_withdrawals(&node, &replaced.map_err(unavailable)?).await?;
+    }
+    directory_copy(&node)
+}
+
+/// A compare-and-set, so that of two drains that each rely on the other's group, only the first is made.
+async fn amend_checked(node: Shared, Path(withdrawals): Path<u64>, body: Body) -> Result<Vec<u8>, Problem> {
+    let changes = read_changes(body).await?;
+    require_in_touch(&node)?;
+    let command = Command::AmendChecked { withdrawals, changes: changes.clone() };
+    let is_made = node.replica.propose(command).await.map_err(unavailable)?;
+    if is_made {
+        log_withdrawals(&node, &changes).await?;
+    }
+    Ok(encode(&is_made))
+}
+
+async fn read_changes(body: Body) -> Result<Directory, Problem> {
+    decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))
+}
+
+async fn log_withdrawals(node: &Node, changes: &Directory) -> Result<(), Problem> {
+    let entries: Vec<Bytes> =
+        changes.withdrawals().map(|it| encode(&protocol::Entry::Withdrawal(it)).into()).collect();
+    if entries.is_empty() {
+        return Ok(());
+    }
+    commit(node, entries.iter().map(|entry| Hash::leaf(entry)).collect(), Command::Append(entries)).await
+}
+
+async fn take_back(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
+    let copy = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?).map_err(|_| {
+        Problem::bad_request("malformed", "the body must be an encoded copy of the directory")
+    })?;
+    let forged = || caller.may_not("give back a directory that did not come from this ledger");
+    let directory = node.copy_key.check(copy).ok_or_else(forged)?;
+    require_in_touch(&node)?;
+    merge(&node, directory).await
+}
+
+async fn merge(node: &Node, changes: Directory) -> Result<(), Problem> {
+    node.replica.propose(Command::Amend(changes)).await.map_err(unavailable)?;
+    // So that the caller finds its change here.
+    node.replica.barrier().await.map_err(unavailable)
+}
+
+async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), Problem> {
+    node.replica.declare_lost(&machine).await.map_err(|error| match error {
+        Unavailable::NotLost(reason) => Problem::new(StatusCode::CONFLICT, "not_lost", reason),
+        other => unavailable(other),
+    })
+}
+
+async fn confirm_time(node: Shared, Path(time): Path<u64>) -> Result<(), Problem> {
+    require_in_touch(&node)?;
+    node.replica.propose(Command::ConfirmTime(time)).await.map(drop).map_err(unavailable)
+}
+
+async fn status(node: Shared) -> impl IntoResponse {
+    json(Status::of(&node))
+}
+
+async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    let unstored = move || node.replica.read(|state| encode(&crate::backlog::unstored(state)));
+    in_background(unstored).await?.map_err(unavailable)
+}
+
+async fn missing_releases(node: Shared) -> Result<impl IntoResponse, Problem> {
+    require_in_touch(&node)?;
+    in_background(move || backlog(&node)).await?.map(json).map_err(unavailable)
+}
+
+fn json(value: impl serde::Serialize) -> impl IntoResponse {
+    let json = serde_json::to_vec(&value).expect("strings and numbers always encode");
+    ([(CONTENT_TYPE, "application/json")], json)
+}
+
+/// A replica that is cut off, or that gets no entries, would go on serving an old checkpoint, and its callers would never move on.
+fn require_in_touch(node: &Node) -> Result<(), Problem> {
+    let status = node.replica.status();
+    if status.in_touch {
+        return Ok(());
+    }
+    let reason = status.waiting_for.map_or("try another".to_owned(), |what| format!("it waits for {what}"));
+    Err(Problem::unavailable(
+        "out_of_touch",
+        format!("this replica is out of touch with its group: {reason}"),
+    ))
+}
+
+fn shelf_named(name: &str) -> Result<Visibility, Problem> {
+    let shelf = [Visibility::Public, Visibility::Private].into_iter().find(|shelf| shelf.name() == name);
+    shelf.ok_or_else(|| Problem::bad_request("no_shelf", "the shelves are `public` and `private`"))
+}
+
+/// Keeps work on a whole blob off the threads that run Raft.
+async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+    spawn_blocking(work).await.map_err(|_| Problem::unavailable("stopping", "this replica is stopping"))
+}
+
+pub(crate) fn unavailable(error: Unavailable) -> Problem {
+    Problem::unavailable("unavailable", error)
+}

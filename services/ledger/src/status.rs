@@ -1,0 +1,230 @@
+//! What a replica tells its operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger_client::{Power, Visibility};
+use platform::ClockReading;
+use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
+use replica::Role;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Group,
+    node::Node,
+    retired_on_offer, settled_lineup, slots_ahead,
+    state::{Gate, State},
+};
+
+const ALL_DRAINED: &str =
+    "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
+
+/// The answer to `GET /status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its part in Raft.
+    pub replica: replica::Status,
+    /// How many entries the newest witnessed checkpoint covers.
+    pub log_size: Option<u64>,
+    /// That checkpoint's time, in Unix seconds.
+    pub witnessed_time: Option<u64>,
+    /// Its clock, now.
+    pub clock: ClockReading,
+    /// The groups that phones are offered now.
+    pub weights: BTreeMap<GroupId, Weight>,
+    /// The groups that its configuration names. Later ones are in the directory.
+    pub first_groups: Vec<GroupId>,
+    /// Whose endorsements it demands before it offers a key.
+    pub endorsers: Endorsers,
+    /// The first thing that stands between phones and a witnessed offer that names every group, in
+    /// words. Only the leader knows of trouble with the witnesses.
+    pub waiting_for: Option<String>,
+    /// Whether nothing is waited for but the first day of a group that is ready.
+    pub is_offer_whole: bool,
+    /// What will stop the deployment unless its operator acts, in words.
+    pub problems: Vec<String>,
+    /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
+    #[serde(default)]
+    pub missing_builds: BTreeSet<Hash>,
+    /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
+    pub stalled: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn of(node: &Node) -> Self {
+        let replica = node.replica.status();
+        let stalled = node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader);
+        let refusal = node.replica.read(|state| state.gate.refusal().map(str::to_owned)).ok().flatten();
+        let is_unchecked = node.replica.read(|state| state.gate == Gate::Unchecked) == Ok(true);
+        let stalled = match (refusal, stalled) {
+            // Only the stall says which witnesses keep the gate from opening, and why.
+            (Some(refusal), Some(stall)) if is_unchecked => Some(format!("{refusal}; {stall}")),
+            (refusal, stall) => refusal.or(stall),
+        };
+        let look = |state: &State| {
+            let published = state.published.as_ref().map(|published| (published.size, published.time));
+            let lacks = || lacking(state, &node.groups(state), |_| true, &node.endorsers(state));
+            (published, stalled.clone().or_else(lacks))
+        };
+        let (published, waiting_for) =
+            node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
+        let (log_size, witnessed_time) = published.unzip();
+        let waiting_for =
+            replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
+        let is_whole = |state: &State| {
+            let is_due = |group: &GroupId| !only_waits(state, *group, &node.endorsers(state));
+            lacking(state, &node.groups(state), is_due, &node.endorsers(state)).is_none()
+        };
+        let is_offer_whole =
+            stalled.is_none() && replica.waiting_for.is_none() && node.replica.read(is_whole) == Ok(true);
+        let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
+        let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
+        let retired = node.replica.read(retired_warning).ok().flatten();
+        let is_all_drained = node.replica.read(|state| node.groups(state).is_empty()).unwrap_or(false);
+        let drained = is_all_drained.then(|| ALL_DRAINED.to_owned());
+        let expiring = first_to_expire(node).and_then(expiry_warning);
+        let paused = node.replica.read(pause_warning).ok().flatten();
+        let ignored = |state: &State| {
+            let configured = Power::of_endorsers(&node.configured_endorsers);
+            let ignored = configured.filter_map(|power| node.powers.problem(&power, &state.directory));
+            let unrecorded = crate::powers::bound_problem(&node.powers, &state.directory);
+            Vec::from_iter(ignored.chain(node.powers.quorum_problem(&state.directory)).chain(unrecorded))
+        };
+        let ignored = node.replica.read(ignored).unwrap_or_default();
+        let problems =
+            retired.into_iter().chain(paused).chain(drained).chain(expiring).chain(ignored).collect();
+        let endorsers = node.replica.read(|state| node.endorsers(state));
+        let endorsers = endorsers.unwrap_or_else(|_| node.configured_endorsers.clone());
+        let stalled = stalled.filter(|_| replica.role == Role::Leader);
+        Self {
+            clock: node.clock.read(),
+            waiting_for,
+            is_offer_whole,
+            problems,
+            missing_builds: node.replica.read(missing_builds).unwrap_or_default(),
+            stalled,
+            replica,
+            log_size,
+            witnessed_time,
+            weights,
+            first_groups: node.first_groups.iter().map(|group| group.id).collect(),
+            endorsers,
+        }
+    }
+}
+
+/// Of all that the newest offer relies on, what will first lack endorsements, and in how many days.
+pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
+    let look = |state: &State| {
+        endorsing::first_to_expire(&state.catalog, &node.endorsers(state), state.slot()?.day())
+    };
+    node.replica.read(look).ok()?
+}
+
+fn missing_builds(state: &State) -> BTreeSet<Hash> {
+    let logged = state.catalog.builds().values().map(|build| build.measurement);
+    logged.filter(|build| !state.blobs.has(Visibility::Public, *build)).collect()
+}
+
+fn retired_warning(state: &State) -> Option<String> {
+    let build = retired_on_offer(&state.catalog, &state.directory, slots_ahead(state.slot()?))?.short();
+    Some(format!(
+        "build {build} is retired, but phones are still offered it, because no other group has given a usable key: \
+         see `tally group list`"
+    ))
+}
+
+fn pause_warning(state: &State) -> Option<String> {
+    state.catalog.current_offer(state.slot()?)?.keys().is_empty().then(|| {
+        "every group of today's lineup has left it, so phones keep their warnings until another group serves: \
+         see `tally group list`"
+            .to_owned()
+    })
+}
+
+fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
+    let when = match days {
+        0 => "have run out, so phones send nothing".to_owned(),
+        1 => "run out tonight".to_owned(),
+        _ => format!("run out in {days} days"),
+    };
+    let advice = "ask the endorsers to run `tally endorse renew`";
+    (days < endorsing::WARN_BELOW_DAYS).then(|| format!("the endorsements of {subject} {when}: {advice}"))
+}
+
+/// Of the undrained `groups`, the offer need name only those that are due.
+fn lacking(
+    state: &State,
+    groups: &[Group],
+    is_due: impl Fn(&GroupId) -> bool,
+    endorsers: &Endorsers,
+) -> Option<String> {
+    let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
+    if state.catalog.builds().is_empty() {
+        return Some("no build is logged: run `tally build publish`".to_owned());
+    }
+    if let Some(warning) = retired_warning(state).or_else(|| pause_warning(state)) {
+        return Some(warning);
+    }
+    if groups.is_empty() {
+        return Some(ALL_DRAINED.to_owned());
+    }
+    let offer = state.catalog.current_offer(now);
+    let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));
+    let has_key = |group| state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
+    let missing = groups.iter().map(|group| group.id).filter(|&group| !offered(group)).filter(is_due);
+    // One that has given no key comes first, since it may be what holds the others up.
+    if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
+        return Some(
+            unendorsed(state, group, now, endorsers).unwrap_or_else(|| why_not_offered(state, group, now)),
+        );
+    }
+    (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
+}
+
+/// Whether phones would accept today's key of `group`, and today's groups were settled without it.
+fn only_waits(state: &State, group: GroupId, endorsers: &Endorsers) -> bool {
+    let (catalog, Some(now)) = (&state.catalog, state.slot()) else { return false };
+    let is_endorsed = |it| endorsers.require(it, now.day(), catalog.endorsements().values()).is_ok();
+    let is_logged = |reader: &Hash| catalog.builds().values().any(|build| build.measurement == *reader);
+    let mut keys = catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
+    settled_lineup(catalog, &state.directory, now.day())
+        .is_some_and(|all| all.iter().all(|(id, _)| *id != group))
+        && catalog.current_offer(now).is_some_and(|offer| state.is_witnessed(&offer.id()))
+        && keys.any(|key| key.readers.iter().all(is_logged) && key.subjects().all(is_endorsed))
+}
+
+/// Which endorsement `group` lacks today, if all its builds are logged and that is what keeps it out of the offer.
+fn unendorsed(state: &State, group: GroupId, now: Slot, endorsers: &Endorsers) -> Option<String> {
+    let catalog = &state.catalog;
+    let is_logged = |reader: &Hash| catalog.builds().values().any(|build| build.measurement == *reader);
+    // Chips that are not endorsed for today cannot share a key for it, so the group may have only earlier ones.
+    let own = || catalog.keys().filter(|key| key.group == group && key.slots.start <= now);
+    let newest = own().map(|key| key.slots.start.day()).max()?;
+    let keys = own().filter(|key| key.slots.start.day() == newest);
+    let mut subjects = keys.filter(|key| key.readers.iter().all(is_logged)).flat_map(|key| key.subjects());
+    let lack =
+        subjects.find_map(|it| endorsers.require(it, now.day(), catalog.endorsements().values()).err())?;
+    Some(format!("group {group} is not offered, because {lack}: ask the endorsers to run `tally endorse`"))
+}
+
+fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
+    let keys = state.catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
+    let is_logged = |reader| state.catalog.builds().values().any(|build| build.measurement == reader);
+    let has_key = state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
+    let settled = settled_lineup(&state.catalog, &state.directory, now.day());
+    let is_left_out = settled.is_some_and(|lineup| lineup.iter().all(|(id, _)| *id != group));
+    match keys.flat_map(|key| &key.readers).find(|&&reader| !is_logged(reader)) {
+        Some(build) => {
+            format!(
+                "group {group} needs build {}, which is not logged: run `tally build publish`",
+                build.short()
+            )
+        }
+        None if has_key && is_left_out => {
+            format!(
+                "group {group} is ready, and waits for a day that is not on offer yet: see `tally group list`"
+            )
+        }
+        None => format!("group {group} has given no usable key for today: see that its aggregators are up"),
+    }
+}

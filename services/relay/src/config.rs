@@ -1,0 +1,45 @@
+//! A relay's configuration.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::Result;
+use protocol::Trust;
+use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
+use serde::{Deserialize, Serialize};
+use serving::Certificate;
+use transport::BearerToken;
+
+/// Everything that a relay needs to know. Nothing in it lets anyone read or change a count.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where it serves HTTPS to phones.
+    pub listen: String,
+    /// Where it tells its monitors how it is, over plain HTTP.
+    pub listen_status: String,
+    /// The fronts, as `host:port`.
+    pub fronts: Vec<String>,
+    /// A PEM file of the certificate authorities that may vouch for them.
+    pub fronts_ca: PathBuf,
+    /// What the log is checked against, as on phones.
+    pub trust: Trust,
+    /// A [`platform::ClockPlan`], in simulations. An offer is then shown for a minute of that clock, if that is sooner.
+    // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
+    // seconds. That gain was not measured. See journal/fleet.md.
+    pub clock_plan: Option<PathBuf>,
+    /// Shown to the fronts with every request, if they count on this relay to let phones in.
+    pub token: Option<BearerToken>,
+    /// Its own, in order of preference.
+    pub certificates: Vec<Certificate>,
+}
+
+impl Config {
+    pub(crate) fn tls_to_fronts(&self) -> Result<Arc<ClientConfig>> {
+        let mut tls = ClientConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(platform::read_authorities(&self.fronts_ca)?)
+            .with_no_client_auth();
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+        Ok(tls.into())
+    }
+}

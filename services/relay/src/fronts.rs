@@ -1,0 +1,324 @@
+//! The links to the fronts: one to each that is up, and more as the load needs them. Which front or link carries a
+//! request says nothing of who sent it.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Mutex, MutexGuard, RwLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use http::{StatusCode, uri::PathAndQuery};
+use protocol::service::RELAY_CHECKPOINT_PATH;
+use serving::Budget;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+use transport::{BearerToken, Problem};
+
+use crate::{
+    Response,
+    link::{Errand, Failure, Link, Stream},
+};
+
+/// To one front. Links that fall idle are closed by it.
+const MAX_LINKS: usize = 64;
+/// All the long answers that are kept, or on their way to a phone.
+const MAX_HELD_BYTES: usize = 1 << 30;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a front that has failed or is stopping is left alone, if there is another.
+const REST: Duration = Duration::from_secs(1);
+/// The same, if there is none.
+const SHORT_REST: Duration = Duration::from_millis(100);
+/// How long a request waits for a link with room.
+const ROOM_TIMEOUT: Duration = Duration::from_millis(250);
+/// It outlasts an election, and the fetching of a large blob.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a front's word holds, that every group is backed up.
+const BACKED_UP_FOR: Duration = Duration::from_secs(1);
+/// The status with which a front that can reach no group gives us the checkpoint.
+const CUT_OFF: StatusCode = StatusCode::NON_AUTHORITATIVE_INFORMATION;
+
+pub(crate) struct Fronts {
+    fronts: Vec<Front>,
+    turn: AtomicUsize,
+    /// Told of each new link, and of each request that has left one.
+    room: Notify,
+    budget: Budget,
+    token: Option<BearerToken>,
+    /// When a front last said that every group is backed up.
+    backed_up: Mutex<Option<Instant>>,
+}
+
+struct Front {
+    address: String,
+    links: RwLock<Vec<Arc<Link>>>,
+    /// Told when it may need another link.
+    short: Notify,
+    /// Whether it said, with its last checkpoint, that it can reach no group.
+    is_cut_off: AtomicBool,
+    /// Why the last attempt to open a link failed, if it did.
+    failure: Mutex<Option<String>>,
+}
+
+impl Fronts {
+    /// Keeps links open for good, on the calling runtime.
+    pub fn start(addresses: Vec<String>, tls: &TlsConnector, token: Option<BearerToken>) -> Arc<Self> {
+        let front = |address| Front {
+            address,
+            links: RwLock::default(),
+            short: Notify::new(),
+            is_cut_off: false.into(),
+            failure: Mutex::default(),
+        };
+        let fronts = Arc::new(Self {
+            fronts: addresses.into_iter().map(front).collect(),
+            turn: 0.into(),
+            room: Notify::new(),
+            budget: Budget::new(MAX_HELD_BYTES),
+            token,
+            backed_up: Mutex::default(),
+        });
+        for index in 0..fronts.fronts.len() {
+            tokio::spawn(fronts.clone().keep_links(index, tls.clone()));
+        }
+        fronts
+    }
+
+    pub fn count(&self) -> usize {
+        self.fronts.len()
+    }
+
+    /// How many links are open to each front.
+    pub fn links(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.fronts.iter().map(|front| (&front.address[..], front.open_links().len()))
+    }
+
+    /// Whether any front can be reached.
+    pub fn are_reachable(&self) -> bool {
+        self.links().any(|(_, links)| links > 0)
+    }
+
+    /// For `tally status`: why no front can be reached, if none can.
+    pub fn problem(&self) -> Option<String> {
+        let failure = |front: &Front| Some(format!("; {}: {}", front.address, front.failure().clone()?));
+        let failures: String = self.fronts.iter().filter_map(failure).collect();
+        (!self.are_reachable()).then(|| format!("it can reach no front{failures}"))
+    }
+
+    /// Fetches `path` from the front whose `turn` it is, or else from any that has it. Whenever one has been silent for
+    /// `patience`, the next is asked as well.
+    pub async fn get(&self, turn: usize, path: &str, patience: Duration) -> Result<Bytes> {
+        let (errand, mut last) = (Errand { path: path.parse()?, body: None }, None);
+        let errand = &errand;
+        // Only a relay with one front waits for a link. Any other goes on to the next front.
+        let ask = |turn: usize| async move {
+            let stream =
+                if self.count() == 1 { self.stream(0).await } else { self.stream_to(turn % self.count()) };
+            let Some(stream) = stream else { return (turn, None) };
+            let front = stream.front();
+            (turn, self.call(stream, errand).await.ok().map(|answer| (front, answer)))
+        };
+        let (mut turns, mut calls) = (turn..turn + self.fronts.len(), FuturesUnordered::new());
+        // Those that have failed are asked again for as long as a silent one is waited for.
+        let (mut failed, deadline) = (VecDeque::new(), Instant::now() + ANSWER_TIMEOUT);
+        calls.extend(turns.next().map(&ask));
+        while Instant::now() < deadline {
+            match timeout(patience, calls.next()).await {
+                Ok(Some((_, Some((front, answer)))))
+                    if [StatusCode::OK, CUT_OFF].contains(&answer.status()) =>
+                {
+                    if path == RELAY_CHECKPOINT_PATH {
+                        self.fronts[front].is_cut_off.store(answer.status() == CUT_OFF, Relaxed);
+                    }
+                    return Ok(answer.into_body());
+                }
+                Ok(Some((turn, answer))) => {
+                    last = answer.map(|(_, answer)| answer.status()).or(last);
+                    failed.push_back(turn);
+                    calls.extend(turns.next().map(&ask));
+                }
+                Ok(None) => break,
+                Err(_) => calls.extend(turns.next().or_else(|| failed.pop_front()).map(&ask)),
+            }
+        }
+        match last {
+            Some(status) => bail!("a front answers {status} for {path}"),
+            None => bail!("no front answers for {path}"),
+        }
+    }
+
+    /// Forwards a request of Oblivious HTTP, and returns the body of a front's 200. Anything else is refused in the
+    /// relay's own words: a pause or a text of the front's choosing would mark the phone that got it.
+    pub async fn encapsulated(&self, sealed: Bytes) -> Result<Bytes, Problem> {
+        let body = Some((ohttp_codec::REQUEST_TYPE, sealed));
+        let answer =
+            self.try_in_turn(&Errand { path: PathAndQuery::from_static(ohttp_codec::PATH), body }).await?;
+        match answer.status() {
+            StatusCode::OK if answer.body().len() <= ohttp_codec::MAX_RESPONSE_BYTES => {
+                Ok(answer.into_body())
+            }
+            StatusCode::BAD_REQUEST => Err(Problem::bad_request("unreadable", "the request does not open")),
+            _ if says(&answer, "overloaded") => {
+                if problem_in(&answer)["every_group"] == true {
+                    *self.backed_up() = Some(Instant::now());
+                }
+                Err(overloaded())
+            }
+            _ => Err(no_answer()),
+        }
+    }
+
+    /// Whether a front has just refused an encapsulated request because every group on offer is backed up.
+    pub fn say_every_group_is_backed_up(&self) -> bool {
+        self.backed_up().is_some_and(|said| said.elapsed() < BACKED_UP_FOR)
+    }
+
+    fn backed_up(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.backed_up.lock().expect("no holder panics")
+    }
+
+    /// Fronts take turns, since we cannot see whether one has failed the request inside. It goes to a second front only
+    /// if the first has certainly not acted on it (RFC 9458, section 6.5).
+    async fn try_in_turn(&self, errand: &Errand) -> Result<Response, Problem> {
+        let first = self.next_turn();
+        // A second link to the only front is worth a try too.
+        for attempt in 0..self.fronts.len().max(2) {
+            let stream = self.stream(first.wrapping_add(attempt)).await.ok_or_else(|| self.no_room())?;
+            match self.call(stream, errand).await {
+                Ok(answer) if !says(&answer, "stopping") => return Ok(answer),
+                Err(Failure::Lost) => break,
+                _ => {}
+            }
+        }
+        Err(no_answer())
+    }
+
+    /// A front that has said that it is cut off from the groups gets no turn, unless all have.
+    fn next_turn(&self) -> usize {
+        let turn = self.turn.fetch_add(1, Relaxed);
+        let mut in_touch = (0..self.count()).filter(|at| !self.fronts[*at].is_cut_off.load(Relaxed));
+        in_touch.nth(turn % in_touch.clone().count().max(1)).unwrap_or(turn)
+    }
+
+    pub async fn call(&self, stream: Stream, errand: &Errand) -> Result<Response, Failure> {
+        let answer = timeout(ANSWER_TIMEOUT, stream.send(errand, self.token.as_ref(), &self.budget)).await;
+        self.room.notify_one();
+        answer.unwrap_or(Err(Failure::Lost))
+    }
+
+    /// On that front, if it has room now.
+    pub fn stream_to(&self, front: usize) -> Option<Stream> {
+        self.fronts[front].stream()
+    }
+
+    /// On the front whose `turn` it is, or else on the next that has room.
+    pub async fn stream(&self, turn: usize) -> Option<Stream> {
+        let (earlier, later) = self.fronts.split_at(turn % self.fronts.len());
+        let look = || later.iter().chain(earlier).find_map(Front::stream);
+        if let Some(stream) = look() {
+            return Some(stream);
+        }
+        let wait = async {
+            loop {
+                let room = self.room.notified();
+                match look() {
+                    Some(stream) => return stream,
+                    None => room.await,
+                }
+            }
+        };
+        timeout(ROOM_TIMEOUT, wait).await.ok()
+    }
+
+    /// The refusal of a request that no front has taken.
+    pub fn no_room(&self) -> Problem {
+        let no_front = || Problem::unavailable("no_front", "this relay can reach no front; try again later");
+        if self.are_reachable() { overloaded() } else { no_front() }
+    }
+
+    async fn keep_links(self: Arc<Self>, index: usize, tls: TlsConnector) {
+        let front = &self.fronts[index];
+        loop {
+            let links = front.open_links();
+            if links.len() >= MAX_LINKS || !links.iter().all(|link| link.is_busy()) {
+                drop(links);
+                front.short.notified().await;
+                if front.open_links().is_empty() {
+                    self.rest().await;
+                }
+                continue;
+            }
+            match timeout(DIAL_TIMEOUT, Link::open(&tls, index, &front.address))
+                .await
+                .unwrap_or_else(|e| Err(e.into()))
+            {
+                Ok((link, connection)) => {
+                    *front.links.write().expect("no holder panics") = [links, vec![link]].concat();
+                    let fronts = self.clone();
+                    tokio::spawn(async move {
+                        connection.await;
+                        fronts.fronts[index].short.notify_one();
+                    });
+                    self.room.notify_waiters();
+                    if front.failure().take().is_some() {
+                        tracing::info!("the front at {} answers again", front.address);
+                    }
+                }
+                Err(error) => {
+                    if front.failure().replace(error.to_string()).is_none() {
+                        tracing::warn!("cannot reach the front at {}: {error}", front.address);
+                    }
+                    self.rest().await;
+                }
+            }
+        }
+    }
+
+    async fn rest(&self) {
+        sleep(if self.are_reachable() { REST } else { SHORT_REST }).await;
+    }
+}
+
+impl Front {
+    fn failure(&self) -> MutexGuard<'_, Option<String>> {
+        self.failure.lock().expect("no holder panics")
+    }
+
+    fn open_links(&self) -> Vec<Arc<Link>> {
+        self.links.read().expect("no holder panics").iter().filter(|link| link.is_open()).cloned().collect()
+    }
+
+    /// On the first link that has room, so that those opened in a rush fall idle after it.
+    fn stream(&self) -> Option<Stream> {
+        let links = self.links.read().expect("no holder panics");
+        if links.iter().all(|link| !link.is_open() || link.is_busy()) {
+            self.short.notify_one();
+        }
+        links.iter().find_map(Link::stream)
+    }
+}
+
+/// Whether `answer` is a 503 with that code.
+pub(crate) fn says(answer: &Response, code: &str) -> bool {
+    answer.status() == StatusCode::SERVICE_UNAVAILABLE && problem_in(answer)["code"] == code
+}
+
+fn problem_in(answer: &Response) -> serde_json::Value {
+    serde_json::from_slice(answer.body()).unwrap_or_default()
+}
+
+fn overloaded() -> Problem {
+    Problem::unavailable("overloaded", "too many requests are waiting; try again later")
+}
+
+pub(crate) fn no_answer() -> Problem {
+    Problem::unavailable("no_answer", "the front gave no receipt; send the same request again")
+}

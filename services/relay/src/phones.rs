@@ -1,0 +1,170 @@
+//! What a phone may ask. Only a request's method, path and body are looked at.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use http::{HeaderValue, Method, Request, StatusCode, Version, header::CONNECTION};
+use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
+use serving::{Backlog, Drain, Outcomes, RequestBody, Site, refusal};
+use transport::{Health, Metrics, Problem, read_body};
+
+use crate::{
+    Response,
+    bundles::{Bundles, Delivery},
+    fronts::{Fronts, no_answer},
+    mirror::Mirror,
+    reads,
+};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Phones {
+    pub drain: Drain,
+    pub mirror: Arc<Mirror>,
+    fronts: Arc<Fronts>,
+    bundles: Arc<Bundles>,
+    /// Of the encapsulated requests, whose groups we cannot see. They may all be for one that is down, so a front must say otherwise.
+    backlog: Backlog,
+    forwarded: Outcomes,
+}
+
+impl Site for Phones {
+    async fn answer(&self, request: Request<RequestBody>) -> Response {
+        if let Some(answer) = self.answer_at_once(&request) {
+            return answer;
+        }
+        let Some(_in_hand) = self.drain.admit() else { return refusal(stopping()) };
+        // Each body is read whole, so that the front does not see the pace of a phone's network.
+        let answer = match (request.method(), request.uri().path()) {
+            (&Method::POST, "/v1/upload") if request.version() == Version::HTTP_2 => {
+                self.upload(request.into_body()).await
+            }
+            // The phone has no more to say. To close now saves a packet and a waking, and frees the connection.
+            (&Method::POST, "/v1/upload") => self.upload(request.into_body()).await.map(last),
+            (&Method::POST, ohttp_codec::PATH) => Box::pin(self.encapsulated(request.into_body())).await,
+            _ => return refusal(reads::no_such_path()),
+        };
+        // Anyone can send an upload for an unknown offer, so those are kept apart from the refusals that page.
+        let refused =
+            answer.as_ref().err().filter(|problem| problem.status == StatusCode::SERVICE_UNAVAILABLE);
+        self.forwarded.count(refused.map_or("answered", |problem| &problem.code));
+        self.drain.last_if_begun(answer.unwrap_or_else(refusal))
+    }
+
+    fn answer_at_once(&self, request: &Request<RequestBody>) -> Option<Response> {
+        (request.method() == Method::GET).then(|| self.read(request).unwrap_or_else(refusal))
+    }
+}
+
+impl Phones {
+    /// Bundles are sent from the calling runtime.
+    pub fn new(fronts: Arc<Fronts>, mirror: Arc<Mirror>) -> Self {
+        let (backlog, forwarded) =
+            (Backlog::default(), Outcomes::new(&["answered", "unknown_offer", "refused"]));
+        let bundles = Bundles::new(fronts.clone());
+        Self { drain: Drain::default(), mirror, fronts, bundles, backlog, forwarded }
+    }
+
+    /// For `tally status`: why phones cannot check in here, if they cannot.
+    pub fn problem(&self) -> Option<String> {
+        let no_offer = || {
+            "it has no offer for phones, or the offer names a list that it lacks, or drops a key of the issuer".to_owned()
+        };
+        self.fronts.problem().or_else(|| (!self.mirror.shown().has_offer()).then(no_offer))
+    }
+
+    fn read(&self, request: &Request<RequestBody>) -> Result<Response, Problem> {
+        let (_in_hand, path) = (self.drain.admit().ok_or_else(stopping)?, request.uri().path());
+        match path.strip_prefix("/v1/view/") {
+            _ if request.body().is_unwelcome() => Err(overloaded()),
+            Some(_) if self.is_backed_up() => Err(overloaded()),
+            Some(since) => reads::view(&self.mirror.shown(), since),
+            None => reads::other(&self.mirror.shown(), path),
+        }
+    }
+
+    /// Never during an offer's minute. The operator decides how long uploads wait, and could so thin the crowd that reads it.
+    fn is_backed_up(&self) -> bool {
+        let shown = self.mirror.shown();
+        if shown.is_on_hold(Instant::now()) {
+            return false;
+        }
+        let on_offer = shown.log.current_offer().into_iter().flat_map(|offer| offer.weights());
+        self.backlog.refuses(Instant::now()) && self.fronts.say_every_group_is_backed_up()
+            || self.bundles.are_backed_up(on_offer.map(|(group, _)| group))
+    }
+
+    async fn upload(&self, body: RequestBody) -> Result<Response, Problem> {
+        let delivery = self.submit(read_body(body, MAX_UPLOAD_BYTES, BODY_TIMEOUT).await?)?;
+        match delivery.await.unwrap_or(Some(Outcome::Retry)) {
+            Some(Outcome::Receipt(receipt)) => Ok(Response::new(Bytes::from_owner(receipt))),
+            Some(Outcome::Invalid) => Err(Problem::bad_request(
+                "unreadable",
+                "the upload does not fit its offer or does not open, so it was damaged or wrongly sealed",
+            )),
+            Some(Outcome::Unknown) => Err(unknown_offer()),
+            Some(Outcome::Retry) => Err(no_answer()),
+            None => Err(self.fronts.no_room()),
+        }
+    }
+
+    /// An upload's header names its key, and the log says which group holds that.
+    fn submit(&self, upload: Bytes) -> Result<Delivery, Problem> {
+        let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
+        let group = {
+            let catalog = &self.mirror.shown().log.catalog;
+            catalog.offer(&header.offer).and(catalog.key(&header.key)).ok_or_else(unknown_offer)?.0.group
+        };
+        Ok(self.bundles.submit(group, upload))
+    }
+
+    async fn encapsulated(&self, body: RequestBody) -> Result<Response, Problem> {
+        let sealed = read_body(body, ohttp_codec::MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
+        let place = self.backlog.join(1, Instant::now());
+        let answer = self.fronts.encapsulated(sealed).await?;
+        place.answered(Instant::now());
+        Ok(reads::typed(answer, ohttp_codec::RESPONSE_TYPE))
+    }
+}
+
+impl Health for Phones {
+    fn is_ready(&self) -> bool {
+        !self.drain.has_begun() && self.fronts.are_reachable() && self.mirror.position().is_some()
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        if let Some((size, time)) = self.mirror.position() {
+            metrics.log(size, time);
+        }
+        self.drain.measure(metrics);
+        let help = "Uploads and other encapsulated requests, by answer.";
+        self.forwarded.measure(metrics, "relay_forwarded_total", help);
+        metrics.describe("relay_links", "gauge", "Connections open to each front.");
+        for (front, links) in self.fronts.links() {
+            metrics.sample(&format!("relay_links{{front={front:?}}}"), links);
+        }
+    }
+}
+
+fn last(mut answer: Response) -> Response {
+    answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    answer
+}
+
+fn stopping() -> Problem {
+    Problem::unavailable("stopping", "this relay is stopping; try another")
+}
+
+fn overloaded() -> Problem {
+    Problem::unavailable("overloaded", "too many phones are checking in; try again later")
+}
+
+fn unknown_offer() -> Problem {
+    Problem::unavailable(
+        "unknown_offer",
+        "the upload's offer or key is not known here yet; if it is in the ledger, send the same bytes again",
+    )
+}

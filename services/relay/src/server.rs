@@ -1,0 +1,49 @@
+//! Starting a relay.
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use axum::{Json, Router, routing::get};
+use protocol::service::STATUS_PATH;
+use serving::{Callers, Certificates, Threads, Tls};
+use transport::{Health, Limits, health_routes, listen, serve};
+
+use crate::{Config, fronts::Fronts, mirror::Mirror, phones::Phones};
+
+/// Serves until SIGTERM or SIGINT, and then drains.
+pub async fn run(config: Config) -> anyhow::Result<()> {
+    ensure!(!config.fronts.is_empty(), "the relay knows of no front; they are listed in public/fronts.txt");
+    config.trust.ledger.check()?;
+    let certificates = Certificates::watch(&config.certificates)?;
+    let tls = Tls::new(&certificates, Callers::Phones)?;
+    let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::start()?));
+    let listener = threads.listen(&config.listen).await?;
+    let status_listener = listen(&config.listen_status).await?;
+
+    // Here and not on the serving threads, where each step of a bundle would wait for a round of handshakes.
+    let fronts = Fronts::start(config.fronts, &to_fronts, config.token);
+    let simulation = config.clock_plan.map(platform::Clock::follow).transpose()?;
+    let mirror = Mirror::follow(fronts.clone(), config.trust.into(), simulation);
+    let phones = Arc::new(Phones::new(fronts, mirror));
+    let health = health_routes(certificates.monitored_with(phones.clone()), None);
+    tokio::spawn(serve(status_listener, status(phones.clone(), certificates).merge(health)));
+    threads.first().spawn(serving::serve(listener, tls, phones.clone(), Limits::default(), threads.clone()));
+    tracing::info!(listen = config.listen, "started");
+    platform::shutdown_signal().await;
+    phones.drain.run().await;
+    Ok(())
+}
+
+fn status(phones: Arc<Phones>, certificates: Arc<Certificates>) -> Router {
+    let report = move || async move {
+        let (size, time) = phones.mirror.position().filter(|_| phones.is_ready()).unzip();
+        let waiting_for = time.is_none().then_some("waits for a front with a witnessed checkpoint");
+        Json(serde_json::json!({
+            "log_size": size,
+            "witnessed_time": time,
+            "waiting_for": waiting_for,
+            "problems": Vec::from_iter(certificates.problems().into_iter().chain(phones.problem())),
+        }))
+    };
+    Router::new().route(STATUS_PATH, get(report))
+}

@@ -1,0 +1,54 @@
+//! What an operator tells a witness.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use platform::Seed;
+use serde::{Deserialize, Serialize};
+use tlog::{Policy, Signer};
+use transport::Client;
+
+use crate::client::Witness;
+
+/// A witness's configuration file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Its name in the policy.
+    pub name: String,
+    /// Its secret key.
+    pub seed: Seed,
+    /// Where it listens, as `host:port`.
+    pub listen: String,
+    /// Where it keeps the checkpoint last cosigned, and its copy of the log. The folder is tied to the log's key.
+    pub folder: PathBuf,
+    /// A [`platform::ClockPlan`] to follow in place of the machine's clock.
+    // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
+    // seconds. That gain was not measured. See journal/fleet.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_plan: Option<PathBuf>,
+    /// The log, all of its witnesses including this one, and their quorum.
+    pub policy: Policy,
+    /// Where to dial each of the other witnesses, by name. An entry for this one is ignored.
+    pub peers: BTreeMap<String, String>,
+}
+
+impl Config {
+    /// The other witnesses, once the policy has been found sound and to include this one.
+    pub(crate) fn checked_peers(&self) -> Result<Vec<Witness>> {
+        self.policy.check()?;
+        let own = Signer::witness(&self.name, self.seed.bytes()).vkey();
+        ensure!(
+            self.policy.witnesses.contains(&own),
+            "this witness's key, {own}, is not in the policy: check `name` and `seed`"
+        );
+        let others = self.policy.witnesses.iter().filter(|key| **key != own);
+        others
+            .map(|key| {
+                let address = self.peers.get(key.name());
+                let address = address.with_context(|| format!("add {}'s address to `peers`", key.name()))?;
+                Ok(Witness::new(Client::plain(), address, key.clone(), self.policy.log.clone()))
+            })
+            .collect()
+    }
+}

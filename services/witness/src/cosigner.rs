@@ -1,0 +1,178 @@
+//! The judge's verdicts put into effect: the disk, the clock and the key.
+
+use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use aws_lc_rs::signature::Ed25519KeyPair;
+use platform::{Clock, ClockReading, DataFolder, SteadyClock};
+use serde::{Deserialize, Serialize};
+use tlog::{Ed25519, Hash, Signed, Signer, VerifierKey};
+use tokio::sync::watch;
+
+use crate::{Approved, Config, Judge, report::Report};
+
+/// Holds the cosigned note from the last time that the checkpoint changed.
+const STATE_FILE: &str = "checkpoint";
+
+/// The answer to `GET /status`. It is unsigned, and for people and supervisors only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether enough peers have answered since it started.
+    pub ready: bool,
+    /// Whether it has cosigned since it started.
+    pub caught_up: bool,
+    /// The size of the checkpoint that it last cosigned.
+    pub size: u64,
+    /// The time on that cosignature, or zero if there is none.
+    pub time: u64,
+    /// Its clock, now.
+    pub clock: ClockReading,
+    /// What is wrong with its disk, in words.
+    #[serde(default)]
+    pub problems: Vec<String>,
+}
+
+pub struct Cosigner {
+    pub judge: Judge,
+    signer: Signer,
+    folder: DataFolder,
+    shown: Arc<Shown>,
+}
+
+/// What anyone may ask of a witness. Reading it never waits for the cosigner, and so never for the disk.
+pub struct Shown {
+    log: VerifierKey,
+    report_key: Ed25519KeyPair,
+    clock: SteadyClock,
+    progress: watch::Sender<Progress>,
+    /// Why the last write to each file failed, if it did.
+    failures: watch::Sender<BTreeMap<&'static str, String>>,
+}
+
+struct Progress {
+    last: Option<Cosigned>,
+    ready: bool,
+    caught_up: bool,
+}
+
+struct Cosigned {
+    signed: Signed,
+    line: String,
+    time: u64,
+}
+
+impl Cosigner {
+    pub fn open(config: &Config) -> Result<Self> {
+        let log = config.policy.log.clone();
+        let signer = Signer::witness(&config.name, config.seed.bytes());
+        let folder = DataFolder::claim(&config.folder, &log.to_string())?;
+        // A corrupt file counts as none. That is safe because no start trusts the disk alone.
+        let last = folder.load(STATE_FILE)?.map(|note| Cosigned::read(&note, &log, &signer.vkey()));
+        let last = last.transpose().with_context(|| {
+            format!("{} belongs to another witness: choose another folder", config.folder.display())
+        })?;
+        let judge = Judge::new(&config.policy, last.as_ref().map(|last| &last.signed));
+        let shown = Arc::new(Shown {
+            report_key: Ed25519KeyPair::from_seed_unchecked(config.seed.bytes())?,
+            clock: SteadyClock::new(Clock::new(config.clock_plan.as_deref())?),
+            progress: watch::Sender::new(Progress { last, ready: judge.is_ready(), caught_up: false }),
+            failures: watch::Sender::default(),
+            log,
+        });
+        Ok(Self { judge, signer, folder, shown })
+    }
+
+    pub fn shown(&self) -> Arc<Shown> {
+        self.shown.clone()
+    }
+
+    pub fn key(&self) -> VerifierKey {
+        self.signer.vkey()
+    }
+
+    /// See [`Judge::hear`].
+    pub fn hear(&mut self, peer: &VerifierKey, stored: Option<&Signed>) {
+        self.judge.hear(peer, stored);
+        self.shown.progress.send_modify(|progress| progress.ready = self.judge.is_ready());
+    }
+
+    /// The folder, which is ours for as long as this lives.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// Returns the cosignature line. Blocks on the disk, unless the checkpoint is unchanged.
+    pub fn cosign(&mut self, approved: &Approved) -> Result<String> {
+        let signed = approved.signed().clone();
+        let time = self.time_to_sign();
+        let next = Cosigned { line: self.signer.cosign(signed.checkpoint(), time), signed, time };
+        if self.shown.last(|last| last.signed.checkpoint() != next.signed.checkpoint()).unwrap_or(true) {
+            // Commit point. After a failure the disk holds either checkpoint, and either is safe:
+            // the new one extends the old, and its cosignature never left.
+            self.shown.note_write(STATE_FILE, self.folder.store(STATE_FILE, next.note().as_bytes()))?;
+        }
+        if !self.judge.is_caught_up() {
+            tracing::info!("caught up, and cosigning from size {}", next.signed.checkpoint().size);
+        }
+        self.judge.accept(approved);
+        // Before the cosignature leaves, so that no report made after that can lack its checkpoint.
+        let line = next.line.clone();
+        self.shown.progress.send_replace(Progress { last: Some(next), ready: true, caught_up: true });
+        Ok(line)
+    }
+
+    /// A small step back of the clock is hidden, by repeating the last time. A large one is followed: either of the
+    /// two times may be the wrong one, and to keep the later would make one error last until the world caught up.
+    /// It is the ledger and those who follow it that keep witnessed time from going back.
+    fn time_to_sign(&self) -> u64 {
+        let now = self.shown.clock.read();
+        let last = self.shown.last(|last| last.time);
+        last.filter(|last| last.abs_diff(now.time) <= now.tolerance).unwrap_or(1).max(now.time)
+    }
+}
+
+impl Shown {
+    pub fn report(&self, nonce: &Hash) -> Report {
+        Report::sign(&self.report_key, &self.log, nonce, self.last(|last| last.signed.clone()).as_ref())
+    }
+
+    pub fn note(&self) -> Option<String> {
+        self.last(Cosigned::note)
+    }
+
+    pub fn status(&self) -> Status {
+        let (clock, problems) = (self.clock.read(), self.failures.borrow().values().cloned().collect());
+        let Progress { last, ready, caught_up } = &*self.progress.borrow();
+        let (size, time) = last.as_ref().map_or((0, 0), |last| (last.signed.checkpoint().size, last.time));
+        Status { ready: *ready, caught_up: *caught_up, size, time, clock, problems }
+    }
+
+    /// Notes how a write to `file` ended.
+    pub fn note_write<T, E: Display>(&self, file: &'static str, outcome: Result<T, E>) -> Result<T, E> {
+        self.failures.send_modify(|failures| match &outcome {
+            Ok(_) => drop(failures.remove(file)),
+            Err(why) => drop(
+                failures.insert(file, format!("it cannot write its {file}, and so cannot cosign: {why:#}")),
+            ),
+        });
+        outcome
+    }
+
+    fn last<T>(&self, look: impl FnOnce(&Cosigned) -> T) -> Option<T> {
+        self.progress.borrow().last.as_ref().map(look)
+    }
+}
+
+impl Cosigned {
+    fn read(note: &[u8], log: &VerifierKey, witness: &VerifierKey) -> Result<Self> {
+        let note = str::from_utf8(note)?;
+        let signed = Signed::verify(note, log, &Ed25519)?;
+        let lines = note.strip_prefix(signed.note()).unwrap_or_default();
+        let (line, time) = signed.cosignature(lines, witness, &Ed25519)?;
+        Ok(Self { signed, line, time })
+    }
+
+    fn note(&self) -> String {
+        format!("{}{}", self.signed.note(), self.line)
+    }
+}

@@ -1,0 +1,127 @@
+//! This witness's copy of the issuer's register. It lets the issuer sign while any of the ledger's replicas are down, and
+//! still forget nobody if it then loses its disk (`issuer/src/copies.rs`).
+//!
+//! A line is a keyed hash, which tells a witness nothing of the account. Every route needs the issuer's token.
+
+use std::{
+    io,
+    path::{Path as Folder, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    http::Uri,
+    routing::{delete, get},
+};
+use platform::{FencingToken, IssuanceLog, RegisterName};
+use tlog::VerifierKey;
+use tokio::{sync::Mutex, task::spawn_blocking};
+use transport::{HeaderMap, Problem, StatusCode, read_body};
+
+use crate::log_key::is_from_the_issuer;
+
+/// Bounds what the issuer can make a witness keep: three times what 40 million accounts need, with their tags.
+pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
+/// The issuer begins at most one for each run of days and each start of its process.
+pub const MAX_ISSUER_FILES: usize = 4096;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+struct Shared {
+    log: VerifierKey,
+    own: VerifierKey,
+    /// They are opened at the first request.
+    files: Arc<Mutex<(PathBuf, Option<IssuanceLog>)>>,
+}
+
+pub(crate) fn router(folder: &Folder, log: VerifierKey, own: VerifierKey) -> Router {
+    Router::new()
+        .route("/v1/registers", get(lengths))
+        .route("/v1/registers/{name}/{at}", get(read).put(append))
+        .route("/v1/registers-before/{day}", delete(forget))
+        .with_state(Shared { log, own, files: Mutex::new((folder.join("issuer"), None)).into() })
+}
+
+async fn lengths(State(shared): State<Shared>, uri: Uri, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
+    let list = |files: &IssuanceLog| postcard::to_stdvec(&files.lengths()).map_err(io::Error::other);
+    shared.for_issuer(&headers)?.on_disk(&uri, list).await
+}
+
+async fn read(
+    State(shared): State<Shared>,
+    uri: Uri,
+    headers: HeaderMap,
+    Path((name, at)): Path<(String, u64)>,
+) -> Result<Vec<u8>, Problem> {
+    let (shared, name) = (shared.for_issuer(&headers)?, parse(&name)?);
+    shared.on_disk(&uri, move |files| files.read(name, at)).await
+}
+
+async fn append(
+    State(shared): State<Shared>,
+    uri: Uri,
+    headers: HeaderMap,
+    Path((name, at)): Path<(String, u64)>,
+    body: Body,
+) -> Result<(), Problem> {
+    let (shared, name) = (shared.for_issuer(&headers)?, parse(&name)?);
+    let lines = read_body(body, IssuanceLog::PAGE_BYTES, BODY_TIMEOUT).await?;
+    let append = move |files: &IssuanceLog| {
+        let mut lengths = files.lengths();
+        lengths.insert(name, files.length(name).max(at.saturating_add(lines.len() as u64)));
+        let bytes = lengths.values().copied().fold(0, u64::saturating_add);
+        if lengths.len() > MAX_ISSUER_FILES || bytes > MAX_ISSUER_BYTES {
+            return Err(io::Error::other("this witness keeps no more of them"));
+        }
+        files.append(name, at, &lines)
+    };
+    shared.on_disk(&uri, append).await
+}
+
+async fn forget(
+    State(shared): State<Shared>,
+    uri: Uri,
+    headers: HeaderMap,
+    Path(day): Path<u32>,
+) -> Result<(), Problem> {
+    shared.for_issuer(&headers)?.on_disk(&uri, move |files| files.forget_before(day)).await
+}
+
+fn parse(name: &str) -> Result<RegisterName, Problem> {
+    RegisterName::parse(name).ok_or_else(|| Problem::bad_request("malformed", "that is no register's name"))
+}
+
+impl Shared {
+    fn for_issuer(self, headers: &HeaderMap) -> Result<Self, Problem> {
+        let refusal =
+            || Problem::new(StatusCode::UNAUTHORIZED, "wrong_token", "this needs the issuer's token");
+        is_from_the_issuer(headers, &self.log, &self.own).then_some(self).ok_or_else(refusal)
+    }
+
+    /// Does `work` unless a higher term than the request's has called. No other request comes between the two.
+    ///
+    /// The lock goes with the work, so a disk that hangs takes only one thread.
+    async fn on_disk<T: Send + 'static>(
+        self,
+        uri: &Uri,
+        work: impl FnOnce(&IssuanceLog) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let term = FencingToken::from_query(uri.query());
+        let term = term.ok_or_else(|| Problem::bad_request("malformed", "this needs the issuer's term"))?;
+        let work = move |files: &IssuanceLog| match files.admit(term)? {
+            Ok(()) => work(files).map(Ok),
+            Err(higher) => Ok(Err(Problem::new(StatusCode::CONFLICT, FencingToken::SUPERSEDED, higher))),
+        };
+        let mut held = self.files.lock_owned().await;
+        let working = spawn_blocking(move || match &mut *held {
+            (_, Some(files)) => work(files),
+            (folder, unopened) => work(unopened.insert(IssuanceLog::open(folder)?)),
+        });
+        let unusable = |why| Problem::unavailable("disk", format!("the issuer's lines: {why}"));
+        working.await.unwrap_or_else(|why| Err(why.into())).map_err(unusable)?
+    }
+}
