@@ -79,7 +79,9 @@ pub fn jobs(input: &[u8]) -> bool {
             Value::Integer(1),
             Value::Name(String::from_utf8_lossy(record).into()),
         ];
-        let counted = question.cells(&job, rows.into_iter().map(EveryColumn), &());
+        let counted = question.cells(&job, rows.into_iter().map(EveryColumn), &(), || {
+            record.iter().fold(0, |coin, byte| coin << 8 | u64::from(*byte))
+        });
         assert!(
             counted.len() <= job.max_cohorts as usize && counted.iter().all(|it| job.has_cohort(it.cohort))
         );

@@ -7,8 +7,7 @@ use protocol::{CheckedJob, Slot};
 use question::{CHECK_INS, Expr, Question};
 
 use crate::{
-    Config, Excess, Schema, Subject, Tariff, Values, pace::counting_time, price::affords_the_worst_case,
-    reading::Verified, state::State,
+    Config, Excess, Schema, Subject, Tariff, Values, pace::counting_time, reading::Verified, state::State,
 };
 
 /// The work of one upload.
@@ -24,8 +23,6 @@ pub(crate) struct Agenda<'a> {
 
 /// One job that runs in the slot.
 pub(crate) struct Item<'a> {
-    /// The number of its section in the record.
-    pub section: usize,
     pub job: &'a CheckedJob,
     /// What the phone computes for it, or else why its section stays empty.
     pub question: Result<&'a Question, Skip>,
@@ -35,6 +32,7 @@ pub(crate) struct Item<'a> {
 pub(crate) struct Answered<'a> {
     /// Its place among the items.
     pub item: usize,
+    /// The number of its section in the record.
     pub section: usize,
     pub job: &'a CheckedJob,
     pub question: &'a Question,
@@ -55,6 +53,8 @@ pub(crate) enum Skip {
         "it began before the app was installed, and an earlier installation may have used up its privacy budget"
     )]
     Installed,
+    #[error("its narrow counters do not agree with its other counters or with its budget")]
+    Sample,
 }
 
 impl<'a> Agenda<'a> {
@@ -63,37 +63,42 @@ impl<'a> Agenda<'a> {
     pub fn of(verified: &'a Verified, config: &Config, state: &State) -> Self {
         let mut allowance = config.limits().allowance();
         let jobs = verified.offer.layout().jobs().enumerate();
-        let items = jobs.filter(|(_, job)| job.slots.contains(verified.slot)).map(|(section, job)| {
+        let (mut items, mut answered) = (Vec::new(), Vec::new());
+        for (section, job) in jobs.filter(|(_, job)| job.slots.contains(verified.slot)) {
             let (_, cost) = verified.known.jobs[&job.id()];
             let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
                 let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
                 check_needs(job, question, config, state.names_domains)?;
-                check_installation(job, verified.slot, state.installed).map(|()| question)
+                question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
+                let tariff = Tariff::of(job, verified.slot).map(|it| check_tariff(it, state.installed));
+                answered.push(Answered {
+                    item: items.len(),
+                    section,
+                    job,
+                    question,
+                    tariff: tariff.transpose()?,
+                });
+                Ok(question)
             });
-            Item { section, job, question }
-        });
-        let items: Vec<_> = items.collect();
-        let answered = items.iter().enumerate().filter_map(|(item, &Item { section, job, question })| {
-            let question = question.ok()?;
-            Some(Answered { item, section, job, question, tariff: Tariff::of(job, verified.slot) })
-        });
-        let mut answered: Vec<_> = answered.collect();
+            items.push(Item { job, question });
+        }
         // Jobs on check-ins come first, since they are the denominators of rates.
         answered.sort_by_key(|it| it.question.from != CHECK_INS);
         Self { items, answered, time: counting_time(allowance.work()) }
     }
 }
 
-/// Whether answering `job` in `slot` keeps to its budget, whatever an earlier installation on this phone told it up to the
-/// slot `installed`. The meter knows nothing of that (P2).
-fn check_installation(job: &CheckedJob, slot: Slot, installed: Option<Slot>) -> Result<(), Skip> {
+/// The terms that keep a job to its budget, whatever an earlier installation on this phone told it up to the slot
+/// `installed`. The meter knows nothing of that (P2).
+fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip> {
     match installed {
-        Some(installed) if job.budget.is_some() && job.slots.start <= installed => {
+        _ if tariff.is_overdrawn() => Err(Skip::Sample),
+        Some(installed) if tariff.runs.start <= installed => {
             // The worst case is one upload a day, and the earlier installation may have made that day's.
-            let is_safe = slot.day() > installed.day() && affords_the_worst_case(job);
-            is_safe.then_some(()).ok_or(Skip::Installed)
+            let is_later = tariff.slot.day() > installed.day();
+            tariff.for_new_installation().filter(|_| is_later).ok_or(Skip::Installed)
         }
-        _ => Ok(()),
+        _ => Ok(tariff),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::Slot;
+use protocol::{Hash, Slot};
 use question::{CHECK_INS, Value};
 use zeroize::Zeroizing;
 
@@ -33,17 +33,27 @@ pub(crate) fn record(
     cutoff: &Cutoff<'_>,
 ) -> (Zeroizing<Vec<u8>>, bool) {
     let tables = tables(state, now);
-    let mut sections = Vec::new();
+    let (mut sections, mut coins) = (Vec::new(), coins());
     for Answered { section, job, question, .. } in &agenda.answered {
         let in_time =
             tables.get(question.from.as_str()).into_iter().flatten().take_while(|_| !cutoff.has_passed());
-        sections.push((*section, question.cells(job, in_time, &*verified.known)));
+        sections.push((*section, question.cells(job, in_time, &*verified.known, &mut coins)));
     }
     let is_in_time = !cutoff.has_passed();
     if !is_in_time {
         sections.clear();
     }
     (verified.offer.layout().pack_sections(sections), is_in_time)
+}
+
+/// Secret random numbers, all from one seed, so the system is asked for the same whatever the phone has recorded.
+fn coins() -> impl FnMut() -> u64 {
+    let (mut seed, mut drawn) = (crate::random::<40>(), 0u64);
+    move || {
+        drawn += 1;
+        seed[32..].copy_from_slice(&drawn.to_le_bytes());
+        u64::from_le_bytes(*Hash::of(&*seed).0.first_chunk().expect("a hash has eight bytes"))
+    }
 }
 
 /// Each table's rows, oldest first, for an upload that is sealed in the hour `now` by the clock that dated the events.

@@ -64,7 +64,8 @@ pub struct Answer {
     /// Why the phone told it nothing, if it did: the job passes a limit or needs something that the app lacks, or the phone
     /// could not finish counting in time.
     pub declined: Option<String>,
-    /// Whether the phone had something to tell it, and held that back to stay within a privacy budget.
+    /// Whether the phone had something to tell it, and held it back to stay within a privacy budget. If there are
+    /// cohorts all the same, it held back only their narrow counts.
     pub held_back: bool,
     /// The cohorts that the phone named.
     pub cohorts: Vec<Cohort>,

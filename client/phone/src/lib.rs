@@ -72,7 +72,7 @@ pub use event::{
 };
 pub use evidence::{Evidence, Finding};
 pub use limits::{Excess, Limits, work};
-pub use meter::{HeldBack, Meter};
+pub use meter::{Admitted, HeldBack, Meter};
 pub use model::{CheckedModel, ModelError};
 pub use pace::{Clock, Cutoff};
 pub use phone::Phone;

@@ -5,12 +5,15 @@
 //! have kept a copy. The meter shows on which days there were warnings, so it has no `Debug` output.
 
 use privacy::METER_DAYS;
-use protocol::{Day, Hash, Slot, Slots};
+use protocol::{Cell, Day, Hash, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, Squares, Tariff, price::units};
+use crate::{
+    Limits, Squares, Tariff,
+    price::{Rationed, units},
+};
 
-/// The most jobs that can have been charged and not yet ended. It bounds the meter's share of the state file.
+/// The most accounts of jobs that have not yet ended. It bounds the meter's share of the state file.
 const MAX_ACCOUNTS: usize = 512;
 
 /// What one installation has spent.
@@ -40,13 +43,35 @@ pub enum HeldBack {
     Wiped,
 }
 
+/// How much of a section the meter lets through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admitted {
+    /// All of it.
+    Whole,
+    /// All but the narrow counters, which are now zero.
+    WithoutNarrow,
+    /// None of it.
+    Nothing(HeldBack),
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Account {
+    /// A job's id, or the [`narrow_account`] of one.
     job: Hash,
     ends: Slot,
     total: u64,
     recent: Recent,
     /// The releases that the job's last section went into.
+    releases: Vec<Contribution>,
+}
+
+/// What one section would take from one account.
+struct Debit {
+    account: Hash,
+    charge: u128,
+    budget: u64,
+    pace: u64,
+    /// The account's contributions, once the section is sent.
     releases: Vec<Contribution>,
 }
 
@@ -75,6 +100,23 @@ impl Meter {
         self.clock = Some(day);
     }
 
+    /// Pays for as much of `cells` as the limits allow, and takes the rest out of them. Narrow counters go first.
+    /// Slots must never go back from call to call.
+    pub fn admit(&mut self, tariff: &Tariff, cells: &mut Vec<Cell>, limits: &Limits) -> Admitted {
+        let section = |cells: &[Cell]| Squares::within(tariff.caps.iter().copied(), cells);
+        let mut paid = self.pay(tariff, &section(cells), limits).map(|_| Admitted::Whole);
+        if paid.is_err() && tariff.is_narrow.contains(&true) {
+            for cell in cells.iter_mut() {
+                let counts = cell.counts.iter_mut().zip(&tariff.is_narrow);
+                counts.for_each(|(count, is_narrow)| *count *= u32::from(!is_narrow));
+            }
+            // An aggregator passes over such a cell.
+            cells.retain(|cell| cell.counts.iter().any(|count| *count > 0));
+            paid = self.pay(tariff, &section(cells), limits).map(|_| Admitted::WithoutNarrow);
+        }
+        paid.inspect_err(|_| cells.clear()).unwrap_or_else(Admitted::Nothing)
+    }
+
     /// Pays for `section` and returns the charge, or else changes nothing. Slots must never go back from call to call.
     pub fn pay(&mut self, tariff: &Tariff, section: &Squares, limits: &Limits) -> Result<u64, HeldBack> {
         if section.sums().is_empty() {
@@ -85,22 +127,38 @@ impl Meter {
         if self.wiped_on.is_some_and(|day| is_recent(day, earlier) || tariff.runs.start.day() <= day) {
             return Err(HeldBack::Wiped);
         }
-        let place = self.accounts.iter().position(|account| account.job == tariff.job);
-        let account = place.map(|place| &self.accounts[place]);
-        let (charge, releases) = charge(tariff, section, account.map_or(&[], |it| &it.releases));
-        let fits = |spent: u64, limit: u64, otherwise| {
+        let earlier_sections = self.account(tariff.job).map_or(&[][..], |it| &it.releases);
+        let (charge, releases) = charge(tariff, section, earlier_sections);
+        let whole = Debit { account: tariff.job, charge, budget: tariff.budget, pace: tariff.pace, releases };
+        let narrow = match tariff.rationed {
+            Rationed::Narrow { budget, pace } => {
+                let (account, charge) = (narrow_account(tariff.job), tariff.narrow_charge(section));
+                (charge > 0).then(|| Debit { account, charge, budget, pace, releases: Vec::new() })
+            }
+            Rationed::Nothing | Rationed::Everything => None,
+        };
+        let debits = || [&whole].into_iter().chain(&narrow);
+        let fits = |spent: u64, charge: u128, limit: u64, otherwise| {
             (u128::from(spent) + charge <= limit.into()).then_some(()).ok_or(otherwise)
         };
-        fits(account.map_or(0, |it| it.total), tariff.budget, HeldBack::Job)?;
-        fits(account.map_or(0, |it| it.recent.sum(today)), tariff.pace, HeldBack::Pace)?;
-        fits(self.recent.sum(earlier), units(limits.max_rho()), HeldBack::Phone)?;
-        let place = place.map_or_else(|| self.open_account(tariff), Ok)?;
+        for debit in debits() {
+            let account = self.account(debit.account);
+            fits(account.map_or(0, |it| it.total), debit.charge, debit.budget, HeldBack::Job)?;
+            fits(account.map_or(0, |it| it.recent.sum(today)), debit.charge, debit.pace, HeldBack::Pace)?;
+        }
+        fits(self.recent.sum(earlier), charge, units(limits.max_rho()), HeldBack::Phone)?;
+        let new_accounts = debits().filter(|debit| self.account(debit.account).is_none()).count();
+        if self.accounts.len() + new_accounts > MAX_ACCOUNTS {
+            return Err(HeldBack::Phone);
+        }
 
-        let (account, charge) = (&mut self.accounts[place], charge as u64);
-        (account.total, account.releases) = (account.total + charge, releases);
-        account.recent.add(today, charge);
-        self.recent.add(later, charge);
-        Ok(charge)
+        for debit in [whole].into_iter().chain(narrow) {
+            let account = self.open_account(debit.account, tariff.runs.end);
+            (account.total, account.releases) = (account.total + debit.charge as u64, debit.releases);
+            account.recent.add(today, debit.charge as u64);
+        }
+        self.recent.add(later, charge as u64);
+        Ok(charge as u64)
     }
 
     /// Forgets what can no longer limit anything at `slot`, so that the phone keeps no old trace of its warnings.
@@ -116,14 +174,28 @@ impl Meter {
         (own.min(witnessed), own.max(witnessed))
     }
 
-    fn open_account(&mut self, tariff: &Tariff) -> Result<usize, HeldBack> {
-        if self.accounts.len() == MAX_ACCOUNTS {
-            return Err(HeldBack::Phone);
-        }
-        let (job, ends) = (tariff.job, tariff.runs.end);
-        self.accounts.push(Account { job, ends, total: 0, recent: Recent::default(), releases: Vec::new() });
-        Ok(self.accounts.len() - 1)
+    fn account(&self, job: Hash) -> Option<&Account> {
+        self.accounts.iter().find(|account| account.job == job)
     }
+
+    fn open_account(&mut self, job: Hash, ends: Slot) -> &mut Account {
+        let place = self.accounts.iter().position(|account| account.job == job).unwrap_or_else(|| {
+            self.accounts.push(Account {
+                job,
+                ends,
+                total: 0,
+                recent: Recent::default(),
+                releases: Vec::new(),
+            });
+            self.accounts.len() - 1
+        });
+        &mut self.accounts[place]
+    }
+}
+
+/// Where the narrow counters of `job` are charged. An entry's id is the hash of bytes that begin with 0, so no job has this one.
+fn narrow_account(job: Hash) -> Hash {
+    Hash::of(&[b"narrow".as_slice(), &job.0].concat())
 }
 
 /// The charge for `section`, and the phone's contributions once it is sent.

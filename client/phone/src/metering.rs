@@ -3,13 +3,13 @@
 use protocol::{Cell, Hash, Layout, Slot};
 use zeroize::Zeroizing;
 
-use crate::{Limits, Meter, Squares, agenda::Agenda};
+use crate::{Admitted, Limits, Meter, agenda::Agenda};
 
 /// A record that is paid for. Only this may be sealed, and only together with storing its meter.
 pub(crate) struct Metered {
     pub record: Zeroizing<Vec<u8>>,
     pub meter: Meter,
-    /// The jobs whose sections were emptied. What they held is dropped, and not kept for another day.
+    /// The jobs whose sections were emptied, or lost their narrow counters. What they held is dropped, and not kept for another day.
     pub held_back: Vec<Hash>,
 }
 
@@ -26,18 +26,17 @@ impl Metered {
         meter.forget_before(slot);
         let (mut paid, mut held_back) = (Vec::new(), Vec::new());
         for item in &agenda.answered {
-            let (mut cells, mut squares) = (Vec::new(), Squares::default());
+            let mut cells = Vec::new();
             layout.read(counted, item.section, |cohort, counts| {
-                squares.add(counts);
                 cells.push(Cell { cohort, counts: counts.iter().map(|count| *count as u32).collect() });
             });
             if cells.is_empty() {
                 continue;
             }
-            match item.tariff.as_ref().map(|tariff| meter.pay(tariff, &squares, limits)) {
-                None | Some(Ok(_)) => paid.push((item.section, cells)),
-                Some(Err(_)) => held_back.push(item.job.id()),
+            if item.tariff.as_ref().is_some_and(|it| meter.admit(it, &mut cells, limits) != Admitted::Whole) {
+                held_back.push(item.job.id());
             }
+            paid.push((item.section, cells));
         }
         Self { record: layout.pack_sections(paid), meter, held_back }
     }

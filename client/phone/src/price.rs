@@ -6,6 +6,7 @@
 
 use privacy::METER_DAYS;
 use protocol::{Cell, CheckedJob, Hash, Slot, Slots};
+use question::Question;
 use zeroize::Zeroizing;
 
 const UNITS_PER_RHO: u128 = 1 << 40;
@@ -22,6 +23,23 @@ pub struct Tariff {
     pub(crate) pace: u64,
     /// Each release that covers the slot, with the variance of each of its columns.
     pub(crate) releases: Vec<(Slots, Vec<u64>)>,
+    /// Each counter's cap.
+    pub(crate) caps: Vec<u32>,
+    /// For each counter, whether it is [narrow](question::Sample::narrow).
+    pub(crate) is_narrow: Vec<bool>,
+    pub(crate) rationed: Rationed,
+}
+
+/// What only one installation may send, because the budget would not pay for it at every bound on every day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rationed {
+    Nothing,
+    /// The narrow counters, which may spend what the other columns leave at worst.
+    Narrow {
+        budget: u64,
+        pace: u64,
+    },
+    Everything,
 }
 
 /// All of a section that its price depends on: for each column, the sum of its cells' squares.
@@ -32,21 +50,69 @@ impl Tariff {
     /// `None` for a test job without noise, which has no budget to meter.
     pub fn of(job: &CheckedJob, slot: Slot) -> Option<Self> {
         let (budget, days) = (units(job.budget?.rho()), job.slots.days_touched().max(METER_DAYS));
-        let pace = u128::from(budget) * u128::from(METER_DAYS) / u128::from(days);
+        let pace = |budget: u64| (u128::from(budget) * u128::from(METER_DAYS) / u128::from(days)) as u64;
         let releases = job.schedule_during(Slots::starting(slot, 1)).into_iter();
         let releases =
             releases.map(|release| (release.slots, release.calibration.variances.clone())).collect();
-        Some(Self { job: job.id(), runs: job.slots, slot, budget, pace: pace as u64, releases })
+        let sample = job.question.parse::<Question>().ok().and_then(|it| it.sample).unwrap_or_default();
+        let is_narrow: Vec<_> = job.counters.iter().map(|counter| sample.is_narrow(counter)).collect();
+        let caps: Vec<_> = job.counters.iter().map(|counter| counter.cap).collect();
+        let others = caps.iter().zip(&is_narrow).map(|(cap, is_narrow)| if *is_narrow { 0 } else { *cap });
+        let rationed = if worst_case(job, caps.iter().copied()) <= budget.into() {
+            Rationed::Nothing
+        } else if let Some(left) = u128::from(budget).checked_sub(worst_case(job, others))
+            && is_narrow.contains(&true)
+        {
+            Rationed::Narrow { budget: left as u64, pace: pace(left as u64) }
+        } else {
+            Rationed::Everything
+        };
+        let (job, runs) = (job.id(), job.slots);
+        Some(Self { job, runs, slot, budget, pace: pace(budget), releases, caps, is_narrow, rationed })
+    }
+
+    /// The terms for an installation that is newer than the job, on the days after its first. An earlier one may have spent
+    /// all that is rationed. `None` if that leaves it nothing to send.
+    pub fn for_new_installation(self) -> Option<Self> {
+        match self.rationed {
+            Rationed::Nothing => Some(self),
+            Rationed::Narrow { .. } => {
+                Some(Self { rationed: Rationed::Narrow { budget: 0, pace: 0 }, ..self })
+            }
+            Rationed::Everything => None,
+        }
+    }
+
+    /// Whether the job has narrow counters, and yet the others alone could pass its budget. Those would then be held back
+    /// too, and measure nothing, so phones skip it.
+    pub fn is_overdrawn(&self) -> bool {
+        self.rationed == Rationed::Everything && self.is_narrow.contains(&true)
+    }
+
+    /// What the narrow counters of `section` are charged. A release that touches m days holds at most m sections, from
+    /// whichever installations, so each pays m times its price.
+    pub(crate) fn narrow_charge(&self, section: &Squares) -> u128 {
+        let mut narrow = section.clone();
+        let is_narrow = [&false].into_iter().chain(&self.is_narrow);
+        narrow.0.iter_mut().zip(is_narrow).for_each(|(sum, is_narrow)| *sum *= u64::from(*is_narrow));
+        let charges = self
+            .releases
+            .iter()
+            .map(|(it, variances)| u128::from(it.days_touched()) * narrow.price(variances));
+        charges.sum()
     }
 }
 
 impl Squares {
     /// Of the section that these cells make, once their counts are cut to the job's caps.
     pub fn of(job: &CheckedJob, cells: &[Cell]) -> Self {
+        Self::within(job.counters.iter().map(|counter| counter.cap), cells)
+    }
+
+    pub(crate) fn within(caps: impl Iterator<Item = u32> + Clone, cells: &[Cell]) -> Self {
         let mut squares = Self::default();
         for cell in cells {
-            let capped =
-                cell.counts.iter().zip(&job.counters).map(|(count, counter)| counter.cap.min(*count).into());
+            let capped = cell.counts.iter().zip(caps.clone()).map(|(count, cap)| cap.min(*count).into());
             squares.add(&Zeroizing::new(capped.collect::<Vec<_>>()));
         }
         squares
@@ -72,18 +138,15 @@ impl Squares {
     }
 }
 
-/// Whether `job`'s budget pays for a section at every bound on each of its days, so that it needs no meter.
-pub(crate) fn affords_the_worst_case(job: &CheckedJob) -> bool {
-    let (mut most, caps) = (Squares::default(), job.counters.iter().map(|counter| counter.cap.into()));
-    let caps: Vec<_> = caps.collect();
-    (0..job.max_cohorts).for_each(|_| most.add(&caps));
+/// What `job` costs over its life, if each of its days has a section in which every cell holds `counts`.
+fn worst_case(job: &CheckedJob, counts: impl Iterator<Item = u32>) -> u128 {
+    let (mut most, counts) = (Squares::default(), counts.map(u64::from).collect::<Vec<_>>());
+    (0..job.max_cohorts).for_each(|_| most.add(&counts));
     // A release that touches m days holds at most m sections, which cost at most m times their price each.
     let each_day = job.releases.iter().filter_map(|kind| {
         kind.calibrations.iter().map(|(days, it)| u128::from(*days) * most.price(&it.variances)).max()
     });
-    job.budget.is_some_and(|budget| {
-        each_day.sum::<u128>() * u128::from(job.slots.days_touched()) <= units(budget.rho()).into()
-    })
+    each_day.sum::<u128>() * u128::from(job.slots.days_touched())
 }
 
 /// Infinity becomes the largest amount.

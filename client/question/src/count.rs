@@ -21,6 +21,7 @@ impl Lists for () {
 }
 
 /// A cohort that some of a phone's rows fall in, before any bound. It has no `Debug`: these are one phone's counts.
+#[derive(Clone)]
 pub struct Touched {
     /// The cohort, and what the rows add to each counter.
     pub cell: Cell,
@@ -29,20 +30,36 @@ pub struct Touched {
     /// How many of them add to some counter. In a job without counters, all do.
     pub counted_rows: u32,
     /// How many dimensions are rolled up in it.
-    level: usize,
+    pub level: usize,
 }
 
 impl Question {
     /// The cells that a phone with these `rows`, oldest first, sends to `job`. Packing cuts the counts to their caps.
+    ///
+    /// `coins` gives uniform, secret random numbers. How many are taken depends on the job alone.
     pub fn cells(
         &self,
         job: &CheckedJob,
         rows: impl Iterator<Item = impl Row>,
         lists: &impl Lists,
+        coins: impl FnMut() -> u64,
+    ) -> Vec<Cell> {
+        self.choose(job, self.touched(job, rows, lists), coins)
+    }
+
+    /// The cells that a phone sends, of the cohorts that it has [touched](Self::touched).
+    pub fn choose(
+        &self,
+        job: &CheckedJob,
+        mut touched: Vec<Touched>,
+        coins: impl FnMut() -> u64,
     ) -> Vec<Cell> {
         // Each level of subtotals has an equal share of the cells.
-        let mut room = vec![job.max_cohorts as usize / self.levels(job); self.levels(job)];
-        let mut touched = self.touched(job, rows, lists);
+        let share = job.max_cohorts as usize / self.levels(job);
+        if let Some(sample) = self.sample.as_ref().filter(|_| share > 0) {
+            return sample.draw(job, &touched, self.levels(job), coins);
+        }
+        let mut room = vec![share; self.levels(job)];
         touched.retain(|it| room[it.level].checked_sub(1).map(|left| room[it.level] = left).is_some());
         touched.into_iter().map(|it| it.cell).collect()
     }
@@ -76,8 +93,14 @@ impl Question {
     fn add(&self, job: &CheckedJob, row: &impl Row, to: &mut Touched) {
         let mut is_counted = job.counters.is_empty();
         for (count, counter) in to.cell.counts.iter_mut().zip(&job.counters) {
+            let most = match &self.sample {
+                None => counter.cap,
+                Some(sample) if sample.is_cut(counter) => 0,
+                // The draw must see that a count is over its cap.
+                Some(_) => u32::MAX,
+            };
             let amount = self.select.get(&counter.name).map_or(Some(1), |expr| expr.integer(row, to.rows));
-            let amount = amount.unwrap_or(0).clamp(0, counter.cap.into()) as u32;
+            let amount = amount.unwrap_or(0).clamp(0, most.into()) as u32;
             *count = count.saturating_add(amount);
             is_counted |= amount > 0;
         }

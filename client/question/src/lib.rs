@@ -18,6 +18,7 @@ mod count;
 pub mod domain_name;
 mod expr;
 mod notes;
+mod sample;
 mod words;
 
 use std::{
@@ -32,6 +33,7 @@ pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     notes::{Formula, Measure, Notes},
+    sample::Sample,
 };
 
 /// The table with a row for each warning that the user was shown.
@@ -60,6 +62,9 @@ pub struct Question {
     /// Names are numbered from 0. A schema never loses one, so an app that lists fewer is older than the job.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub needs: BTreeMap<String, (i64, i64)>,
+    /// With this, a phone sends one cohort, drawn at random. Without it, it sends those with the most rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sample: Option<Sample>,
 }
 
 impl Question {
@@ -71,6 +76,7 @@ impl Question {
             select: BTreeMap::new(),
             rollup: false,
             needs: BTreeMap::new(),
+            sample: None,
         }
     }
 

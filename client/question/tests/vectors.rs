@@ -16,6 +16,9 @@ struct Vector {
     counters: Vec<Counter>,
     max_cohorts: u32,
     rows: Vec<BTreeMap<String, Json>>,
+    /// Each as a fraction of 2^64.
+    #[serde(default)]
+    coins: Vec<f64>,
     cells: Vec<(String, Vec<u64>)>,
 }
 
@@ -33,7 +36,7 @@ fn each_vectors_rows_give_its_cells() {
     let trust = serde_json::from_value(protocol["trust"]["value"].clone()).unwrap();
     let vectors: Vec<Vector> =
         serde_json::from_str(include_str!("../../../docs/question-vectors.json")).unwrap();
-    for Vector { about, question, dimensions, counters, max_cohorts, rows, cells } in vectors {
+    for Vector { about, question, dimensions, counters, max_cohorts, rows, coins, cells } in vectors {
         let job = Job {
             name: about,
             question: question.text(),
@@ -54,8 +57,13 @@ fn each_vectors_rows_give_its_cells() {
         };
         let layout =
             Layout::new(vec![job.clone().calibrated().unwrap().check(&trust).unwrap().into()]).unwrap();
-        let (record, mut found) =
-            (layout.pack(|job| question.cells(job, rows.iter().map(row), &())), Vec::new());
+        let mut coins = coins.into_iter().map(|coin| (coin * 2f64.powi(64)) as u64);
+        let (record, mut found) = (
+            layout.pack(|job| {
+                question.cells(job, rows.iter().map(row), &(), || coins.next().expect("the vector has coins"))
+            }),
+            Vec::new(),
+        );
         layout.read(&record, 0, |cohort, counts| found.push((cohort.to_string(), counts.to_vec())));
         assert_eq!(found, cells, "{}", job.name);
     }

@@ -48,7 +48,7 @@ impl Questions {
     pub fn answer(&mut self, job: &CheckedJob, phone: &PhoneDay<'_>) -> Vec<Cell> {
         let question =
             self.0.entry(job.id()).or_insert_with(|| job.question.parse().expect("we compiled it"));
-        let mut cells = question.cells(job, phone.rows(&question.from).iter(), &());
+        let mut cells = question.cells(job, phone.rows(&question.from).iter(), &(), rand::random);
         for (count, counter) in cells.iter_mut().flat_map(|cell| cell.counts.iter_mut().zip(&job.counters)) {
             *count = counter.cap.min(*count);
         }

@@ -2,7 +2,7 @@
 
 use protocol::{CheckedJob, CohortKey, Job};
 use question::{CHECK_INS, Expr, Question, Row};
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
@@ -65,7 +65,7 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
                 }
             }
         }
-        let mut cells = question.cells(&job, rows.iter(), &());
+        let mut cells = question.cells(&job, rows.iter(), &(), || dice.random());
         cells.retain(|cell| !is_subtotal(&job, question, cell.cohort));
         phones += usize::from(!cells.is_empty());
         for cell in &cells {

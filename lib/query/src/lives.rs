@@ -103,7 +103,7 @@ fn draw(job: &CheckedJob, question: &Question, schema: &Schema, fleet: &Fleet) -
         let section = |dice: &mut ChaCha8Rng| {
             let rows = crowd.events(&phone, &question.from, dice);
             work.set(work.get() + work_of(rows.len()));
-            Squares::of(job, &question.cells(job, rows.iter(), &()))
+            Squares::of(job, &question.cells(job, rows.iter(), &(), || dice.random()))
         };
         let sampled = section(&mut dice);
         if sampled.sums().is_empty() {

@@ -76,7 +76,7 @@ fn estimate_and_truth(sql: &str, days: &[(f64, f64)]) -> (Option<HeldBack>, f64)
             }
             phones += 1.0;
             let rows = crowd.events(&crowd.description(&mut dice), WARNINGS, &mut dice);
-            let cells = question.cells(&job, rows.iter(), &());
+            let cells = question.cells(&job, rows.iter(), &(), rand::random);
             if !cells.is_empty() {
                 let is_paid = meter.pay(&tariff, &Squares::of(&job, &cells), &Limits::default()).is_ok();
                 *(if is_paid { &mut answers } else { &mut held }) += 1.0;

@@ -42,7 +42,9 @@ impl Release {
         let job = job.check_for(false).unwrap();
         let (question, mut totals) = (job.question.parse::<Question>().unwrap(), BTreeMap::new());
         for rows in phones {
-            for cell in question.cells(&job, rows.iter().map(row).collect::<Vec<_>>().iter(), &()) {
+            for cell in
+                question.cells(&job, rows.iter().map(row).collect::<Vec<_>>().iter(), &(), rand::random)
+            {
                 let counts = cell.counts.iter().zip(&job.counters).map(|(count, it)| *count.min(&it.cap));
                 let sums: &mut Vec<u64> = totals.entry(cell.cohort).or_insert(vec![0; job.columns()]);
                 sums.iter_mut()

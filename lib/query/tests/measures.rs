@@ -45,7 +45,9 @@ impl Release {
 
     /// Adds the uploads of this many `phones`, which all have these rows.
     fn add(&mut self, phones: u64, rows: &[Row]) {
-        for cell in self.question.cells(&self.job, rows.iter(), &()).into_iter().filter(|_| phones > 0) {
+        for cell in
+            self.question.cells(&self.job, rows.iter(), &(), rand::random).into_iter().filter(|_| phones > 0)
+        {
             let counts = cell.counts.iter().zip(&self.job.counters).map(|(count, it)| *count.min(&it.cap));
             let totals = self.totals.entry(cell.cohort).or_insert(vec![0; self.job.columns()]);
             totals

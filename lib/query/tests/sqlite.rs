@@ -188,7 +188,7 @@ impl Job {
             job => job.unwrap_or_else(|error| panic!("{error}: {}", self.sql())).check_for(false).unwrap(),
         };
         let (question, mut totals) = (job.question.parse::<Question>().unwrap(), BTreeMap::new());
-        for cell in phones.iter().flat_map(|rows| question.cells(&job, rows.iter(), &())) {
+        for cell in phones.iter().flat_map(|rows| question.cells(&job, rows.iter(), &(), rand::random)) {
             let counts = cell.counts.iter().zip(&job.counters).map(|(count, it)| *count.min(&it.cap));
             let sums = totals
                 .entry(cell.cohort)

@@ -112,7 +112,7 @@ impl Uploads {
     {
         let TrialJob { job, question, lists, .. } = trial;
         let kept = &rows[rows.len().saturating_sub(MAX_WARNINGS)..];
-        let mut cells = question.cells(job, kept.iter(), lists);
+        let mut cells = question.cells(job, kept.iter(), lists, rand::random);
         let tariff = &trial.tariffs[(slot.0 - job.slots.start.0) as usize];
         let is_paid_for = meter.pay(tariff, &Squares::of(job, &cells), &Limits::default()).is_ok();
         if !self.release.contains(slot) {

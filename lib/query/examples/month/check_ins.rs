@@ -28,8 +28,9 @@ impl<'a> CheckIns<'a> {
     /// Adds the answers of a `phone` that had so many `warnings` on each day.
     pub fn add(&mut self, phone: &DrawnRow<'_>, warnings: &[usize; DAYS as usize]) {
         let (job, question) = (&self.series.job, &self.series.question);
-        let cells =
-            |seen: usize| question.cells(job, [CheckIn(phone, Value::Integer(seen as i64))].into_iter(), &());
+        let cells = |seen: usize| {
+            question.cells(job, [CheckIn(phone, Value::Integer(seen as i64))].into_iter(), &(), rand::random)
+        };
         let quiet = cells(0);
         for (day, sums) in REPORTED.zip(self.sums.chunks_exact_mut(job.cohorts() as usize * job.columns())) {
             let warned = Some(warnings[day as usize]).filter(|seen| *seen > 0).map(cells);

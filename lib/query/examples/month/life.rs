@@ -117,7 +117,7 @@ impl World {
         meter.forget_before(slot(hour));
         let mut charged = 0;
         for series in self.series.iter().filter(|series| series.question.from == table) {
-            let cells = series.question.cells(&series.job, rows.iter(), &());
+            let cells = series.question.cells(&series.job, rows.iter(), &(), rand::random);
             if !cells.is_empty() {
                 let paid = meter.pay(
                     &series.tariffs[hour as usize],

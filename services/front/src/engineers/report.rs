@@ -292,7 +292,7 @@ mod tests {
                 let action = Value::Name(if is_blocked { "blocked" } else { "trusted" }.into());
                 let warning = Warning([action, Value::Integer(score as i64)]);
                 let rows = std::iter::repeat_n(&warning, count as usize);
-                let cell = job.question.parse::<Question>().unwrap().cells(&job, rows, &()).remove(0);
+                let cell = job.question.parse::<Question>().unwrap().cells(&job, rows, &(), || 0).remove(0);
                 let counts = cell.counts.iter().zip(&job.counters).map(|(count, it)| *count.min(&it.cap));
                 [1].into_iter().chain(counts).map(u64::from).collect::<Vec<_>>()
             });
