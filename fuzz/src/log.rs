@@ -3,9 +3,11 @@
 use std::{fs, path::Path, sync::LazyLock};
 
 use bytes::Bytes;
+use keeper::EntryStore;
 use protocol::encode;
 use tlog::*;
-use witness::{AddEntries, Ballot, EntryStore, Judge, LogKey, Proposal};
+use witness::Judge;
+use witness_client::{AddEntries, Ballot, LogKey, Proposal};
 
 use crate::{
     numbered,

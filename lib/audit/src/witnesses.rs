@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tlog::{Policy, Signed};
 use transport::Client;
-use witness::client::Witness;
+use witness_client::Witness;
 
 /// The witnesses that an auditor can dial.
 pub(crate) struct Witnesses(Vec<Witness>);

@@ -17,7 +17,7 @@ use crate::files::read;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// witness, ledger, aggregator, front, issuer or relay
+    /// witness, keeper, ledger, aggregator, front, issuer or relay
     role: Role,
     /// Its configuration. Paths in it are relative to its folder
     config: PathBuf,
@@ -37,8 +37,16 @@ pub async fn run(args: Args) -> Result<()> {
             let config: witness::Config = read_toml(&path)?;
             wait_for_room(&config.folder, &config.listen).await?;
             tokio::select! {
-                outcome = witness::run(config) => outcome,
+                outcome = witness::run(config, keeper::routes) => outcome,
                 // A write that is under way runs to its end, and the ledger asks again for what it did not get.
+                () = platform::shutdown_signal() => Ok(()),
+            }
+        }
+        Role::Keeper => {
+            let config: keeper::Config = read_toml(&path)?;
+            wait_for_room(&config.folder, &config.listen).await?;
+            tokio::select! {
+                outcome = keeper::run(config) => outcome,
                 () = platform::shutdown_signal() => Ok(()),
             }
         }

@@ -169,6 +169,7 @@ impl Editing {
             listen_partials: listen(Service::Partials),
             peer_seed: fellow.peer_seed,
             witnesses: witnesses.map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
+            keepers: fellow.keepers,
             watermark_key: fellow.watermark_key,
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
             groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),

@@ -14,6 +14,7 @@ use protocol::{Endorsers, GroupId, RunLength, Trust};
 use tee_emulator::Vendor;
 use tlog::{Policy, Signer};
 use transport::{BearerToken, Party, RoleToken};
+use witness_client::Seat;
 
 use crate::{
     Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
@@ -114,12 +115,14 @@ struct Secrets {
     log: Seed,
     ledger_peers: Seed,
     aggregator_peers: Seed,
-    watermark_key: witness::WatermarkKey,
+    watermark_key: witness_client::WatermarkKey,
     /// Behind the credentials that the issuer takes, if there is one.
     accounts: Option<Seed>,
     gateway: Option<Seed>,
     /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
+    /// By machine.
+    keepers: BTreeMap<String, Seed>,
     authority: Authority,
     operator: RoleToken,
     relay: BearerToken,
@@ -137,8 +140,10 @@ impl Secrets {
     fn generate(topology: &Topology, options: &Options<'_>) -> Result<Self> {
         // Data folders remember this name, so no two deployments may share it.
         let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
-        let witnesses = topology.own_nodes().into_iter().filter(|node| node.role == Role::Witness);
-        let witnesses: BTreeMap<_, _> = witnesses.map(|node| (node.machine, Seed::generate())).collect();
+        let [witnesses, keepers]: [BTreeMap<_, _>; 2] = [Role::Witness, Role::Keeper].map(|role| {
+            let nodes = topology.own_nodes().into_iter().filter(|node| node.role == role);
+            nodes.map(|node| (node.machine, Seed::generate())).collect()
+        });
         let (vendor_seed, log) = (Seed::generate(), Seed::generate());
         let vendor = Vendor::from_seed(vendor_seed.bytes());
         let own_keys = witnesses.iter().map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey());
@@ -170,13 +175,14 @@ impl Secrets {
             endorsers,
             vendor_seed,
             vendor,
-            watermark_key: witness::WatermarkKey::generate(&log),
+            watermark_key: witness_client::WatermarkKey::generate(&log),
             log,
             ledger_peers: Seed::generate(),
             aggregator_peers: Seed::generate(),
             accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
+            keepers,
             operator: RoleToken::generate(),
             relay: BearerToken::generate(),
             tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
@@ -221,6 +227,7 @@ impl<'a> Writer<'a, '_> {
             let path = folder.config(node.role);
             match node.role {
                 Role::Witness => write_toml(&path, &self.witness(node, listen)?),
+                Role::Keeper => write_toml(&path, &self.keeper(node, listen)),
                 Role::Ledger => write_toml(&path, &self.ledger(node, listen)?),
                 Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
                 Role::Front => write_toml(&path, &self.front(node, listen, folder)?),
@@ -243,6 +250,17 @@ impl<'a> Writer<'a, '_> {
         })
     }
 
+    fn keeper(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> keeper::Config {
+        keeper::Config {
+            name: node.name.clone(),
+            seed: self.secrets.keepers[&node.machine].clone(),
+            listen: listen(Service::Main),
+            folder: MachineFolder::relative_data(node.role),
+            log: self.secrets.trust.ledger.log.clone(),
+            seats: self.keepers(node),
+        }
+    }
+
     fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
@@ -262,6 +280,7 @@ impl<'a> Writer<'a, '_> {
             log_seed: self.secrets.log.clone(),
             peer_seed: self.secrets.ledger_peers.clone(),
             witnesses: self.witnesses(node),
+            keepers: Vec::new(),
             machines: self.peers(node),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
             groups: groups
@@ -277,6 +296,7 @@ impl<'a> Writer<'a, '_> {
         listen: impl Fn(Service) -> String,
         folder: &MachineFolder,
     ) -> Result<tee_emulator::Config> {
+        let keepers = self.keepers(node);
         let host = aggregator_host::HostConfig {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
@@ -290,7 +310,8 @@ impl<'a> Writer<'a, '_> {
             groups: self.groups(node, Service::Partials),
             token: self.secrets.operator.for_role(Party::Aggregator),
             peer_seed: self.secrets.aggregator_peers.clone(),
-            witnesses: self.witnesses(node),
+            witnesses: if keepers.is_empty() { self.witnesses(node) } else { BTreeMap::new() },
+            keepers,
             watermark_key: self.secrets.watermark_key.clone(),
             callers: self.secrets.operator.callers_of(Party::Aggregator),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
@@ -354,7 +375,7 @@ impl<'a> Writer<'a, '_> {
         folder: &MachineFolder,
     ) -> Result<issuer::Config> {
         let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
-        let (log, addresses) = (witness::LogKey::new(&self.secrets.log), self.witnesses(node));
+        let (log, addresses) = (witness_client::LogKey::new(&self.secrets.log), self.witnesses(node));
         let witnesses = self.secrets.trust.ledger.witnesses.iter().map(|key| {
             let (address, token) = (addresses[key.name()].clone(), log.issuer_token_for(key));
             (key.name().to_owned(), issuer::WitnessLink { address, token })
@@ -362,6 +383,7 @@ impl<'a> Writer<'a, '_> {
         let accounts = issuer::Accounts::Signed { seed };
         Ok(issuer::Config {
             witnesses: witnesses.collect(),
+            keepers: Vec::new(),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
@@ -405,6 +427,13 @@ impl<'a> Writer<'a, '_> {
     fn witnesses(&mut self, from: &Node) -> BTreeMap<String, String> {
         let links = self.dial(from, Service::Main, |to| to.role == Role::Witness && to != from);
         links.into_iter().map(|(to, address)| (to.machine.clone(), address)).collect()
+    }
+
+    /// Those that run alone.
+    fn keepers(&mut self, from: &Node) -> Vec<Seat> {
+        let links = self.dial(from, Service::Main, |to| to.role == Role::Keeper);
+        let key = |to: &Node| Signer::witness(&to.name, self.secrets.keepers[&to.machine].bytes()).vkey();
+        links.into_iter().map(|(to, address)| Seat { key: key(to), address }).collect()
     }
 
     fn ledger_replicas(&mut self, from: &Node) -> Vec<String> {
@@ -451,6 +480,7 @@ pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, St
     };
     let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
     let witnesses = witnesses.map(|all| Machine {
+        keeper: None,
         ledger: None,
         aggregator: None,
         front: None,

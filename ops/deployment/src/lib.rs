@@ -69,5 +69,5 @@ pub use replace::replace_machine;
 pub use role_tokens::{add_role_tokens, retire_role_tokens, switch_role_tokens};
 pub use status::{FrontStatus, NodeStatus, Operator};
 pub use survey::{Group, Phase, Survey, lacks_group};
-pub use topology::{AggregatorPort, Machine, Port, Shape, Topology};
+pub use topology::{AggregatorPort, Machine, Placement, Port, Shape, Topology};
 pub use update::update_machine;

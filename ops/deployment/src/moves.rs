@@ -150,6 +150,7 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
     }
     match node.role {
         Role::Witness => edit(&path, |old| Ok(witness::Config { listen: at(Service::Main), ..old })),
+        Role::Keeper => edit(&path, |old| Ok(keeper::Config { listen: at(Service::Main), ..old })),
         Role::Ledger => edit(&path, |old| {
             Ok(ledger::Config { listen: at(Service::Main), listen_peers: at(Service::Peers), ..old })
         }),

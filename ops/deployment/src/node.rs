@@ -7,8 +7,10 @@ use protocol::GroupId;
 /// What a process does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
-    /// Cosigns the ledger's checkpoints.
+    /// Cosigns the ledger's checkpoints. Its process is a keeper too.
     Witness,
+    /// A keeper in a process of its own.
+    Keeper,
     /// A replica of the ledger.
     Ledger,
     /// A replica of a group, with the chip that launches it.
@@ -53,13 +55,14 @@ pub struct Node {
 
 impl Role {
     /// Every role, with those that others depend on first.
-    pub const ALL: [Self; 6] =
-        [Self::Witness, Self::Ledger, Self::Aggregator, Self::Front, Self::Issuer, Self::Relay];
+    pub const ALL: [Self; 7] =
+        [Self::Witness, Self::Keeper, Self::Ledger, Self::Aggregator, Self::Front, Self::Issuer, Self::Relay];
 
     /// Its name in files and commands.
     pub fn name(self) -> &'static str {
         match self {
             Self::Witness => "witness",
+            Self::Keeper => "keeper",
             Self::Ledger => "ledger",
             Self::Aggregator => "aggregator",
             Self::Front => "front",
@@ -71,16 +74,16 @@ impl Role {
     /// What it listens for.
     pub fn services(self) -> &'static [Service] {
         match self {
-            Self::Witness => &[Service::Main],
+            Self::Witness | Self::Keeper => &[Service::Main],
             Self::Front | Self::Issuer | Self::Relay => &[Service::Main, Service::Status],
             Self::Ledger => &[Service::Main, Service::Peers],
             Self::Aggregator => &[Service::Main, Service::Peers, Service::Partials],
         }
     }
 
-    /// Whether it is meant to be run by another party, and so holds none of the operator's tokens.
+    /// Whether it may be run by another party, and so holds none of the operator's tokens.
     pub fn is_outside(self) -> bool {
-        matches!(self, Self::Witness | Self::Relay)
+        matches!(self, Self::Witness | Self::Keeper | Self::Relay)
     }
 
     /// Whether its nodes are replicas with a leader.
@@ -123,6 +126,6 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let role = Self::ALL.into_iter().find(|role| role.name() == text);
-        role.ok_or("a role is witness, ledger, aggregator, front, issuer or relay")
+        role.ok_or("a role is witness, keeper, ledger, aggregator, front, issuer or relay")
     }
 }

@@ -71,7 +71,7 @@ fn configure(
         let folder = deployment.machine(&node.machine);
         let path = folder.config(node.role);
         match node.role {
-            Role::Witness | Role::Relay => {}
+            Role::Witness | Role::Keeper | Role::Relay => {}
             Role::Ledger => {
                 let (token, callers) = of(Party::Ledger);
                 edit(&path, |old| Ok(ledger::Config { token, callers, ..old }))?;

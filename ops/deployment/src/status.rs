@@ -60,6 +60,8 @@ pub struct NodeStatus {
     pub front: Option<FrontStatus>,
     /// What keeps an issuer from signing.
     lacks: Option<String>,
+    /// The name of a keeper that runs alone, and so follows no checkpoints.
+    seat: Option<String>,
 }
 
 /// Whether uploads can get through a front, and whether they do.
@@ -97,6 +99,7 @@ impl NodeStatus {
             Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
             Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
             Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
+            _ if self.seat.is_some() => None,
             _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
             _ => self.lacks.as_deref(),
         }
@@ -159,7 +162,7 @@ impl Operator {
             Role::Front => with_token(Party::Front),
             Role::Issuer => with_token(Party::Issuer),
             // These belong to other parties, who are not to see any token.
-            Role::Witness | Role::Relay => self.client.clone(),
+            Role::Witness | Role::Keeper | Role::Relay => self.client.clone(),
         };
         Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
     }

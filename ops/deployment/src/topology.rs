@@ -52,6 +52,8 @@ pub struct Machine {
     pub build: Option<Hash>,
     /// A witness.
     pub witness: Option<Port>,
+    /// A keeper. If no machine has one, the witnesses keep everything: see [`Placement`].
+    pub keeper: Option<Port>,
     /// A replica of the ledger. It also takes the next port.
     pub ledger: Option<Port>,
     /// An aggregator. It also takes the next two ports.
@@ -80,6 +82,16 @@ pub struct AggregatorPort {
     pub group: GroupId,
     /// Its first port.
     pub port: u16,
+}
+
+/// Who keeps what. It follows from the topology, and decides what survives a restore of all the operator's disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// There are no keepers but the witnesses, and receipts wait for them.
+    AtWitnesses,
+    /// The keepers have the groups' watermarks. The witnesses have the log's entries and the issuer's lines, for which no
+    /// receipt waits.
+    WatermarksAtKeepers,
 }
 
 /// The size of a [local](Topology::local) topology. The default is the smallest.
@@ -120,6 +132,7 @@ impl Topology {
                     Role::Issuer => machine.issuer = Some(Port { port }),
                     Role::Relay => machine.relay = Some(Port { port }),
                     Role::Witness => machine.witness = Some(Port { port }),
+                    Role::Keeper => machine.keeper = Some(Port { port }),
                     Role::Ledger => machine.ledger = Some(Port { port }),
                     Role::Aggregator => {
                         machine.name = format!("{role}-{group}-{number}");
@@ -151,6 +164,14 @@ impl Topology {
         nodes
     }
 
+    /// Who keeps what.
+    pub fn placement(&self) -> Placement {
+        match self.machines.iter().any(|machine| machine.keeper.is_some()) {
+            true => Placement::WatermarksAtKeepers,
+            false => Placement::AtWitnesses,
+        }
+    }
+
     /// The weight of `group`.
     pub fn weight(&self, group: GroupId) -> Weight {
         self.weights.get(&group).copied().unwrap_or_default()
@@ -176,7 +197,7 @@ impl Topology {
         }
         if let Some(idle) = self.machines.iter().find(|machine| machine.nodes().is_empty()) {
             bail!(
-                "{} has no role; give it a witness, a ledger, an aggregator, a front, a relay or the issuer",
+                "{} has no role; give it a witness, a keeper, a ledger, an aggregator, a front, a relay or the issuer",
                 idle.name
             );
         }
@@ -200,6 +221,7 @@ impl Machine {
     pub fn nodes(&self) -> Vec<Node> {
         let roles = [
             self.witness.map(|at| (Role::Witness, None, at.port)),
+            self.keeper.map(|at| (Role::Keeper, None, at.port)),
             self.ledger.map(|at| (Role::Ledger, None, at.port)),
             self.aggregator.map(|at| (Role::Aggregator, Some(at.group), at.port)),
             self.front.map(|at| (Role::Front, None, at.port)),
@@ -268,7 +290,7 @@ fn check_ports(nodes: &[Node]) -> Result<()> {
         for address in role.services().iter().map(|service| node.address(*service)) {
             if let Some(other) = taken.insert(address.clone(), name) {
                 bail!(
-                    "{other} and {name} would both listen on {address}; a witness takes 1 port, an aggregator 3, and the others 2"
+                    "{other} and {name} would both listen on {address}; a witness or a keeper takes 1 port, an aggregator 3, and the others 2"
                 );
             }
         }
@@ -280,6 +302,8 @@ fn check_counts(nodes: &[Node]) -> Result<()> {
     let count = |role| nodes.iter().filter(|node| node.role == role).count();
     let (witnesses, ledgers) = (count(Role::Witness), count(Role::Ledger));
     ensure!(witnesses == WITNESSES, "there must be {WITNESSES} witnesses, not {witnesses}");
+    let keepers = count(Role::Keeper);
+    ensure!([0, WITNESSES].contains(&keepers), "there must be {WITNESSES} keepers or none, not {keepers}");
     ensure!(REPLICA_COUNTS.contains(&ledgers), "the ledger needs 3 or 5 replicas, not {ledgers}");
     ensure!(count(Role::Front) > 0, "there must be at least one front");
     ensure!(count(Role::Issuer) <= 1, "of two issuers one would shut the other out; keep one");

@@ -7,7 +7,7 @@ use protocol::{Endorsement, GroupId};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use transport::{Callers, RoleToken};
-use witness::WatermarkKey;
+use witness_client::{Seat, WatermarkKey};
 
 /// Where things are. The enclave is told none of it but its group.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ pub struct HostConfig {
     /// Where each witness is dialled, by its name in the ledger's policy. They keep the group's watermark.
     /// One that is not Tally's own program keeps none, and may have `none` for its address.
     pub witnesses: BTreeMap<String, String>,
+    /// If there are any, they keep the watermark in place of the witnesses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<Seat>,
     /// Signs that watermark. It is here and not in `folder`, so that it outlives the disk.
     pub watermark_key: WatermarkKey,
     /// Who may call `listen_host`.

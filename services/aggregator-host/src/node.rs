@@ -80,7 +80,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         (listen(&config.listen_host).await?, listen(&config.listen_partials).await?);
     let from_peers = listen(&config.listen_peers).await?;
 
-    let register = Arc::new(Register::new(&config.watermark_key, config.group, &trust, &config.witnesses)?);
+    let register = Arc::new(Register::new(&config, &trust)?);
     let mut replica_config = replica_config(&config, &trust);
     replica::check_folder(&replica_config)?;
     let (enclave, started, keyring) = start_enclave(&config, socket, pass).await?;

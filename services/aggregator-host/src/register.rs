@@ -1,5 +1,7 @@
 //! The group's register at the witnesses: the record, outside the group, of how far its receipts have got.
 //!
+//! A witness here is a keeper, which by default runs in the process of a witness of the log.
+//!
 //! A group whose disks were restored from a backup cannot tell that from a power cut. So no receipt leaves until a quorum of
 //! the witnesses, three of the four, have synced a watermark that covers it, and a new generation counts and closes nothing until
 //! it has taken over the register at a quorum. To do so it must first judge what each held. Any two quorums share two witnesses,
@@ -24,23 +26,20 @@
 //! A new group must start even while a witness is down. So it may instead have the ledger confirm, after it has seen the blank, that
 //! no other generation has started. None writes before the ledger has its first watermark, so that register has lost nothing.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use anyhow::Context as _;
 use futures_util::future::join_all;
-use protocol::{Entry, Generation, GroupId, Hash, Trust, Watermark, encode};
+use protocol::{Entry, Generation, Hash, Trust, Watermark, encode};
 use replica::Replica;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 use transport::{Client, StatusCode};
-use witness::{
-    WatermarkKey, WatermarkWriter,
-    client::{Error, Witness},
-};
+use witness_client::{Error, Keeper, Seat, WatermarkWriter};
 
 use crate::{
+    HostConfig,
     node::{Node, Setback},
     state::{Command, State},
 };
@@ -59,7 +58,7 @@ const EMPTY: &str = "its register is empty, and too few of the others answer to 
 
 pub(crate) struct Register {
     writer: WatermarkWriter,
-    witnesses: Vec<Witness>,
+    witnesses: Vec<Keeper>,
     /// How many witnesses must store a watermark, and at how many a generation must take over. It is the quorum that cosigns
     /// the log, so the register survives as many forgetful witnesses as the log does.
     quorum: usize,
@@ -90,24 +89,16 @@ struct Heard {
 }
 
 impl Register {
-    pub fn new(
-        key: &WatermarkKey,
-        group: GroupId,
-        trust: &Trust,
-        addresses: &BTreeMap<String, String>,
-    ) -> anyhow::Result<Self> {
+    pub fn new(config: &HostConfig, trust: &Trust) -> anyhow::Result<Self> {
         let (policy, mut witnesses, mut heard) = (&trust.ledger, Vec::new(), Vec::new());
-        for witness in &policy.witnesses {
-            let address = addresses.get(witness.name());
-            let address =
-                address.with_context(|| format!("add {}'s address to `witnesses`", witness.name()))?;
-            witnesses.push(Witness::new(Client::plain(), address, witness.clone(), policy.log.clone()));
-            let keeps_no_register = address == KEEPS_NONE;
+        for seat in Seat::all(&config.keepers, policy, &config.witnesses)? {
+            witnesses.push(Keeper::new(Client::plain(), &seat, policy.log.clone()));
+            let keeps_no_register = seat.address == KEEPS_NONE;
             let trouble = keeps_no_register.then(|| "it keeps no watermarks".into());
             heard.push(Heard { keeps_no_register, trouble, ..Heard::default() });
         }
         Ok(Self {
-            writer: key.writer(group.0),
+            writer: config.watermark_key.writer(config.group.0),
             quorum: policy.quorum,
             wanted: watch::Sender::new(None),
             heard: watch::Sender::new(heard),
@@ -197,7 +188,7 @@ impl Register {
     /// What is wrong with each witness that does not serve us, in words.
     pub fn troubles(&self) -> String {
         let heard = self.heard.borrow();
-        let trouble = |(witness, heard): (&Witness, &Heard)| {
+        let trouble = |(witness, heard): (&Keeper, &Heard)| {
             Some(format!("; {}: {}", witness.key().name(), heard.trouble.as_ref()?))
         };
         self.witnesses.iter().zip(&*heard).filter_map(trouble).collect()
@@ -333,11 +324,13 @@ fn is_blank(watermark: Watermark) -> bool {
     watermark.generation.number == 0
 }
 
-fn sent(Watermark { generation, batches }: Watermark) -> witness::Watermark {
-    witness::Watermark { generation: (generation.number, generation.nonce), batches }
+fn sent(Watermark { generation, batches }: Watermark) -> witness_client::Watermark {
+    witness_client::Watermark { generation: (generation.number, generation.nonce), batches }
 }
 
-fn received(witness::Watermark { generation: (number, nonce), batches }: witness::Watermark) -> Watermark {
+fn received(
+    witness_client::Watermark { generation: (number, nonce), batches }: witness_client::Watermark,
+) -> Watermark {
     Watermark { generation: Generation { number, nonce }, batches }
 }
 
@@ -350,7 +343,7 @@ mod tests {
         let [earlier, ours] = [1, 2].map(|number| Generation { number, nonce: 0 });
         let blank = |asked_by| Heard { held: Some(blank()), asked_by, ..Heard::default() };
         let register = |fourth| Register {
-            writer: WatermarkKey::generate(&platform::Seed::generate()).writer(0),
+            writer: witness_client::WatermarkKey::generate(&platform::Seed::generate()).writer(0),
             witnesses: Vec::new(),
             quorum: 3,
             wanted: watch::Sender::new(None),

@@ -24,6 +24,9 @@ pub struct Config {
     pub ledger: Vec<String>,
     /// The witnesses, by name. They keep copies of the register, as the ledger's replicas do.
     pub witnesses: BTreeMap<String, WitnessLink>,
+    /// If there are any, they keep those copies in place of the witnesses. Their order must not change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<WitnessLink>,
     /// The issuer's own token, for calling the ledger.
     pub token: RoleToken,
     /// Who may call `listen_status`.
@@ -43,7 +46,7 @@ pub struct Config {
     pub certificates: Vec<Certificate>,
 }
 
-/// How the issuer calls one witness.
+/// How the issuer calls one keeper, or the witness in whose process that runs.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessLink {

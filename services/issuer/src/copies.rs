@@ -413,7 +413,7 @@ impl Keeper {
         }
         let bytes = lengths.values().copied().fold(0, u64::saturating_add);
         anyhow::ensure!(
-            lengths.len() <= witness::MAX_ISSUER_FILES && bytes <= witness::MAX_ISSUER_BYTES,
+            lengths.len() <= witness_client::MAX_ISSUER_FILES && bytes <= witness_client::MAX_ISSUER_BYTES,
             "it lists more than a witness keeps"
         );
         Ok(lengths.into_iter().map(|(name, it)| (name, Tags::length_without(it))).collect())

@@ -28,8 +28,13 @@ pub async fn run(config: Config) -> Result<()> {
     let unusable = || format!("cannot record tokens in {}; mend or clear its disk", config.folder.display());
     let ledger = Ledger::new(config.ledger, &config.token);
     let link = |name: &str| config.witnesses.get(name).with_context(|| format!("add {name} to `witnesses`"));
-    let witnesses =
-        config.trust.ledger.witnesses.iter().map(|key| link(key.name())).collect::<Result<_>>()?;
+    let witnesses = match (&config.trust.ledger.witnesses, config.keepers.len()) {
+        (keys, 0) => keys.iter().map(|key| link(key.name())).collect::<Result<_>>()?,
+        (keys, count) => {
+            ensure!(count == keys.len(), "`keepers` must name {} keepers, not {count}", keys.len());
+            config.keepers.iter().collect()
+        }
+    };
     let files = IssuanceLog::open(folder.path()).with_context(unusable)?;
     let copies = Arc::new(Copies::new(files, ledger.replicas(), witnesses, config.trust.ledger.quorum));
     let (clerk, desk) = Clerk::new(folder, copies.clone());

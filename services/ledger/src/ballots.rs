@@ -1,10 +1,10 @@
-//! The first phase of Paxos, which each tree goes through before its entries are left with the witnesses (`deposit`).
+//! The first phase of Paxos, which each tree goes through before its entries are left with the keepers (`deposit`).
 //!
 //! **Invariant.** A tree is proposed under a ballot only if it extends every tree that a quorum has voted for, or ever will,
 //! under a lower one. A checkpoint is signed only after such a vote, so no two of one size differ (P4).
 //!
 //! Say that a quorum votes for *x*, and that the trees of all ballots from there up to ours extend *x*. Any quorum that promises
-//! our ballot shares two witnesses with that one. One of them neither lies nor forgets, so it voted before it promised, and shows a
+//! our ballot shares two keepers with that one. One of them neither lies nor forgets, so it voted before it promised, and shows a
 //! vote for *x* or for a later tree. Our tree [is safe](is_safe) only if it extends that vote or a still later one, and so *x*.
 //! A liar can hide a vote or show an old one, but can make none up. Nothing here rests on what the ledger remembers.
 
@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use replica::Unavailable;
 use tlog::Tree;
 use tokio::time::sleep;
-use witness::{Ballot, LogKey, client::Witness};
+use witness_client::{Ballot, Keeper, LogKey};
 
 use crate::{
     node::Node,
@@ -28,7 +28,7 @@ const KEEPS_OTHERS: &str = "it voted for entries that the log lacks, and did not
 /// One leader's ballots.
 pub(crate) struct Ballots<'a> {
     key: &'a LogKey,
-    witnesses: &'a [Witness],
+    keepers: &'a [Keeper],
     quorum: usize,
     /// The highest that we have used or been shown.
     highest: Option<Ballot>,
@@ -42,12 +42,12 @@ pub(crate) struct Ballots<'a> {
 
 /// Why no ballot was won.
 pub(crate) enum Lost {
-    /// Only the witnesses that `promised` have done their part. What the others said is listed by name.
+    /// Only the keepers that `promised` have done their part. What the others said is listed by name.
     NoQuorum {
         promised: Vec<String>,
         failures: BTreeMap<String, String>,
     },
-    /// Another ledger has left entries with the witnesses, and they can be taken only while the gate is not open.
+    /// Another ledger has left entries with the keepers, and they can be taken only while the gate is not open.
     Overtaken,
     Raft(Unavailable),
 }
@@ -59,8 +59,8 @@ enum Outcome {
 }
 
 impl<'a> Ballots<'a> {
-    pub fn new(key: &'a LogKey, witnesses: &'a [Witness], quorum: usize) -> Self {
-        Self { key, witnesses, quorum, highest: None, asked: None, won: None, taken: None }
+    pub fn new(key: &'a LogKey, keepers: &'a [Keeper], quorum: usize) -> Self {
+        Self { key, keepers, quorum, highest: None, asked: None, won: None, taken: None }
     }
 
     /// As [`win`](Self::win), but asks nobody if the log has not grown since the last ballot that was won.
@@ -95,11 +95,11 @@ impl<'a> Ballots<'a> {
         }
     }
 
-    /// Asks each witness once, and all at once, so that a frozen or lying one holds up nobody.
+    /// Asks each keeper once, and all at once, so that a frozen or lying one holds up nobody.
     async fn ask(&mut self, node: &Node, ballot: Ballot, signed: u64) -> Result<Outcome, Lost> {
         let request = &self.key.prepare(ballot);
-        let ask = |witness: &'a Witness| async move { (witness, witness.promise(request).await) };
-        let mut asking: FuturesUnordered<_> = self.witnesses.iter().map(ask).collect();
+        let ask = |keeper: &'a Keeper| async move { (keeper, keeper.promise(request).await) };
+        let mut asking: FuturesUnordered<_> = self.keepers.iter().map(ask).collect();
         let mut fetching = FuturesUnordered::new();
         let (mut names, mut votes, mut failures) = (Vec::new(), Vec::new(), BTreeMap::new());
         let (mut others, mut answers): (Vec<VotedFor>, _) = (Vec::new(), 0);
@@ -123,8 +123,8 @@ impl<'a> Ballots<'a> {
                 return Ok(Outcome::TookEntries);
             }
             tokio::select! {
-                Some((witness, answer)) = asking.next() => {
-                    let name = witness.key().name().to_owned();
+                Some((keeper, answer)) = asking.next() => {
+                    let name = keeper.key().name().to_owned();
                     let standing = match answer {
                         Ok(standing) => standing,
                         Err(error) => {
@@ -146,7 +146,7 @@ impl<'a> Ballots<'a> {
                     match shown[1] {
                         Some(vote) if !node.replica.read(|state| state.holds(&vote.head()))? => {
                             failures.insert(name, KEEPS_OTHERS.to_owned());
-                            fetching.push(VotedFor::fetch(node, witness, vote, signed));
+                            fetching.push(VotedFor::fetch(node, keeper, vote, signed));
                         }
                         _ => names.push(name),
                     }

@@ -13,7 +13,7 @@ use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
 use transport::{Callers, Client, Party, RoleToken};
-use witness::{LogKey, client::Witness};
+use witness_client::{Keeper, LogKey, Seat, Witness};
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +59,9 @@ pub struct Config {
     pub trial_endorsers: Vec<Seed>,
     /// Where each witness is dialled, by its name in `trust.ledger`.
     pub witnesses: BTreeMap<String, String>,
+    /// Where entries are left before they are signed. If there are none, that is at the witnesses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<Seat>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
     pub machines: Vec<Machine>,
     /// The first groups whose keys are offered to phones. The directory adds to them, weighs and drains them.
@@ -106,6 +109,14 @@ impl Config {
 
     pub(crate) fn signer(&self) -> Signer {
         Signer::log(self.trust.ledger.log.name(), self.log_seed.bytes())
+    }
+
+    pub(crate) fn keeper_clients(&self) -> Result<Vec<Keeper>> {
+        let (policy, key) = (&self.trust.ledger, LogKey::new(&self.log_seed));
+        let client = |seat: &Seat| {
+            Keeper::new(Client::plain().with_token(key.token_for(&seat.key)), seat, policy.log.clone())
+        };
+        Ok(Seat::all(&self.keepers, policy, &self.witnesses)?.iter().map(client).collect())
     }
 
     pub(crate) fn witness_clients(&self) -> Result<Vec<Witness>> {

@@ -1,7 +1,7 @@
-//! The leader's first duty: leaving what is committed with the witnesses, then signing it, and having it cosigned.
+//! The leader's first duty: leaving what is committed with the keepers, then signing it, and having it cosigned.
 //!
-//! Each witness is called at its own pace, always about the newest round. A round ends with the first
-//! quorum, so a slow witness delays nobody, and skips the rounds that it missed.
+//! Each keeper and witness is called at its own pace, always about the newest round. A round ends with the first
+//! quorum, so a slow one delays nobody, and skips the rounds that it missed.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -14,17 +14,15 @@ use std::{
 use futures_util::future::join_all;
 use platform::ClockReading;
 use replica::Unavailable;
-use tlog::{Checkpoint, Ed25519, Policy, Signed, Signer, Witnessed};
+use tlog::{Checkpoint, Ed25519, Policy, Signed, Signer, VerifierKey, Witnessed};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use witness::{
-    Ballot, LogKey,
-    client::{Error, Witness},
-};
+use witness_client::{Ballot, Error, Keeper, LogKey, Witness};
 
 use crate::{
+    Config,
     ballots::{Ballots, Lost},
     clocks::{latest_credible, reached_by_most},
     deposit::Deposit,
@@ -53,30 +51,34 @@ const MAX_QUOTED: usize = 300;
 /// How long after a stall was logged a change in its words may be. It doubles each time, up to the longest.
 const FIRST_QUIET: Duration = Duration::from_secs(5);
 const LONGEST_QUIET: Duration = Duration::from_secs(600);
+const COSIGNERS: &str = "witnesses cosign";
 const KEEPS_NOTHING: &str = "it will not keep our entries, because another ledger has asked it since, or it has cosigned others, is full or is not Tally's witness";
 
 /// What it takes to get a checkpoint witnessed.
 pub(crate) struct Cosigning {
-    pub signer: Signer,
-    pub key: LogKey,
-    pub policy: Policy,
-    pub witnesses: Vec<Witness>,
-    pub copies: Copies,
+    signer: Signer,
+    key: LogKey,
+    policy: Policy,
+    witnesses: Vec<Witness>,
+    keepers: Vec<Keeper>,
+    /// Whether each keeper is in the process of the witness with the same place in its list.
+    keepers_are_witnesses: bool,
+    copies: Copies,
     /// How many replicas the ledger has.
-    pub machines: usize,
+    machines: usize,
 }
 
-/// One request to all the witnesses, and their verified answers so far.
+/// One request to all the keepers and witnesses, and their verified answers so far.
 struct Round {
     head: Checkpoint,
     /// It names the same tree.
     ballot: Ballot,
-    /// The witnesses that have said that they keep its entries.
+    /// The keepers that have said that they keep its entries.
     holders: watch::Sender<BTreeSet<String>>,
     /// `None` until those are a quorum.
     signed: watch::Sender<Option<Signed>>,
     answers: watch::Sender<Vec<Answer>>,
-    /// Why each witness that has failed in this round did, by name.
+    /// Why each of them that has failed in this round did, by name.
     failures: watch::Sender<BTreeMap<String, String>>,
 }
 
@@ -85,9 +87,9 @@ type Rounds = watch::Sender<Option<Arc<Round>>>;
 /// Why a round published nothing.
 #[derive(Debug, thiserror::Error)]
 enum Stall {
-    #[error("only {have} witnesses cosign, and {need} are needed{silent}")]
-    NoQuorum { have: usize, need: usize, silent: String },
-    #[error("another ledger with this key has left entries with the witnesses: see that only one runs")]
+    #[error("only {have} {who}, and {need} are needed{silent}")]
+    NoQuorum { who: &'static str, have: usize, need: usize, silent: String },
+    #[error("another ledger with this key has left entries with the keepers: see that only one runs")]
     Overtaken,
     #[error(transparent)]
     Clocks(#[from] WrongClocks),
@@ -114,16 +116,37 @@ impl Complaints {
     }
 }
 
+impl Round {
+    fn fail(&self, name: &str, why: &str) {
+        self.failures.send_modify(|all| drop(all.insert(name.to_owned(), why.to_owned())));
+    }
+}
+
 impl Cosigning {
+    pub fn new(config: &Config) -> anyhow::Result<Self> {
+        let keepers = config.keeper_clients()?;
+        Ok(Self {
+            signer: config.signer(),
+            key: LogKey::new(&config.log_seed),
+            policy: config.trust.ledger.clone(),
+            witnesses: config.witness_clients()?,
+            keepers_are_witnesses: config.keepers.is_empty(),
+            copies: Copies::new(config, &keepers),
+            machines: config.machines.len(),
+            keepers,
+        })
+    }
+
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
         node.stalled.send_replace(None);
         let rounds = Rounds::new(None);
-        let calls =
-            join_all(self.witnesses.iter().map(|witness| call(node, &self.key, witness, rounds.subscribe())));
+        let calls = join_all(
+            self.parties().into_iter().map(|party| call(node, &self.key, party, rounds.subscribe())),
+        );
         let sign = async {
             let (mut reckoning, mut logged) = (None, HashMap::<_, Complaints>::new());
-            let mut ballots = Ballots::new(&self.key, &self.witnesses, self.policy.quorum);
+            let mut ballots = Ballots::new(&self.key, &self.keepers, self.policy.quorum);
             loop {
                 let Err(stall) =
                     self.publish_until_stalled(node, &rounds, &mut ballots, &mut reckoning).await;
@@ -206,14 +229,19 @@ impl Cosigning {
     }
 
     async fn reaches_a_quorum(&self) -> bool {
-        let answers = join_all(self.witnesses.iter().map(Witness::status)).await;
-        // Other people's witnesses have no such path, but their 404 shows that they are there.
-        let is_there = |answer: &&Result<_, Error>| match answer {
-            Err(Error::Call(_)) => false,
-            Err(Error::Refused(problem)) => !problem.status.is_server_error(),
-            _ => true,
-        };
-        answers.iter().filter(is_there).count() >= self.policy.quorum
+        let is_quorum = |there: Vec<bool>| there.into_iter().filter(|it| *it).count() >= self.policy.quorum;
+        is_quorum(join_all(self.witnesses.iter().map(Witness::is_there)).await)
+            && (self.keepers_are_witnesses
+                || is_quorum(join_all(self.keepers.iter().map(Keeper::is_there)).await))
+    }
+
+    /// The processes that a round calls, each of which is a keeper, a witness or both.
+    fn parties(&self) -> Vec<(Option<&Keeper>, Option<&Witness>)> {
+        let (keepers, witnesses) = (self.keepers.iter().map(Some), self.witnesses.iter().map(Some));
+        match self.keepers_are_witnesses {
+            true => keepers.zip(witnesses).collect(),
+            false => keepers.map(|it| (it, None)).chain(witnesses.map(|it| (None, it))).collect(),
+        }
     }
 
     /// One round, for a `ballot` that has been won. A witness has shown a checkpoint of `cosigned` entries, which may never
@@ -242,7 +270,9 @@ impl Cosigning {
             let mut holders = round.holders.subscribe();
             if timeout(ROUND_TIMEOUT, holders.wait_for(|all| all.len() >= self.policy.quorum)).await.is_err()
             {
-                return Err(self.no_quorum(&round.failures.borrow(), round.holders.borrow().iter().collect()));
+                return Err(
+                    self.too_few_keepers(&round.failures.borrow(), round.holders.borrow().iter().collect())
+                );
             }
         }
         // Commit point. A quorum has voted for these entries, so no others of this size can ever get this far.
@@ -276,6 +306,8 @@ impl Cosigning {
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
             return Err(self.no_quorum(
+                COSIGNERS,
+                self.witnesses.iter().map(Witness::key),
                 &round.failures.borrow(),
                 answers.borrow().iter().map(|answer| &answer.witness).collect(),
             ));
@@ -297,19 +329,31 @@ impl Cosigning {
 
     fn stall_of(&self, lost: Lost) -> Stall {
         match lost {
-            Lost::NoQuorum { promised, failures } => self.no_quorum(&failures, promised.iter().collect()),
+            Lost::NoQuorum { promised, failures } => {
+                self.too_few_keepers(&failures, promised.iter().collect())
+            }
             Lost::Overtaken => Stall::Overtaken,
             Lost::Raft(why) => why.into(),
         }
     }
 
-    /// Only the witnesses that are `done` have done their part.
-    fn no_quorum(&self, failures: &BTreeMap<String, String>, done: Vec<&String>) -> Stall {
-        let names = self.witnesses.iter().map(|witness| witness.key().name());
-        let silent = names.filter(|name| done.iter().all(|done| done != name));
+    /// Only the keepers that are `done` have done their part.
+    fn too_few_keepers(&self, failures: &BTreeMap<String, String>, done: Vec<&String>) -> Stall {
+        let who = if self.keepers_are_witnesses { COSIGNERS } else { "keepers take the log's entries" };
+        self.no_quorum(who, self.keepers.iter().map(Keeper::key), failures, done)
+    }
+
+    fn no_quorum<'a>(
+        &self,
+        who: &'static str,
+        all: impl Iterator<Item = &'a VerifierKey>,
+        failures: &BTreeMap<String, String>,
+        done: Vec<&String>,
+    ) -> Stall {
+        let silent = all.map(VerifierKey::name).filter(|name| done.iter().all(|done| done != name));
         let why =
             |name| format!("; {name}: {:.MAX_QUOTED$}", failures.get(name).map_or("no answer", |why| why));
-        Stall::NoQuorum { have: done.len(), need: self.policy.quorum, silent: silent.map(why).collect() }
+        Stall::NoQuorum { who, have: done.len(), need: self.policy.quorum, silent: silent.map(why).collect() }
     }
 }
 
@@ -328,46 +372,56 @@ async fn wait_for_answers(answers: &mut watch::Receiver<Vec<Answer>>, count: usi
     timeout(limit, answers.wait_for(|all| all.len() >= count)).await.is_ok()
 }
 
-/// Has `witness` cosign the newest round, again and again, whether or not the round still needs it.
-async fn call(node: &Node, key: &LogKey, witness: &Witness, mut rounds: watch::Receiver<Option<Arc<Round>>>) {
-    let name = witness.key().name();
+/// Has one process keep the newest round's entries, cosign its checkpoint, or both in that order. It does so again and again,
+/// whether or not the round still needs it.
+async fn call(
+    node: &Node,
+    key: &LogKey,
+    (keeper, witness): (Option<&Keeper>, Option<&Witness>),
+    mut rounds: watch::Receiver<Option<Arc<Round>>>,
+) {
+    let name = witness.map(Witness::key).or(keeper.map(Keeper::key)).expect("it has a role").name();
+    let duty = if witness.is_some() { "cosigning" } else { "keeping entries" };
     // How long until the next try, if the last one failed.
     let mut pause = None;
-    let mut deposit = Deposit::new(node, key, witness);
+    let mut deposit = keeper.map(|keeper| Deposit::new(node, key, keeper));
     loop {
         let _ = timeout(pause.unwrap_or(Duration::MAX), rounds.changed()).await;
         let Some(round) = rounds.borrow_and_update().clone() else { continue };
         let (size, mut later_rounds) = (round.head.size, rounds.clone());
         let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
-        let cosigned = async {
-            let is_held = deposit.fill(round.ballot).await?;
-            if is_held {
-                round.holders.send_modify(|all| _ = all.insert(name.to_owned()));
-            } else {
-                round.failures.send_modify(|all| drop(all.insert(name.to_owned(), KEEPS_NOTHING.to_owned())));
+        // False if a later round came before this one was signed.
+        let is_done = async {
+            if let Some(deposit) = &mut deposit {
+                match deposit.fill(round.ballot).await? {
+                    true => round.holders.send_modify(|all| _ = all.insert(name.to_owned())),
+                    false => round.fail(name, KEEPS_NOTHING),
+                }
             }
+            let Some(witness) = witness else { return Ok(true) };
             let mut signed = round.signed.subscribe();
             tokio::select! {
                 biased;
                 _ = signed.wait_for(Option::is_some) => {}
                 _ = later_rounds.changed() => {}
             }
-            let Some(signed) = round.signed.borrow().clone() else { return Ok(None) };
-            witness.cosign(&signed, prove).await.map(Some)
+            let Some(signed) = round.signed.borrow().clone() else { return Ok(false) };
+            let cosignature = witness.cosign(&signed, prove).await?;
+            round.answers.send_modify(|all| all.push(Answer { witness: name.to_owned(), cosignature }));
+            Ok::<_, Error>(true)
         };
-        match cosigned.await {
-            Ok(None) => {}
-            Ok(Some(cosignature)) => {
-                round.answers.send_modify(|all| all.push(Answer { witness: name.to_owned(), cosignature }));
+        match is_done.await {
+            Ok(false) => {}
+            Ok(true) => {
                 if pause.take().is_some() {
-                    tracing::info!("{name} is cosigning");
+                    tracing::info!("{name} is {duty}");
                 }
             }
             Err(error) => {
                 let error: String = error.to_string().chars().take(MAX_QUOTED).collect();
-                round.failures.send_modify(|all| drop(all.insert(name.to_owned(), error.clone())));
+                round.fail(name, &error);
                 if pause.is_none() {
-                    tracing::warn!("{name} is not cosigning: {error}");
+                    tracing::warn!("{name} is not {duty}: {error}");
                 }
                 pause = Some(pause.map_or(SHORTEST_PAUSE, |pause: Duration| LONGEST_PAUSE.min(2 * pause)));
             }

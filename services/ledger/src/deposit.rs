@@ -1,30 +1,27 @@
-//! Leaving the entries with a quorum of witnesses before the log's key signs a checkpoint of them.
+//! Leaving the entries with a quorum of keepers before the log's key signs a checkpoint of them.
 //!
 //! This is the second phase of Paxos (`ballots`). So whatever happens to the ledger's own disks, it can never gather a quorum
-//! for other entries of the same size (P4). The witnesses can also give a rolled-back log its entries again (`refill`).
+//! for other entries of the same size (P4). The keepers can also give a rolled-back log its entries again (`refill`).
 
-use witness::{
-    AddEntries, Ballot, Held, LogKey, PAGE_ENTRIES,
-    client::{Error, Witness},
-};
+use witness_client::{AddEntries, Ballot, Error, Held, Keeper, LogKey, PAGE_ENTRIES};
 
 use crate::{node::Node, state::State};
 
-/// What one witness is known to keep.
+/// What one keeper is known to keep.
 pub(crate) struct Deposit<'a> {
     node: &'a Node,
     key: &'a LogKey,
-    witness: &'a Witness,
+    keeper: &'a Keeper,
     /// How many of our entries, once it has said.
     size: Option<u64>,
 }
 
 impl<'a> Deposit<'a> {
-    pub fn new(node: &'a Node, key: &'a LogKey, witness: &'a Witness) -> Self {
-        Self { node, key, witness, size: None }
+    pub fn new(node: &'a Node, key: &'a LogKey, keeper: &'a Keeper) -> Self {
+        Self { node, key, keeper, size: None }
     }
 
-    /// True once the witness has every entry of `ballot` on its disk, and has so voted for it. False if it will not keep
+    /// True once the keeper has every entry of `ballot` on its disk, and has so voted for it. False if it will not keep
     /// them. The ballot must have been won.
     ///
     /// It is asked even if the log has not grown, since it may have lost its disk.
@@ -39,17 +36,17 @@ impl<'a> Deposit<'a> {
                 AddEntries::new(self.key.propose(end, root, ballot), &state.tree, entries)
             };
             let request = self.node.replica.read(request).ok().flatten().ok_or(Error::NoProof(from))?;
-            let Some(Held { size, root }) = self.witness.add_entries(&request).await? else {
+            let Some(Held { size, root }) = self.keeper.add_entries(&request).await? else {
                 return Ok(false);
             };
             let is_ours = |state: &State| state.holds(head) && state.tree.root(size) == Some(root);
             let is_ours = self.node.replica.read(is_ours) == Ok(true);
             let size = *self.size.insert(if is_ours { size } else { 0 });
-            // Only a request that reaches the goal is a vote, whatever more the witness may say that it holds.
+            // Only a request that reaches the goal is a vote, whatever more the keeper may say that it holds.
             if size >= goal && request.proposal.is_whole() {
                 return Ok(true);
             }
-            // An honest witness sends us back once if it is behind, and once more if it holds another history.
+            // An honest keeper sends us back once if it is behind, and once more if it holds another history.
             steps_back += u8::from(size <= from);
             if steps_back > 2 {
                 return Err(Error::BadAnswer("it does not keep the entries that it is sent".to_owned()));

@@ -13,7 +13,6 @@ use protocol::{Endorsers, Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
 use transport::Limits;
-use witness::LogKey;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -21,7 +20,6 @@ use crate::{
     cosign::Cosigning,
     offers::Offering,
     permissions::CopyKey,
-    refill::Copies,
     server,
     state::{Command, Context, State},
 };
@@ -57,14 +55,7 @@ pub(crate) struct Node {
 /// Runs one replica until `stop`, when it hands over if it leads. It fails if it cannot start, or if its disk does.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
-    let cosigning = Cosigning {
-        signer: config.signer(),
-        key: LogKey::new(&config.log_seed),
-        policy: config.trust.ledger.clone(),
-        witnesses: config.witness_clients()?,
-        copies: Copies::new(&config),
-        machines: config.machines.len(),
-    };
+    let cosigning = Cosigning::new(&config)?;
     let clock = SteadyClock::new(Clock::new(config.clock_plan.as_deref())?);
     let (started_at, first_speed) = (clock.read().time, clock.inner().speed());
     let clients = transport::listen(&config.listen).await?;

@@ -2,7 +2,7 @@
 //!
 //! Any two quorums of witnesses share an honest one. So if a quorum holds nothing that the log lacks, the
 //! log holds every checkpoint that was ever witnessed, and what it signs next can contradict none of them.
-//! It then wins a ballot, which takes back what was left with the witnesses and not cosigned yet: it may have signed that too.
+//! It then wins a ballot, which takes back what was left with the keepers and not cosigned yet: it may have signed that too.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use replica::Unavailable;
 use tlog::Checkpoint;
 use tokio::time::{sleep, timeout};
-use witness::client::Witness;
+use witness_client::Witness;
 
 use crate::{
     ballots::{Ballots, Lost},
@@ -45,7 +45,7 @@ pub(crate) async fn reconcile(
         };
         let Some(reason) = gate.refusal() else {
             // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
-            if was != Gate::Open && copies.refill(node, witnesses, &lacking, signed).await? {
+            if was != Gate::Open && copies.refill(node, &lacking, signed).await? {
                 continue;
             }
             match ballots.win(node, signed).await {
@@ -58,7 +58,7 @@ pub(crate) async fn reconcile(
             return set_gate().await.map(|()| signed);
         };
         set_gate().await?;
-        if copies.refill(node, witnesses, &lacking, signed).await? {
+        if copies.refill(node, &lacking, signed).await? {
             continue;
         }
         if !std::mem::replace(&mut complained, true) {

@@ -1,8 +1,8 @@
-//! A log that was rolled back takes its missing entries from a copy. Each witness keeps all that was proposed
+//! A log that was rolled back takes its missing entries from a copy. Each keeper keeps all that was proposed
 //! (`deposit`), and each group all that it has followed.
 //!
 //! Neither is trusted for it: entries are taken only as far as they hash to a root that the log's key has
-//! signed, in a checkpoint or a proposal that a witness holds.
+//! signed, in a checkpoint that a witness holds or a proposal that a keeper does.
 
 use std::{cmp::max_by_key, time::Duration};
 
@@ -12,7 +12,7 @@ use protocol::{MAX_ENTRY_BYTES, decode, service::LOG_PATH};
 use replica::Unavailable;
 use tlog::{Checkpoint, Hash, Tree};
 use transport::{Client, Method, Replicas};
-use witness::{Ballot, client::Witness};
+use witness_client::{Ballot, Keeper};
 
 use crate::{
     Config,
@@ -27,32 +27,30 @@ const DIRECTORY_BACK_WITHIN: Duration = Duration::from_secs(5);
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
 
 /// Finds a copy of the log.
-pub(crate) struct Copies(Client);
+pub(crate) struct Copies {
+    keepers: Vec<Keeper>,
+    to_groups: Client,
+}
 
 enum Holder<'a> {
-    Witness(&'a Witness),
+    Keeper(&'a Keeper),
     Group(Replicas),
 }
 
 impl Copies {
-    pub fn new(config: &Config) -> Self {
-        Self(config.aggregator_client())
+    pub fn new(config: &Config, keepers: &[Keeper]) -> Self {
+        Self { keepers: keepers.to_vec(), to_groups: config.aggregator_client() }
     }
 
     /// Brings the log to one of the checkpoints in `wanted`, even in place of its unsigned end. False if nobody has the
     /// entries. A checkpoint of the first `signed` entries has been seen, and those stay.
-    pub async fn refill(
-        &self,
-        node: &Node,
-        witnesses: &[Witness],
-        wanted: &[Checkpoint],
-        signed: u64,
-    ) -> Result<bool, Unavailable> {
+    pub async fn refill(&self, node: &Node, wanted: &[Checkpoint], signed: u64) -> Result<bool, Unavailable> {
         let (groups, end) = node.replica.read(|state| (node.groups(state), End::of(state, signed)))?;
         let tree = &end.settled;
-        let groups =
-            groups.into_iter().map(|group| Holder::Group(Replicas::new(self.0.clone(), group.addresses)));
-        let holders = witnesses.iter().map(Holder::Witness).chain(groups);
+        let groups = groups
+            .into_iter()
+            .map(|group| Holder::Group(Replicas::new(self.to_groups.clone(), group.addresses)));
+        let holders = self.keepers.iter().map(Holder::Keeper).chain(groups);
         // All at once, so that a frozen or lying one holds up nobody.
         let mut searches: FuturesUnordered<_> =
             holders.map(|holder| holder.proven_entries(tree.clone(), wanted)).collect();
@@ -91,7 +89,7 @@ impl End {
         if shared < self.entries.len().min(theirs.len()) {
             let count = self.entries.len() - shared;
             tracing::warn!(
-                "the log's last {count} entries were never witnessed, and give way to those that witnesses keep"
+                "the log's last {count} entries were never witnessed, and give way to those that the keepers have"
             );
             node.replica.propose(Command::DropEnd { from, root: self.root }).await?;
         }
@@ -99,7 +97,7 @@ impl End {
     }
 }
 
-/// The entries of a ballot that a witness voted for, and that the log lacks.
+/// The entries of a ballot that a keeper voted for, and that the log lacks.
 pub(crate) struct VotedFor {
     pub vote: Ballot,
     /// All of them, from the log's first.
@@ -109,10 +107,10 @@ pub(crate) struct VotedFor {
 }
 
 impl VotedFor {
-    /// `None` if `witness` does not give them, or they do not follow the first `signed` entries and all that are published.
-    pub async fn fetch(node: &Node, witness: &Witness, vote: Ballot, signed: u64) -> Option<Self> {
+    /// `None` if `keeper` does not give them, or they do not follow the first `signed` entries and all that are published.
+    pub async fn fetch(node: &Node, keeper: &Keeper, vote: Ballot, signed: u64) -> Option<Self> {
         let end = node.replica.read(|state| End::of(state, signed)).ok()?;
-        let entries = Holder::Witness(witness).proven_entries(end.settled.clone(), &[vote.head()]).await?;
+        let entries = Holder::Keeper(keeper).proven_entries(end.settled.clone(), &[vote.head()]).await?;
         let mut tree = end.settled.clone();
         entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
         (!entries.is_empty()).then_some(Self { vote, tree, end, entries })
@@ -160,7 +158,7 @@ impl Holder<'_> {
 
     async fn page(&self, from: u64) -> Option<Vec<Bytes>> {
         match self {
-            Self::Witness(witness) => witness.entries(from).await.ok(),
+            Self::Keeper(keeper) => keeper.entries(from).await.ok(),
             Self::Group(group) => {
                 let answer =
                     group.call(Method::GET, &format!("{LOG_PATH}/{from}"), Bytes::new(), PAGE_TIMEOUT).await;

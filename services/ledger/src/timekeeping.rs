@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use platform::{ClockReading, describe_offset};
-use witness::client::Cosignature;
+use witness_client::Cosignature;
 
 /// How many seconds witnessed time may be ahead of the ledger's clock, besides the tolerance of clocks. The sum is
 /// less than an hour, which is the error of a wrong time zone.

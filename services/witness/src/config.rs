@@ -5,10 +5,8 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
-use tlog::{Policy, Signer};
-use transport::Client;
-
-use crate::client::Witness;
+use tlog::{Policy, Signer, VerifierKey};
+use witness_client::Seat;
 
 /// A witness's configuration file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,7 +18,7 @@ pub struct Config {
     pub seed: Seed,
     /// Where it listens, as `host:port`.
     pub listen: String,
-    /// Where it keeps the checkpoint last cosigned, and its copy of the log. The folder is tied to the log's key.
+    /// Where it keeps the checkpoint last cosigned, and its keeper's files. The folder is tied to the log's key.
     pub folder: PathBuf,
     /// A [`platform::ClockPlan`] to follow in place of the machine's clock.
     // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
@@ -34,21 +32,23 @@ pub struct Config {
 }
 
 impl Config {
-    /// The other witnesses, once the policy has been found sound and to include this one.
-    pub(crate) fn checked_peers(&self) -> Result<Vec<Witness>> {
+    pub(crate) fn key(&self) -> VerifierKey {
+        Signer::witness(&self.name, self.seed.bytes()).vkey()
+    }
+
+    /// Where all the witnesses are, once the policy has been found sound and to include this one.
+    pub(crate) fn checked_seats(&self) -> Result<Vec<Seat>> {
         self.policy.check()?;
-        let own = Signer::witness(&self.name, self.seed.bytes()).vkey();
+        let own = self.key();
         ensure!(
             self.policy.witnesses.contains(&own),
             "this witness's key, {own}, is not in the policy: check `name` and `seed`"
         );
-        let others = self.policy.witnesses.iter().filter(|key| **key != own);
-        others
-            .map(|key| {
-                let address = self.peers.get(key.name());
-                let address = address.with_context(|| format!("add {}'s address to `peers`", key.name()))?;
-                Ok(Witness::new(Client::plain(), address, key.clone(), self.policy.log.clone()))
-            })
-            .collect()
+        let seat = |key: &VerifierKey| {
+            let address = if *key == own { Some(&self.listen) } else { self.peers.get(key.name()) };
+            let address = address.with_context(|| format!("add {}'s address to `peers`", key.name()))?;
+            Ok(Seat { key: key.clone(), address: address.clone() })
+        };
+        self.policy.witnesses.iter().map(seat).collect()
     }
 }

@@ -1,42 +1,25 @@
 //! The judge's verdicts put into effect: the disk, the clock and the key.
 
-use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::Ed25519KeyPair;
-use platform::{Clock, ClockReading, DataFolder, SteadyClock};
-use serde::{Deserialize, Serialize};
-use tlog::{Ed25519, Hash, Signed, Signer, VerifierKey};
+use platform::{Clock, DataFolder, SteadyClock};
+use tlog::{Checkpoint, Ed25519, Hash, Signed, Signer, VerifierKey};
 use tokio::sync::watch;
+use witness_client::{DiskProblems, Report, Status};
 
-use crate::{Approved, Config, Judge, report::Report};
+use crate::{Approved, Config, Judge};
 
 /// Holds the cosigned note from the last time that the checkpoint changed.
 const STATE_FILE: &str = "checkpoint";
-
-/// The answer to `GET /status`. It is unsigned, and for people and supervisors only.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
-    /// Whether enough peers have answered since it started.
-    pub ready: bool,
-    /// Whether it has cosigned since it started.
-    pub caught_up: bool,
-    /// The size of the checkpoint that it last cosigned.
-    pub size: u64,
-    /// The time on that cosignature, or zero if there is none.
-    pub time: u64,
-    /// Its clock, now.
-    pub clock: ClockReading,
-    /// What is wrong with its disk, in words.
-    #[serde(default)]
-    pub problems: Vec<String>,
-}
 
 pub struct Cosigner {
     pub judge: Judge,
     signer: Signer,
     folder: DataFolder,
     shown: Arc<Shown>,
+    cosigned: watch::Sender<Checkpoint>,
 }
 
 /// What anyone may ask of a witness. Reading it never waits for the cosigner, and so never for the disk.
@@ -45,8 +28,7 @@ pub struct Shown {
     report_key: Ed25519KeyPair,
     clock: SteadyClock,
     progress: watch::Sender<Progress>,
-    /// Why the last write to each file failed, if it did.
-    failures: watch::Sender<BTreeMap<&'static str, String>>,
+    pub problems: DiskProblems,
 }
 
 struct Progress {
@@ -76,29 +58,25 @@ impl Cosigner {
             report_key: Ed25519KeyPair::from_seed_unchecked(config.seed.bytes())?,
             clock: SteadyClock::new(Clock::new(config.clock_plan.as_deref())?),
             progress: watch::Sender::new(Progress { last, ready: judge.is_ready(), caught_up: false }),
-            failures: watch::Sender::default(),
+            problems: DiskProblems::default(),
             log,
         });
-        Ok(Self { judge, signer, folder, shown })
+        Ok(Self { cosigned: watch::Sender::new(judge.checkpoint().clone()), judge, signer, folder, shown })
     }
 
     pub fn shown(&self) -> Arc<Shown> {
         self.shown.clone()
     }
 
-    pub fn key(&self) -> VerifierKey {
-        self.signer.vkey()
+    /// Follows the checkpoint last cosigned.
+    pub fn cosigned(&self) -> watch::Receiver<Checkpoint> {
+        self.cosigned.subscribe()
     }
 
     /// See [`Judge::hear`].
     pub fn hear(&mut self, peer: &VerifierKey, stored: Option<&Signed>) {
         self.judge.hear(peer, stored);
         self.shown.progress.send_modify(|progress| progress.ready = self.judge.is_ready());
-    }
-
-    /// The folder, which is ours for as long as this lives.
-    pub fn folder(&self) -> &Path {
-        self.folder.path()
     }
 
     /// Returns the cosignature line. Blocks on the disk, unless the checkpoint is unchanged.
@@ -109,12 +87,13 @@ impl Cosigner {
         if self.shown.last(|last| last.signed.checkpoint() != next.signed.checkpoint()).unwrap_or(true) {
             // Commit point. After a failure the disk holds either checkpoint, and either is safe:
             // the new one extends the old, and its cosignature never left.
-            self.shown.note_write(STATE_FILE, self.folder.store(STATE_FILE, next.note().as_bytes()))?;
+            self.shown.problems.note(STATE_FILE, self.folder.store(STATE_FILE, next.note().as_bytes()))?;
         }
         if !self.judge.is_caught_up() {
             tracing::info!("caught up, and cosigning from size {}", next.signed.checkpoint().size);
         }
         self.judge.accept(approved);
+        self.cosigned.send_replace(next.signed.checkpoint().clone());
         // Before the cosignature leaves, so that no report made after that can lack its checkpoint.
         let line = next.line.clone();
         self.shown.progress.send_replace(Progress { last: Some(next), ready: true, caught_up: true });
@@ -141,21 +120,10 @@ impl Shown {
     }
 
     pub fn status(&self) -> Status {
-        let (clock, problems) = (self.clock.read(), self.failures.borrow().values().cloned().collect());
+        let (clock, problems) = (self.clock.read(), self.problems.in_words());
         let Progress { last, ready, caught_up } = &*self.progress.borrow();
         let (size, time) = last.as_ref().map_or((0, 0), |last| (last.signed.checkpoint().size, last.time));
         Status { ready: *ready, caught_up: *caught_up, size, time, clock, problems }
-    }
-
-    /// Notes how a write to `file` ended.
-    pub fn note_write<T, E: Display>(&self, file: &'static str, outcome: Result<T, E>) -> Result<T, E> {
-        self.failures.send_modify(|failures| match &outcome {
-            Ok(_) => drop(failures.remove(file)),
-            Err(why) => drop(
-                failures.insert(file, format!("it cannot write its {file}, and so cannot cosign: {why:#}")),
-            ),
-        });
-        outcome
     }
 
     fn last<T>(&self, look: impl FnOnce(&Cosigned) -> T) -> Option<T> {

@@ -1,8 +1,8 @@
 //! The witness on the network.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::{
     Router,
     body::Body,
@@ -18,16 +18,12 @@ use tokio::{
     sync::{Mutex, Semaphore},
     task::{JoinSet, spawn_blocking},
 };
-use transport::{HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
+use transport::{Client, HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
+use witness_client::{KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
 
 use crate::{
-    AddEntries, Config, Proposal, Refusal,
-    client::Witness,
-    copy::{EntryStore, MAX_PAGE_BYTES},
+    Config, Refusal,
     cosigner::{Cosigner, Shown},
-    issuer_lines,
-    log_key::is_from_the_log,
-    watermarks::{MAX_MESSAGE_BYTES, WatermarkStore},
 };
 
 /// A note, and a proof of 63 hashes with room to spare.
@@ -52,7 +48,6 @@ struct Shared {
     own: VerifierKey,
     shown: Arc<Shown>,
     cosigner: Arc<Mutex<Cosigner>>,
-    copy: Arc<Mutex<EntryStore>>,
     strangers: Arc<Queue>,
 }
 
@@ -62,79 +57,57 @@ struct Queue {
     head: Mutex<()>,
 }
 
-/// Runs a witness until the future is dropped. It returns only if it cannot start.
-pub async fn run(config: Config) -> Result<()> {
+/// Runs a witness, and a `keeper` on the same port and folder, until the future is dropped. It returns only if it cannot start.
+pub async fn run(config: Config, keeper: MountKeeper) -> Result<()> {
     let listener = transport::listen(&config.listen).await?;
-    serve(config, listener).await
+    serve(config, keeper, listener).await
 }
 
 /// As [`run`], on a socket that the caller has bound in place of `config.listen`.
-pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
-    let peers = config.checked_peers()?;
-    let log = config.policy.log.clone();
+pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -> Result<()> {
+    let seats = config.checked_seats()?;
+    let (log, own) = (config.policy.log.clone(), config.key());
+    let peer = |seat: &Seat| Witness::new(Client::plain(), &seat.address, seat.key.clone(), log.clone());
+    let peers: Vec<_> = seats.iter().filter(|seat| seat.key != own).map(peer).collect();
     let open = move || {
         let cosigner = Cosigner::open(&config)?;
-        let copy = EntryStore::open(cosigner.folder(), &config.policy.log)
-            .context("cannot read this witness's copy of the log")?;
-        let registers = WatermarkStore::open(cosigner.folder(), &config.policy.log, &config.seed)?;
-        anyhow::Ok((cosigner, Arc::new(Mutex::new(copy)), Arc::new(registers)))
+        let keeper = keeper(KeeperSetup {
+            key: config.key(),
+            seed: config.seed,
+            log: config.policy.log,
+            seats,
+            folder: config.folder,
+            cosigned: cosigner.cosigned(),
+            problems: cosigner.shown().problems.clone(),
+        })?;
+        anyhow::Ok((cosigner, keeper))
     };
-    let (cosigner, copy, registers) = spawn_blocking(open).await??;
-    let (own, shown, cosigner) = (cosigner.key(), cosigner.shown(), Arc::new(Mutex::new(cosigner)));
-    let issuer_lines = issuer_lines::router(cosigner.lock().await.folder(), log.clone(), own.clone());
+    let (cosigner, keeper) = spawn_blocking(open).await??;
+    let (shown, cosigner) = (cosigner.shown(), Arc::new(Mutex::new(cosigner)));
     let size = shown.status().size;
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
     let strangers = Arc::new(Queue { places: Semaphore::new(MAX_STRANGERS_WAITING), head: Mutex::new(()) });
-    let shared = Shared { log: log.clone(), own, shown, cosigner, copy, strangers };
+    let shared = Shared { log: log.clone(), own, shown, cosigner, strangers };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
         .route("/report/{nonce}", get(report))
-        .route("/add-entries", post(add_entries))
-        .route("/entries/{from}", get(entries))
-        .route("/promise", post(promise))
-        .route("/watermark", post(watermark).with_state(registers))
         .route("/status", get(status))
         .with_state(shared.clone())
-        .merge(issuer_lines)
+        .merge(keeper)
         .merge(health_routes(Arc::new(shared), None));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     match transport::serve_within(listener, router, limits).await {}
 }
 
 impl Shared {
-    /// Only the log may send or ask for pages of entries, which are large.
-    fn require_the_log(&self, headers: &HeaderMap) -> Result<(), Problem> {
-        let refusal = || Problem::new(StatusCode::UNAUTHORIZED, "wrong_token", "this needs the log's token");
-        is_from_the_log(headers, &self.log, &self.own).then_some(()).ok_or_else(refusal)
-    }
-
-    fn require_signed(&self, proposal: &Proposal) -> Result<(), Problem> {
-        let refusal =
-            || Problem::new(StatusCode::FORBIDDEN, "unsigned", "the log did not sign this proposal");
-        proposal.is_by(&self.log).then_some(()).ok_or_else(refusal)
-    }
-
     fn verify(&self, note: &str) -> Result<Signed, Problem> {
         Signed::verify(note, &self.log, &Ed25519).map_err(|error| match error {
             NoteError::Malformed(_) => Problem::bad_request("malformed", error),
             NoteError::WrongOrigin(_) => Problem::not_found("unknown_log", error),
             _ => Problem::new(StatusCode::FORBIDDEN, "unsigned", error),
-        })
-    }
-
-    /// Does `work` where it may block, and encodes what it returns.
-    async fn with_copy<T: Serialize + Send + 'static>(
-        self,
-        work: impl FnOnce(&mut EntryStore) -> io::Result<T> + Send + 'static,
-    ) -> Result<Vec<u8>, Problem> {
-        let mut copy = self.copy.lock_owned().await;
-        let answer = spawn_blocking(move || work(&mut copy)).await.unwrap_or_else(|error| Err(error.into()));
-        answer.and_then(|answer| postcard::to_stdvec(&answer).map_err(io::Error::other)).map_err(|error| {
-            tracing::error!("cannot use the copy of the log: {error}");
-            Problem::unavailable("disk", "this witness cannot use its disk")
         })
     }
 }
@@ -183,7 +156,7 @@ async fn add_checkpoint(
     let signed = shared.verify(&request.note)?;
 
     let mut _turn = None;
-    if shared.require_the_log(&headers).is_err() {
+    if !is_from_the_log(&headers, &shared.log, &shared.own) {
         let busy = |_| Problem::unavailable("busy", "too many checkpoints wait to be cosigned; try again");
         _turn =
             Some((shared.strangers.places.try_acquire().map_err(busy)?, shared.strangers.head.lock().await));
@@ -199,46 +172,6 @@ async fn add_checkpoint(
         tracing::error!("cannot cosign: {error:#}");
         Problem::unavailable("disk", "this witness cannot write to its disk")
     })
-}
-
-async fn add_entries(
-    State(shared): State<Shared>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Vec<u8>, Problem> {
-    shared.require_the_log(&headers)?;
-    let body = transport::read_body(body, MAX_PAGE_BYTES, BODY_TIMEOUT).await?;
-    let request: AddEntries =
-        postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
-    shared.require_signed(&request.proposal)?;
-    let proven = request.prove().map_err(|error| Problem::bad_request("unproven", error))?;
-    let cosigned = shared.cosigner.lock().await.judge.checkpoint().clone();
-    let shown = shared.shown.clone();
-    shared.with_copy(move |copy| shown.note_write("entries", copy.add(proven, &cosigned))).await
-}
-
-async fn entries(
-    State(shared): State<Shared>,
-    headers: HeaderMap,
-    Path(from): Path<usize>,
-) -> Result<Vec<u8>, Problem> {
-    shared.require_the_log(&headers)?;
-    shared.with_copy(move |copy| copy.page(from)).await
-}
-
-async fn promise(State(shared): State<Shared>, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Problem> {
-    shared.require_the_log(&headers)?;
-    let body = transport::read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
-    let request = postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
-    shared.require_signed(&request)?;
-    let shown = shared.shown.clone();
-    shared.with_copy(move |copy| shown.note_write("entries", copy.promise(request))).await
-}
-
-async fn watermark(State(registers): State<Arc<WatermarkStore>>, body: Body) -> Result<Vec<u8>, Problem> {
-    let body = transport::read_body(body, MAX_MESSAGE_BYTES, BODY_TIMEOUT).await?;
-    let request = postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
-    Ok(postcard::to_stdvec(&registers.exchange(request).await?).expect("bytes and numbers always encode"))
 }
 
 fn refuse(refusal: Refusal) -> Response {

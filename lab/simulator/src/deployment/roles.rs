@@ -19,7 +19,8 @@ pub fn run(role: Role, machine: &MachineFolder) -> Result<()> {
     }
     run_to_exit(Builder::new_multi_thread(), async {
         match role {
-            Role::Witness => witness::run(read_toml(&config)?).await,
+            Role::Witness => witness::run(read_toml(&config)?, keeper::routes).await,
+            Role::Keeper => keeper::run(read_toml(&config)?).await,
             Role::Ledger => ledger::run(read_toml(&config)?, platform::shutdown_signal()).await,
             Role::Front => front::run(read_toml(&config)?).await,
             Role::Issuer => issuer::run(read_toml(&config)?).await,

@@ -251,7 +251,7 @@ async fn f13_no_receipt_is_given_for_a_watermark_that_is_cleared_and_not_stored(
         let (is_shut, has_dropped, furthest) = (is_shut.clone(), has_dropped.clone(), furthest.clone());
         let relay = async move |body: Bytes| {
             // The register's name, the writer's certificate, the signed write and a nonce.
-            type Write = (witness::Watermark, Option<witness::Watermark>, Vec<u8>);
+            type Write = (witness_client::Watermark, Option<witness_client::Watermark>, Vec<u8>);
             let (.., (written, ..), _): ([u8; 32], u32, Vec<u8>, Write, [u8; 32]) = decode(&body).unwrap();
             if !is_shut.load(SeqCst) {
                 furthest.fetch_max(written.batches, SeqCst);

@@ -13,7 +13,7 @@ use phone::{Finding, Limits, ModelError, Request};
 use protocol::{Build, Entry, Hash, Header, Job, Model, Offer, Slot, service::Outcome};
 use tlog::{Ed25519, Signed};
 use transport::{Bytes, Client, Method, StatusCode};
-use witness::client::Witness;
+use witness_client::Witness;
 
 use crate::toolkit::{jobs::*, *};
 
@@ -121,8 +121,8 @@ fn a5_restarted_and_wiped_witnesses_fed_old_answers_never_cosign_a_fork() {
     all_cosign(&operator.sign(truth.with(&filler("and longer"))));
     assert!((0..4).all(|number| cosign(number, &fork).is_err()));
 
-    fn is_starting(error: witness::client::Error) -> bool {
-        use witness::client::Error::{Call, Refused};
+    fn is_starting(error: witness_client::Error) -> bool {
+        use witness_client::Error::{Call, Refused};
         matches!(error, Call(_)) || matches!(error, Refused(problem) if problem.status.is_server_error())
     }
 }

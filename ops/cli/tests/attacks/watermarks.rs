@@ -10,7 +10,7 @@ use protocol::{
 };
 use tokio::net::{TcpListener, TcpStream};
 use transport::{Bytes, Client, Method, Party};
-use witness::{WatermarkKey, client::Witness};
+use witness_client::{Keeper, Seat, WatermarkKey};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -69,10 +69,10 @@ fn a_watermark_that_a_front_made_up_loses_nothing() {
     }
     let (policy, addresses) = (&operator.trust.ledger, operator.group().replicas[0].host().witnesses);
     let writer = WatermarkKey::generate(&Seed::generate()).writer(0);
-    let made_up = witness::Watermark { generation: (u64::MAX, 7), batches: 1 };
-    for key in &policy.witnesses {
-        let witness = Witness::new(Client::plain(), &addresses[key.name()], key.clone(), policy.log.clone());
-        assert!(wait(witness.write_watermark(&writer, made_up, None)).is_err());
+    let made_up = witness_client::Watermark { generation: (u64::MAX, 7), batches: 1 };
+    for seat in Seat::all(&[], policy, &addresses).unwrap() {
+        let keeper = Keeper::new(Client::plain(), &seat, policy.log.clone());
+        assert!(wait(keeper.write_watermark(&writer, made_up, None)).is_err());
     }
 
     operator.group().kill();

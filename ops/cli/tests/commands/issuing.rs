@@ -958,7 +958,7 @@ async fn a_witness_that_makes_up_lines_hides_no_account_from_the_issuer() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_that_never_finishes_does_not_keep_the_issuer_from_starting() {
-    a_witness_lies_to_an_issuer_with_an_empty_disk(witness::MAX_ISSUER_BYTES / 2).await;
+    a_witness_lies_to_an_issuer_with_an_empty_disk(witness_client::MAX_ISSUER_BYTES / 2).await;
 }
 
 /// It refuses every other page, at great length.

@@ -6,8 +6,9 @@
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use bytes::Bytes;
+use keeper::EntryStore;
 use tlog::{Checkpoint, Hash, Signer, Tree};
-use witness::{AddEntries, Ballot, EntryStore, Held, LogKey, Proposal};
+use witness_client::{AddEntries, Ballot, Held, LogKey, Proposal};
 
 use super::is_safe;
 
@@ -95,7 +96,8 @@ fn signed_logs(seed: u32, quorum: usize, damage: bool) -> Vec<Vec<Bytes>> {
             }
         } else {
             let end = dice.recent(size + 1);
-            let from = (dice.below(end + 1) * dice.below(2)).max(end.saturating_sub(witness::PAGE_ENTRIES));
+            let from =
+                (dice.below(end + 1) * dice.below(2)).max(end.saturating_sub(witness_client::PAGE_ENTRIES));
             let proposal = key.propose(end as u64, attempt.tree.root(end as u64).unwrap(), ballot);
             let request = AddEntries::new(proposal, &attempt.tree, &attempt.log[from..end]).unwrap();
             let file = folder.join("entries");

@@ -21,7 +21,7 @@ use ledger::Group;
 use ledger_client::{LedgerError, Visibility};
 use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, decode, encode};
 use transport::{Method, StatusCode};
-use witness::{AcceptorState, AddEntries, Ballot, LogKey, PAGE_ENTRIES, Proposal};
+use witness_client::{AcceptorState, AddEntries, Ballot, LogKey, PAGE_ENTRIES, Proposal};
 
 use crate::rig::{Cluster, Port, Process, START, copy_folder, entries, eventually};
 
@@ -541,7 +541,7 @@ async fn f10_a_witness_that_shows_old_ballots_one_by_one_cannot_keep_a_new_leade
     let _liar = Process::serve(&cluster.witness_ports[3], Router::new().route("/promise", post(outbid)));
     for n in 0..3 {
         cluster.start_witness_slow_to_answer(n, "/promise");
-        eventually("a promise", async || cluster.witness(n).promise(&old(LAST)).await.ok()).await;
+        eventually("a promise", async || cluster.keeper(n).promise(&old(LAST)).await.ok()).await;
     }
     cluster.power_cut(|_| {});
 
@@ -570,7 +570,7 @@ async fn cut_two_replacements_short(damage: bool) -> (Cluster, bool) {
             let size = entries.end as u64;
             let proposal = key.propose(size, tree.root(size).unwrap(), ballot);
             let request = AddEntries::new(proposal, &tree, &log[entries]).unwrap();
-            let held = eventually("an answer", async || cluster.witness(n).add_entries(&request).await.ok());
+            let held = eventually("an answer", async || cluster.keeper(n).add_entries(&request).await.ok());
             assert_eq!(held.await.unwrap().root, proposal.root);
         }
     };

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
 use transport::{Client, Method, Party, Response, RoleToken, StatusCode};
-use witness::{Ballot, LogKey, client::Witness};
+use witness_client::{Ballot, Keeper, LogKey, Seat, Witness};
 
 /// Far longer than anything should take.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -163,6 +163,7 @@ impl Cluster {
             log_seed: Seed::from([9; 32]),
             peer_seed: Seed::from([8; 32]),
             witnesses: self.witness_addresses(),
+            keepers: Vec::new(),
             machines: self.peer_ports.iter().enumerate().map(machine).collect(),
             groups: self.groups.clone(),
             trust: self.trust.clone(),
@@ -190,7 +191,7 @@ impl Cluster {
 
     pub fn start_witness_with_clock(&mut self, n: usize, clock: &str) {
         self.witnesses[n] = None;
-        self.witnesses[n] = Some(Process::start(witness::run(self.witness_config(n, clock))));
+        self.witnesses[n] = Some(Process::start(witness::run(self.witness_config(n, clock), keeper::routes)));
     }
 
     /// It keeps entries and gives reports, but no checkpoint reaches it.
@@ -235,7 +236,7 @@ impl Cluster {
                 transport::listen(&outer).await?,
                 axum::Router::new().fallback(carry),
             ));
-            witness::run(witness::Config { listen: inner.address.clone(), ..config }).await?;
+            witness::run(witness::Config { listen: inner.address.clone(), ..config }, keeper::routes).await?;
             drop(inner);
             Ok(())
         }));
@@ -361,13 +362,24 @@ impl Cluster {
     /// How many entries witness `n` has last voted for, if it answers.
     pub async fn kept_by(&self, n: usize) -> Option<u64> {
         let lowest = Ballot { number: 0, size: 0, root: Hash::default() };
-        Some(self.witness(n).promise(&LogKey::new(&[9; 32].into()).prepare(lowest)).await.ok()?.vote?.size)
+        Some(self.keeper(n).promise(&LogKey::new(&[9; 32].into()).prepare(lowest)).await.ok()?.vote?.size)
     }
 
     pub fn witness(&self, n: usize) -> Witness {
         let Policy { log, witnesses, .. } = self.trust.ledger.clone();
         let client = self.client.clone().with_token(LogKey::new(&[9; 32].into()).token_for(&witnesses[n]));
         Witness::new(client, &self.witness_ports[n].address, witnesses[n].clone(), log)
+    }
+
+    /// The keeper in the process of witness `n`.
+    pub fn keeper(&self, n: usize) -> Keeper {
+        let Policy { log, witnesses, .. } = self.trust.ledger.clone();
+        let seat = Seat { key: witnesses[n].clone(), address: self.witness_ports[n].address.clone() };
+        Keeper::new(
+            self.client.clone().with_token(LogKey::new(&[9; 32].into()).token_for(&seat.key)),
+            &seat,
+            log,
+        )
     }
 
     fn witness_addresses(&self) -> BTreeMap<String, String> {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tlog::{Hash, Tree};
 use transport::Bytes;
-use witness::{AddEntries, Ballot, PAGE_ENTRIES, client::Error};
+use witness_client::{AddEntries, Ballot, Error, PAGE_ENTRIES};
 
 use crate::{
     common::Branch,
@@ -30,7 +30,7 @@ fn request(entries: &[Bytes]) -> AddEntries {
 async fn f10_a_fork_replaces_no_entry_that_the_witness_has_cosigned() {
     let mut rig = Rig::at(&Branch::main(), 5).await;
     for _ in ["steady", "restarted"] {
-        let witness = rig.client(0);
+        let witness = rig.keeper(0);
         witness.add_entries(&request(&entries(7, 7))).await.unwrap();
         assert_eq!(witness.add_entries(&request(&entries(4, 8))).await.unwrap(), None);
         assert_eq!(witness.entries(0).await.unwrap(), entries(7, 7));
@@ -44,6 +44,6 @@ async fn f10_a_fork_replaces_no_entry_that_the_witness_has_cosigned() {
 #[tokio::test]
 async fn more_than_a_page_is_refused() {
     let rig = Rig::at(&Branch::main(), 5).await;
-    let answer = rig.client(0).add_entries(&request(&entries(99, PAGE_ENTRIES as u64 + 1))).await;
+    let answer = rig.keeper(0).add_entries(&request(&entries(99, PAGE_ENTRIES as u64 + 1))).await;
     assert!(matches!(answer, Err(Error::Refused(_))), "{answer:?}");
 }

@@ -7,10 +7,8 @@ use axum::{Router, extract::Path, routing::get, routing::post};
 use platform::ClockPlan;
 use tlog::{AddCheckpoint, Checkpoint, Ed25519, Hash, Signer};
 use transport::{Client, Method, StatusCode};
-use witness::{
-    Config,
-    client::{Error, Witness},
-};
+use witness::Config;
+use witness_client::{Error, Witness};
 
 use crate::{
     common::{Branch, ORIGIN, log, policy, signer},
@@ -137,7 +135,7 @@ async fn a_wrong_folder_or_configuration_is_an_error_that_says_so() {
         (Config { seed: [9; 32].into(), ..right.clone() }, "not in the policy"),
         (Config { peers: Default::default(), ..right }, "add w1's address"),
     ] {
-        let error = format!("{:#}", witness::run(config).await.unwrap_err());
+        let error = format!("{:#}", witness::run(config, keeper::routes).await.unwrap_err());
         assert!(error.contains(advice), "{error}");
     }
 }

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tlog::{Ed25519, Hash, NoteError};
 use tokio::{sync::watch, task::JoinSet};
 use transport::Method;
-use witness::client::{Error, Witness};
+use witness_client::{Error, Witness};
 
 use crate::{
     common::{Branch, policy},

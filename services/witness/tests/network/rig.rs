@@ -17,10 +17,8 @@ use tempfile::TempDir;
 use tlog::Policy;
 use tokio::{net::TcpListener, task::JoinHandle};
 use transport::{Bytes, Client, HeaderMap, Method, StatusCode};
-use witness::{
-    Config, LogKey,
-    client::{Cosignature, Error, Witness},
-};
+use witness::Config;
+use witness_client::{Cosignature, Error, Keeper, LogKey, Seat, Witness};
 
 use crate::common::{Branch, LOG_SEED, log, policy, signer};
 
@@ -95,7 +93,7 @@ impl Rig {
         self.stop(index).await;
         let listener = TcpListener::bind(&config.listen).await.unwrap();
         self.wires[index].lock().unwrap().address = Some(listener.local_addr().unwrap().to_string());
-        self.running[index] = Some(tokio::spawn(witness::serve(config, listener)));
+        self.running[index] = Some(tokio::spawn(witness::serve(config, keeper::routes, listener)));
         until(async || self.client(index).status().await.ok()).await;
     }
 
@@ -130,6 +128,12 @@ impl Rig {
     pub fn client(&self, index: usize) -> Witness {
         let client = Client::plain().with_token(log_key().token_for(&signer(index).vkey()));
         Witness::new(client, &self.address(index), signer(index).vkey(), log().vkey())
+    }
+
+    /// The keeper in that witness's process.
+    pub fn keeper(&self, index: usize) -> Keeper {
+        let seat = Seat { key: signer(index).vkey(), address: self.address(index) };
+        Keeper::new(Client::plain().with_token(log_key().token_for(&seat.key)), &seat, log().vkey())
     }
 
     pub async fn cosign(&self, index: usize, branch: &Branch, size: u64) -> Result<Cosignature, Error> {

@@ -61,7 +61,7 @@ async fn pages_of_entries_are_only_for_the_log_and_its_token_for_this_witness() 
             assert_eq!(answer.status, StatusCode::UNAUTHORIZED, "{path}");
         }
     }
-    assert!(rig.client(0).entries(0).await.is_ok());
+    assert!(rig.keeper(0).entries(0).await.is_ok());
 }
 
 #[test]

@@ -3,10 +3,7 @@
 use std::fs;
 
 use transport::Client;
-use witness::{
-    Watermark, WatermarkKey,
-    client::{Error, Witness},
-};
+use witness_client::{Error, Keeper, Seat, Watermark, WatermarkKey};
 
 use crate::{
     common::{log, signer},
@@ -38,7 +35,7 @@ async fn a_watermark_only_rises_and_is_replaced_only_by_a_generation_that_has_se
             if restarts {
                 rig.start(0).await;
             }
-            let answer = rig.client(0).write_watermark(&key.writer(group), watermark, replaces).await;
+            let answer = rig.keeper(0).write_watermark(&key.writer(group), watermark, replaces).await;
             assert_eq!(answer.unwrap(), held);
         }
     }
@@ -49,9 +46,10 @@ async fn a_stranger_stores_no_watermark_and_a_witness_can_neither_invent_one_nor
     let (mut rig, key) = (Rig::new().await, certified_key());
     rig.start(0).await;
     let stranger = WatermarkKey::generate(&[1; 32].into()).writer(0);
-    assert!(matches!(rig.client(0).write_watermark(&stranger, at(1, 1), None).await, Err(Error::Refused(_))));
+    assert!(matches!(rig.keeper(0).write_watermark(&stranger, at(1, 1), None).await, Err(Error::Refused(_))));
 
-    let misdirected = Witness::new(Client::plain(), &rig.address(0), signer(1).vkey(), log().vkey());
+    let misdirected =
+        Keeper::new(Client::plain(), &Seat { key: signer(1).vkey(), address: rig.address(0) }, log().vkey());
     let answer = misdirected.write_watermark(&key.writer(0), at(1, 1), None).await;
     assert!(matches!(answer, Err(Error::BadAnswer(_))));
 
@@ -62,7 +60,7 @@ async fn a_stranger_stores_no_watermark_and_a_witness_can_neither_invent_one_nor
     let path = paths.find(|path| path.ends_with("-0")).unwrap();
     fs::copy(&path, format!("{}1", path.strip_suffix('0').unwrap())).unwrap();
     rig.start(0).await;
-    let answer = rig.client(0).write_watermark(&key.writer(1), at(2, 0), None).await;
+    let answer = rig.keeper(0).write_watermark(&key.writer(1), at(2, 0), None).await;
     assert!(matches!(answer, Err(Error::BadAnswer(_))));
 }
 
@@ -70,7 +68,7 @@ async fn a_stranger_stores_no_watermark_and_a_witness_can_neither_invent_one_nor
 async fn an_empty_register_refuses_a_write_that_names_a_watermark_to_replace() {
     let (mut rig, writer) = (Rig::new().await, certified_key().writer(0));
     rig.start(0).await;
-    let answer = rig.client(0).write_watermark(&writer, at(1, 6), Some(at(1, 5))).await;
+    let answer = rig.keeper(0).write_watermark(&writer, at(1, 6), Some(at(1, 5))).await;
     assert!(matches!(answer, Err(Error::Refused(why)) if why.status == transport::StatusCode::CONFLICT));
-    assert_eq!(rig.client(0).write_watermark(&writer, at(1, 1), None).await.unwrap(), at(1, 1));
+    assert_eq!(rig.keeper(0).write_watermark(&writer, at(1, 1), None).await.unwrap(), at(1, 1));
 }

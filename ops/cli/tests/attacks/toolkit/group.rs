@@ -91,7 +91,7 @@ impl Group {
 
     /// From its next start it uses a new register at the witnesses, so that they cannot tell it what it has lost.
     pub fn hide_watermark(&self) {
-        let key = witness::WatermarkKey::generate(&self.log_seed);
+        let key = witness_client::WatermarkKey::generate(&self.log_seed);
         self.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
     }
 

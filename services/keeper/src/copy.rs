@@ -1,13 +1,13 @@
-//! The witness's copy of the log's entries.
+//! The keeper's copy of the log's entries.
 //!
 //! A signed checkpoint binds the log to its entries for good. If the log then lost them, it would sign others in their
-//! place. So it leaves them with a quorum of witnesses first, under a [`Proposal`].
+//! place. So it leaves them with a quorum of keepers first, under a [`Proposal`].
 //!
-//! The witness is an acceptor, as in Paxos (`ledger/src/ballots.rs`). It *promises* to heed no lower [`Ballot`] than the highest
+//! The keeper is an acceptor, as in Paxos (`ledger/src/ballots.rs`). It *promises* to heed no lower [`Ballot`] than the highest
 //! that it has seen, and *votes* for a ballot by keeping all its entries. Both are on its disk before it answers. Other entries
 //! give way to those of a higher ballot, but never if they are known to be cosigned, since the log's key may be in a cheat's hands.
 //!
-//! **Invariant.** The witness has the entries of its vote, since a ledger may be unable to go on without them. So their file is
+//! **Invariant.** The keeper has the entries of its vote, since a ledger may be unable to go on without them. So their file is
 //! only appended to, or replaced whole. Entries that differ from it go to a *draft*, which is a second copy. Once that has a
 //! whole proposal it is renamed, which changes the entries and the vote in one step.
 
@@ -18,69 +18,27 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde::{Deserialize, Serialize};
-use tlog::{
-    Checkpoint, Hash, MAX_ENTRY_BYTES, ProofError, Tree, VerifierKey, verify_consistency, verify_inclusion,
-};
+use tlog::{Checkpoint, Hash, Tree, VerifierKey, verify_consistency};
 use transport::Bytes;
-
-use crate::{Ballot, Proposal};
+use witness_client::{
+    AcceptorState, Ballot, Held, MAX_PAGE_BYTES, PAGE_ENTRIES, Proposal, Proven, is_entry_length,
+};
 
 /// Each entry in turn, after its length in four bytes. The last of each request has [`SEALED`] set in its length, and is
 /// followed by its proposal's ballot and signature.
 const FILE: &str = "entries";
 /// The same for the draft. Nothing rests on it, so a restart forgets it, and the next vote or failure of the disk removes it.
 const DRAFT_FILE: &str = "entries.draft";
-/// A [`AcceptorState`]. A later vote may be in the last seal of the entries, which saves a second sync.
+/// An [`AcceptorState`]. A later vote may be in the last seal of the entries, which saves a second sync.
 const STANDING_FILE: &str = "ballot";
 const LENGTH_BYTES: usize = 4;
 const SEAL_BYTES: usize = 8 + 8 + 32 + 64;
 const SEALED: u32 = 1 << 31;
 
-/// The most disk that a log can take from a witness, and as much again for a draft. It is far more than the log's other roles can hold in memory.
+/// The most disk that a log can take from a keeper, and as much again for a draft. It is far more than the log's other roles can hold in memory.
 const MAX_COPY_BYTES: u64 = 64 << 30;
 /// The same for memory, of which each entry takes 72 bytes however short it is.
 const MAX_COPY_ENTRIES: u64 = 1 << 26;
-/// The most entries in a request or an answer.
-pub const PAGE_ENTRIES: usize = 16;
-/// Room for a page of the longest entries, with their proofs.
-pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
-
-/// Asks a witness to keep some entries.
-#[derive(Serialize, Deserialize)]
-pub struct AddEntries {
-    /// For the tree that ends with the last of them. A witness keeps only what this proves.
-    pub proposal: Proposal,
-    /// From the tree that ends before the first of them.
-    pub consistency: Vec<Hash>,
-    /// Each with its inclusion proof. With none, the request only asks what is held.
-    pub entries: Vec<(Bytes, Vec<Hash>)>,
-}
-
-/// What is on the witness's disk, up to the end of the request. It may be only in a draft, unless the proposal was whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Held {
-    /// How many entries.
-    pub size: u64,
-    /// Their root.
-    pub root: Hash,
-}
-
-/// What a witness has promised and voted for. It can make up neither, since the log signed both.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AcceptorState {
-    /// One of the highest ballot that it has seen.
-    pub promise: Option<Proposal>,
-    /// The whole proposal of the highest ballot whose entries it has kept.
-    pub vote: Option<Proposal>,
-}
-
-/// A request whose entries are all in a proposal of the log.
-pub struct Proven {
-    proposal: Proposal,
-    consistency: Vec<Hash>,
-    entries: Vec<Bytes>,
-}
 
 /// The entries, with the promise and the vote.
 pub struct EntryStore {
@@ -90,7 +48,7 @@ pub struct EntryStore {
     standing: AcceptorState,
     /// Whether a draft has been renamed, and the folder not synced since. Nothing is promised or voted for meanwhile.
     is_name_unsynced: bool,
-    /// How many entries have been seen to hash to a root that this witness cosigned.
+    /// How many entries have been seen to hash to a root that the witness beside this keeper cosigned.
     firm: u64,
 }
 
@@ -104,51 +62,6 @@ struct Entries {
 
 /// A proposal's ballot and signature. Its other fields follow from the entries.
 type Seal = (Ballot, [[u8; 32]; 2]);
-
-impl AcceptorState {
-    /// Whether `log` signed both, and the vote is for a whole proposal.
-    pub fn is_by(&self, log: &VerifierKey) -> bool {
-        self.promise.is_none_or(|it| it.is_by(log))
-            && self.vote.is_none_or(|it| it.is_whole() && it.is_by(log))
-    }
-
-    fn after_seeing(self, proposal: Proposal) -> Self {
-        Self { promise: higher(self.promise, proposal), ..self }
-    }
-
-    fn after_keeping(self, proposal: Proposal) -> Self {
-        let vote = if proposal.is_whole() { higher(self.vote, proposal) } else { self.vote };
-        Self { vote, ..self.after_seeing(proposal) }
-    }
-}
-
-fn higher(old: Option<Proposal>, new: Proposal) -> Option<Proposal> {
-    old.filter(|old| old.ballot >= new.ballot).or(Some(new))
-}
-
-impl AddEntries {
-    /// The request for `entries`, which are the last that `proposal` covers in `tree`.
-    pub fn new(proposal: Proposal, tree: &Tree, entries: &[Bytes]) -> Option<Self> {
-        let from = proposal.size.checked_sub(entries.len() as u64)?;
-        let proven =
-            |(entry, index): (&Bytes, _)| Some((entry.clone(), tree.inclusion(index, proposal.size)?));
-        let entries = entries.iter().zip(from..).map(proven).collect::<Option<_>>()?;
-        Some(Self { proposal, consistency: tree.consistency(from, proposal.size)?, entries })
-    }
-
-    /// Checks the entries against the proposal, whose signature the caller has checked.
-    pub fn prove(self) -> Result<Proven, ProofError> {
-        let Self { proposal, consistency, entries } = self;
-        let fit =
-            entries.len() <= PAGE_ENTRIES && entries.iter().all(|(entry, _)| is_entry_length(entry.len()));
-        let from = proposal.size.checked_sub(entries.len() as u64).filter(|_| fit);
-        for ((entry, proof), index) in entries.iter().zip(from.ok_or(ProofError::OutOfRange)?..proposal.size)
-        {
-            verify_inclusion(&Hash::leaf(entry), index, proof, &proposal.head())?;
-        }
-        Ok(Proven { proposal, consistency, entries: entries.into_iter().map(|(entry, _)| entry).collect() })
-    }
-}
 
 impl EntryStore {
     /// Whatever `log` has not signed a proposal for is left out: a torn end, or all that follows any other damage.
@@ -191,8 +104,8 @@ impl EntryStore {
         Ok(self.standing)
     }
 
-    /// Blocks on the disk, unless nothing is new. `None` if it has promised a higher ballot, is full, or has cosigned other
-    /// entries.
+    /// Blocks on the disk, unless nothing is new. `None` if it has promised a higher ballot, is full, or if other entries were
+    /// `cosigned`.
     pub fn add(&mut self, request: Proven, cosigned: &Checkpoint) -> io::Result<Option<Held>> {
         self.try_to_add(request, cosigned).inspect_err(|_| self.remove_draft())
     }
@@ -397,17 +310,13 @@ fn next_record(reader: &mut impl Read) -> Option<(Vec<u8>, Option<Seal>)> {
     Some((entry, Some((ballot, signature))))
 }
 
-fn is_entry_length(length: usize) -> bool {
-    (1..=MAX_ENTRY_BYTES).contains(&length)
-}
-
 #[cfg(test)]
 mod tests {
     use power_cut::{Disk, Survivors, Syncs};
     use tlog::Signer;
+    use witness_client::{AddEntries, LogKey};
 
     use super::*;
-    use crate::LogKey;
 
     const SEED: [u8; 32] = [1; 32];
 

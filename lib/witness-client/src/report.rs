@@ -15,6 +15,7 @@ pub struct Report {
 }
 
 impl Report {
+    /// Says, to whoever drew `nonce`, that `stored` is what the witness with `key` has last cosigned.
     pub fn sign(key: &Ed25519KeyPair, log: &VerifierKey, nonce: &Hash, stored: Option<&Signed>) -> Self {
         let signature = hex::encode(key.sign(message(log, nonce, stored).as_bytes()));
         Self { note: stored.map(|stored| stored.note().to_owned()), signature }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Ed25519, Hash, SignatureCheck, VerifierKey};
 use transport::{BearerToken, HeaderMap};
 
-/// The log's secret key, for its dealings with witnesses.
+/// The log's secret key, for its dealings with witnesses and keepers.
 pub struct LogKey(Ed25519KeyPair);
 
 /// One attempt to have a checkpoint signed, as in Paxos. Ballots are ordered by their fields in turn. Each names its tree, so
@@ -23,7 +23,7 @@ pub struct Ballot {
 }
 
 /// The log's word that it has committed some entries, and means to sign a checkpoint of them. It is no checkpoint, and
-/// nobody but a witness or the log itself has a use for it.
+/// nobody but a keeper or the log itself has a use for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// How many entries. They are the first of the ballot's, and none if it only asks for a promise.
@@ -33,7 +33,7 @@ pub struct Proposal {
     /// The attempt that it is part of.
     pub ballot: Ballot,
     /// Two halves are encoded with no length.
-    pub(crate) signature: [[u8; 32]; 2],
+    pub signature: [[u8; 32]; 2],
 }
 
 impl LogKey {
@@ -42,8 +42,8 @@ impl LogKey {
         Self(Ed25519KeyPair::from_seed_unchecked(seed.bytes()).expect("any 32 bytes are a seed"))
     }
 
-    /// The token by which `witness` tells the log from strangers. It is a signature, so a witness needs no secret to
-    /// check it, and it is of no use at any other witness.
+    /// The token by which a witness or a keeper with the key `witness` tells the log from strangers. It is a signature,
+    /// so it takes no secret to check, and is of no use anywhere else.
     pub fn token_for(&self, witness: &VerifierKey) -> BearerToken {
         hex::encode(self.0.sign(token_message(witness).as_bytes())).parse().expect("hex is printable")
     }
@@ -97,12 +97,12 @@ impl Proposal {
 }
 
 /// Whether a request to `witness` carries the token of `log`.
-pub(crate) fn is_from_the_log(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
+pub fn is_from_the_log(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
     carries_signature(headers, log, &token_message(witness))
 }
 
 /// Whether it carries the token that `log` gave its issuer.
-pub(crate) fn is_from_the_issuer(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
+pub fn is_from_the_issuer(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
     carries_signature(headers, log, &issuer_token_message(witness))
 }
 

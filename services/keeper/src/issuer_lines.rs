@@ -1,14 +1,9 @@
-//! This witness's copy of the issuer's register. It lets the issuer sign while any of the ledger's replicas are down, and
+//! This keeper's copy of the issuer's register. It lets the issuer sign while any of the ledger's replicas are down, and
 //! still forget nobody if it then loses its disk (`issuer/src/copies.rs`).
 //!
-//! A line is a keyed hash, which tells a witness nothing of the account. Every route needs the issuer's token.
+//! A line is a keyed hash, which tells a keeper nothing of the account. Every route needs the issuer's token.
 
-use std::{
-    io,
-    path::{Path as Folder, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, path::PathBuf, sync::Arc};
 
 use axum::{
     Router,
@@ -21,14 +16,9 @@ use platform::{FencingToken, IssuanceLog, RegisterName};
 use tlog::VerifierKey;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{HeaderMap, Problem, StatusCode, read_body};
+use witness_client::{KeeperSetup, MAX_ISSUER_BYTES, MAX_ISSUER_FILES, is_from_the_issuer};
 
-use crate::log_key::is_from_the_issuer;
-
-/// Bounds what the issuer can make a witness keep: three times what 40 million accounts need, with their tags.
-pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
-/// The issuer begins at most one for each run of days and each start of its process.
-pub const MAX_ISSUER_FILES: usize = 4096;
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::BODY_TIMEOUT;
 
 #[derive(Clone)]
 struct Shared {
@@ -38,12 +28,13 @@ struct Shared {
     files: Arc<Mutex<(PathBuf, Option<IssuanceLog>)>>,
 }
 
-pub(crate) fn router(folder: &Folder, log: VerifierKey, own: VerifierKey) -> Router {
+pub(crate) fn router(setup: &KeeperSetup) -> Router {
+    let files = Mutex::new((setup.folder.join("issuer"), None)).into();
     Router::new()
         .route("/v1/registers", get(lengths))
         .route("/v1/registers/{name}/{at}", get(read).put(append))
         .route("/v1/registers-before/{day}", delete(forget))
-        .with_state(Shared { log, own, files: Mutex::new((folder.join("issuer"), None)).into() })
+        .with_state(Shared { log: setup.log.clone(), own: setup.key.clone(), files })
 }
 
 async fn lengths(State(shared): State<Shared>, uri: Uri, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
@@ -75,7 +66,7 @@ async fn append(
         lengths.insert(name, files.length(name).max(at.saturating_add(lines.len() as u64)));
         let bytes = lengths.values().copied().fold(0, u64::saturating_add);
         if lengths.len() > MAX_ISSUER_FILES || bytes > MAX_ISSUER_BYTES {
-            return Err(io::Error::other("this witness keeps no more of them"));
+            return Err(io::Error::other("this keeper keeps no more of them"));
         }
         files.append(name, at, &lines)
     };

@@ -1,0 +1,80 @@
+//! A keeper that runs in a process of its own.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Result, ensure};
+use axum::{
+    http::header::{CACHE_CONTROL, CONTENT_TYPE},
+    routing::get,
+};
+use platform::{DataFolder, Seed};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tlog::{Checkpoint, Signer, VerifierKey};
+use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
+use transport::{Health, Limits, Metrics, health_routes};
+use witness_client::{DiskProblems, KeeperSetup, Seat};
+
+/// With the bounds on a stranger's headers and body, this bounds the memory that strangers can hold.
+const MAX_CONNECTIONS: usize = 1024;
+
+/// A keeper's configuration file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The name of its seat's key.
+    pub name: String,
+    /// Its secret key.
+    pub seed: Seed,
+    /// Where it listens, as `host:port`.
+    pub listen: String,
+    /// Where it keeps everything. The folder is tied to the log's key.
+    pub folder: PathBuf,
+    /// The key of the deployment's log.
+    pub log: VerifierKey,
+    /// All the keepers, this one included.
+    pub seats: Vec<Seat>,
+}
+
+struct Shown(DiskProblems);
+
+/// Runs a keeper until the future is dropped. It returns only if it cannot start.
+pub async fn run(config: Config) -> Result<()> {
+    let listener = transport::listen(&config.listen).await?;
+    serve(config, listener).await
+}
+
+/// As [`run`], on a socket that the caller has bound in place of `config.listen`.
+pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
+    let Config { name, seed, folder, log, seats, .. } = config;
+    let key = Signer::witness(&name, seed.bytes()).vkey();
+    ensure!(
+        seats.iter().any(|seat| seat.key == key),
+        "this keeper's key, {key}, is not in `seats`: check `name` and `seed`"
+    );
+    let (problems, origin) = (DiskProblems::default(), log.name().to_owned());
+    let cosigned = watch::channel(Checkpoint::empty(&origin)).1;
+    let setup = KeeperSetup { key, seed, log, seats, folder, cosigned, problems: problems.clone() };
+    let open = move || {
+        let claim = DataFolder::claim(&setup.folder, &setup.log.to_string())?;
+        anyhow::Ok((claim, crate::routes(setup)?))
+    };
+    let (_claim, routes) = spawn_blocking(open).await??;
+    tracing::info!("keeping for {origin} on {}", listener.local_addr()?);
+
+    let health = health_routes(Arc::new(Shown(problems.clone())), None);
+    let status = async move || {
+        let body = json!({ "seat": name, "problems": problems.in_words() }).to_string();
+        ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
+    };
+    let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
+    match transport::serve_within(listener, routes.route("/status", get(status)).merge(health), limits).await {}
+}
+
+impl Health for Shown {
+    fn is_ready(&self) -> bool {
+        self.0.in_words().is_empty()
+    }
+
+    fn measure(&self, _: &mut Metrics) {}
+}

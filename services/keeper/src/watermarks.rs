@@ -1,0 +1,102 @@
+//! A register for each group of aggregators, which holds how far that group has got. A group stores its watermark here
+//! before it gives receipts, so that it finds out if its own disks are ever restored from a backup.
+//!
+//! Within one generation of the group, the register only rises. Another generation takes it over by compare-and-swap: it
+//! must name exactly the watermark that it replaces, which shows that it has judged that one. So evidence is never
+//! overwritten unseen, and a process of an earlier generation can store nothing more. An empty register refuses a write that names
+//! one to replace, which is how a group learns that the keeper has lost its disk.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use anyhow::Result;
+use axum::{Router, body::Body, extract::State, routing::post};
+use platform::{DataFolder, Seed};
+use tlog::VerifierKey;
+use tokio::{sync::Mutex, task::spawn_blocking};
+use transport::{Problem, StatusCode};
+use witness_client::{
+    KeeperSetup,
+    watermarks::{Answer, Answerer, MAX_MESSAGE_BYTES, Name, Request, Write},
+};
+
+use crate::BODY_TIMEOUT;
+
+/// Bounds what the operator can make a keeper keep. Each group that a deployment ever has takes one.
+const MAX_REGISTERS: usize = 16 << 10;
+const FOLDER: &str = "watermarks";
+
+/// One keeper's registers.
+struct WatermarkStore {
+    log: VerifierKey,
+    key: Answerer,
+    folder: Arc<DataFolder>,
+    /// What is known to be synced. Each has its own lock, so that no group waits for another's write.
+    synced: Mutex<BTreeMap<Name, Arc<Mutex<Option<Write>>>>>,
+}
+
+pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
+    let registers = WatermarkStore::open(&setup.folder, &setup.log, &setup.seed)?;
+    Ok(Router::new().route("/watermark", post(watermark)).with_state(Arc::new(registers)))
+}
+
+async fn watermark(State(registers): State<Arc<WatermarkStore>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let body = transport::read_body(body, MAX_MESSAGE_BYTES, BODY_TIMEOUT).await?;
+    let request = postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
+    Ok(postcard::to_stdvec(&registers.exchange(request).await?).expect("bytes and numbers always encode"))
+}
+
+impl WatermarkStore {
+    /// Opens those in the keeper's `folder`.
+    fn open(folder: &Path, log: &VerifierKey, seed: &Seed) -> Result<Self> {
+        let folder = DataFolder::claim(folder.join(FOLDER), &log.to_string())?.into();
+        Ok(Self { log: log.clone(), key: Answerer::new(seed), folder, synced: Mutex::default() })
+    }
+
+    /// Takes the write if it supersedes what is held, and answers with what is then on the disk.
+    async fn exchange(&self, request: Request) -> Result<Answer, Problem> {
+        let mut synced = self.register_for(&request).await?.lock_owned().await;
+        let (folder, write) = (self.folder.clone(), request.write.clone());
+        let file = format!("{}-{}", hex::encode(request.register.key), request.register.group);
+        // The lock goes with the work, so a caller that hangs up cannot part the comparison from the write.
+        let work = move || -> Result<Option<Write>> {
+            let before = match &*synced {
+                Some(held) if !write.supersedes(held.watermark) => return Ok(Some(held.clone())),
+                Some(held) => Some(held.clone()),
+                // An earlier process may have died before it synced this, so it is stored again either way.
+                None => folder.load(&file)?.map(|bytes| postcard::from_bytes(&bytes)).transpose()?,
+            };
+            if before.is_none() && write.replaces.is_some() {
+                return Ok(None);
+            }
+            let held = before.filter(|held| !write.supersedes(held.watermark)).unwrap_or(write);
+            // Commit point. After a failure the disk holds either write, and neither is lower than what was answered.
+            folder.store(&file, &postcard::to_stdvec(&held)?)?;
+            Ok(Some(synced.insert(held).clone()))
+        };
+        let held = spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
+            tracing::error!("cannot store a watermark: {error:#}");
+            Problem::unavailable("disk", "this keeper cannot write to its disk")
+        })?;
+        let empty = || Problem::new(StatusCode::CONFLICT, "empty", "this register holds nothing to replace");
+        let held = held.ok_or_else(empty)?;
+        Ok(self.key.answer(&request, held))
+    }
+
+    async fn register_for(&self, request: &Request) -> Result<Arc<Mutex<Option<Write>>>, Problem> {
+        let (name, refuse) = (request.register, |code, why| Problem::new(StatusCode::FORBIDDEN, code, why));
+        if !request.write.is_genuine(name) {
+            return Err(refuse("unsigned", "the watermark is not signed with the key that it names"));
+        }
+        if let Some(register) = self.synced.lock().await.get(&name) {
+            return Ok(register.clone());
+        }
+        if !request.is_certified_by(&self.log) {
+            return Err(refuse("unsigned", "the log of this keeper has not certified that key"));
+        }
+        let mut synced = self.synced.lock().await;
+        if synced.len() >= MAX_REGISTERS {
+            return Err(refuse("too_many_groups", "this keeper keeps no more groups' watermarks"));
+        }
+        Ok(synced.entry(name).or_default().clone())
+    }
+}
