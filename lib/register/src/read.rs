@@ -1,0 +1,52 @@
+//! Following a register without writing to it.
+
+use crate::{Answer, Call, Caller, End, Found, Machine, Refusal, Request, survey::Survey};
+
+/// Brings a caller's list up to all that was committed before the read began. To follow a register, read it again and again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Read {
+    caller: Caller,
+    survey: Survey,
+    found: Option<Found>,
+}
+
+impl Read {
+    pub(crate) fn new(caller: Caller) -> Self {
+        Self { survey: Survey::new(Request::Read(caller.name)), caller, found: None }
+    }
+
+    /// The result, once there is one. Entries beyond [`committed`](Self::committed) may yet be replaced.
+    pub fn found(&self) -> Option<&Found> {
+        self.found.as_ref()
+    }
+
+    /// An end within what was found that these answers prove to be committed. A later read may prove less.
+    pub fn committed(&self) -> Option<End> {
+        self.survey.committed(&self.caller, self.found.as_ref()?.vote).map(|vote| vote.end)
+    }
+
+    /// Why there will be no result.
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.caller.refusal
+    }
+
+    /// With the entries that were found, for the next read or for taking over.
+    pub fn into_caller(self) -> Caller {
+        self.caller
+    }
+}
+
+impl Machine for Read {
+    fn next_call(&mut self) -> Option<Call> {
+        if self.found.is_some() { None } else { self.survey.next_call(&mut self.caller) }
+    }
+
+    fn on_answer(&mut self, call: Call, answer: Option<Answer>) {
+        if self.found.is_none()
+            && let Some((receipt, outcome)) = self.caller.receive(&call, answer)
+        {
+            self.survey.hear(&mut self.caller, &call, receipt, outcome);
+            self.found = self.survey.conclude(&mut self.caller);
+        }
+    }
+}

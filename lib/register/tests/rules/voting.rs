@@ -1,0 +1,111 @@
+//! Promises, votes, named processes and horizons.
+
+use register::{Ballot, Horizon, Outcome, Owner, Refusal, Request, Seats};
+
+use crate::bench::{ALL, Bench, Driven, SEGMENT, end, keys};
+
+#[test]
+fn an_end_is_committed_by_a_quorum_and_no_fewer_and_any_fence_finds_it() {
+    for (seats, voters, fenced) in
+        [(Seats::Four, &[0, 1, 2][..], &[1, 2, 3][..]), (Seats::Six, &[0, 1, 2, 3], &[2, 3, 4, 5])]
+    {
+        let mut bench = Bench::new(seats);
+        let mut writer = bench.writer();
+        bench.run(&mut writer, &voters[1..]);
+        assert_eq!(writer.machine.committed(), None);
+        bench.step(&mut writer, &voters[..1]);
+        assert_eq!(writer.machine.committed(), Some(end(1)));
+        assert_eq!(bench.fence(&fenced[1..]), None);
+        assert_eq!(bench.fence(fenced).unwrap().vote.unwrap().end, end(1));
+    }
+}
+
+#[test]
+fn a_fence_stops_the_writer_and_its_successors_but_no_other_sealer() {
+    let mut bench = Bench::new(Seats::Four);
+    let mut writer = bench.writer();
+    assert_eq!(bench.fence(&[1, 2, 3]).unwrap().vote, None);
+    bench.step(&mut writer, ALL);
+    assert_eq!(
+        (writer.machine.committed(), writer.machine.refusal()),
+        (None, Some(Refusal::Outbid(Ballot::FENCE)))
+    );
+    let mut successor = Driven::new(bench.caller(SEGMENT).take_over(bench.process()));
+    bench.run(&mut successor, ALL);
+    assert_eq!(successor.machine.refusal(), Some(Refusal::Outbid(Ballot::FENCE)));
+    assert!(bench.fence(&[0, 1, 2]).is_some());
+}
+
+#[test]
+fn the_highest_ballot_wins_and_not_the_longest_end() {
+    let mut bench = Bench::new(Seats::Four);
+    let mut writer = bench.writer();
+    writer.machine.propose(end(9));
+    bench.run(&mut writer, &[0]);
+    let mut successor = bench.lead(SEGMENT, &[1, 2, 3]);
+    successor.machine.propose(end(2));
+    bench.run(&mut successor, &[1, 2, 3]);
+    assert_eq!(successor.machine.committed(), Some(end(2)));
+    assert_eq!(bench.fence(&[0, 1, 2]).unwrap().vote.unwrap().end, end(2));
+}
+
+#[test]
+fn a_segments_votes_overlap_and_a_late_one_lowers_nothing() {
+    let mut bench = Bench::new(Seats::Four);
+    let mut writer = bench.writer();
+    let late = [0, 1, 2].map(|seat| writer.take(&[seat]).unwrap());
+    writer.machine.propose(end(2));
+    bench.step(&mut writer, &[0, 1, 2]);
+    assert_eq!(writer.machine.committed(), Some(end(2)));
+    late.into_iter().for_each(|call| assert_eq!(bench.ask(call.seat, call.request).outcome, Outcome::Done));
+    assert_eq!(bench.fence(&[0, 1, 2]).unwrap().vote.unwrap().end, end(2));
+}
+
+#[test]
+fn a_restarted_keeper_counts_for_no_writer_that_named_its_predecessor() {
+    let mut bench = Bench::new(Seats::Four);
+    let named = Vec::from_iter((0..4).map(|seat| Some(bench.ask(seat, Request::Hello).stamp.process)));
+    bench.restart(0);
+    assert!(bench.join(0, ALL));
+    let mut writer = Driven::new(bench.caller(SEGMENT).named(&named).first_writer(bench.process()));
+    writer.machine.propose(end(1));
+    bench.run(&mut writer, &[0, 1, 2]);
+    assert_eq!((writer.machine.committed(), writer.machine.has_named_ended()), (None, true));
+    let mut successor = Driven::new(bench.caller(SEGMENT).named(&named).take_over(bench.process()));
+    bench.run(&mut successor, &[0, 1, 2]);
+    assert_eq!(successor.machine.won(), None);
+
+    bench.run(&mut writer, &[3]);
+    assert_eq!(writer.machine.committed(), Some(end(1)));
+    bench.restart(1);
+    writer.machine.propose(end(2));
+    bench.run(&mut writer, ALL);
+    assert_eq!(
+        (writer.machine.committed(), writer.machine.refusal()),
+        (Some(end(1)), Some(Refusal::NamedEnded))
+    );
+}
+
+#[test]
+fn a_finished_register_stays_fenced_even_at_a_keeper_that_was_wiped() {
+    let mut bench = Bench::new(Seats::Four);
+    let mut writer = bench.writer();
+    let finish = |first| Request::Finish(keys(Owner::Aggregator).sign_horizon(Horizon::Segments(first)));
+    bench.fence(&[0, 1, 2]).unwrap();
+    for seat in [0, 1, 2] {
+        bench.ask(seat, finish(5));
+        assert!(bench.disk(seat).state(SEGMENT).promise.is_some(), "it begins at slot 5, which is kept");
+        bench.ask(seat, finish(6));
+        bench.ask(seat, finish(5));
+        assert!(bench.disk(seat).state(SEGMENT).promise.is_none());
+    }
+    bench.wipe(0);
+    assert!(bench.join(0, &[1, 3]));
+    bench.restart(2);
+    for seat in [0, 1, 2] {
+        let request = writer.clone().take(&[seat]).unwrap().request;
+        assert!(matches!(bench.ask(seat, request).outcome, Outcome::Finished(_)));
+    }
+    bench.run(&mut writer, ALL);
+    assert_eq!(writer.machine.refusal(), Some(Refusal::Finished(Horizon::Segments(6))));
+}
