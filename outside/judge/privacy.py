@@ -5,7 +5,7 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from phone import domains, jobs
+from phone import domains, jobs, sampling
 from phone.messages import vacated_by
 from phone.refusal import Refusal
 
@@ -87,7 +87,10 @@ def noise_affords_the_budget(record):
         for kind in job.releases if job.budget and job.name != METERED_JOB else []:
             for m, calibration in kind.calibrations.items():
                 pairs = zip(calibration.variances, jobs.least_variances(job, kind.share, m), strict=True)
-                yield all(variance >= least * jobs.FORGIVEN for variance, least in pairs), f"{job.name}, over {m} days"
+                # What each column spends, where an equal share of the budget is 1. A sampled job's shares differ.
+                spent = [least * jobs.FORGIVEN / variance if variance else math.inf for variance, least in pairs]
+                most = max(spent) if sampling.sample_of(job) is None else sum(spent) / len(spent)
+                yield most <= 1, f"{job.name}, over {m} days"
 
 
 @rule("P2")

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from . import domains, jobs, questions
+from . import domains, jobs, questions, sampling
 from .messages import JOB, days_touched
 
 
@@ -87,12 +87,13 @@ def cohorts_of(row, job, question, lists):
 
 def amounts(row, earlier, job, select):
     found = [select[counter.name](row, earlier) if counter.name in select else 1 for counter in job.counters]
-    return [max(0, amount) if isinstance(amount, int) else 0 for amount in found]
+    found = zip(found, sampling.roles(job), strict=True)
+    return [max(0, amount) if isinstance(amount, int) and role != "cut" else 0 for amount, role in found]
 
 
-def cells(job, tables, lists):
+def cells(job, tables, lists, coin=sampling.secret_coin):
     """The job's cells, as (cohort, counts). `tables` gives the rows of each table, oldest first."""
-    if not (question := questions.read(job.question)):
+    if not (question := questions.read(job.question)) or not sampling.fits(job):
         return []
     levels = [{} for _ in range(1 + len(job.dimensions) * question["rollup"])]
     for row in tables.get(question["from"], []):
@@ -106,11 +107,14 @@ def cells(job, tables, lists):
     for by_cohort in levels:
         counted = {cohort: [row for row in rows if any(row) or not row] for cohort, rows in by_cohort.items()}
         busiest = sorted((item for item in counted.items() if item[1]), key=lambda item: -len(item[1]))
-        kept += busiest[: job.max_cohorts // len(levels)]
-    return [
-        (cohort, [min(counter.cap, sum(row[i] for row in its_rows)) for i, counter in enumerate(job.counters)])
-        for cohort, its_rows in kept
-    ]
+        room = job.max_cohorts // len(levels)
+        if question["sample"] is not None and room:
+            kept += sampling.draw(job, busiest, coin)
+            continue
+        for cohort, its_rows in busiest[:room]:
+            totals = [sum(row[i] for row in its_rows) for i in range(len(job.counters))]
+            kept.append((cohort, list(map(min, totals, jobs.caps(job)[1:]))))
+    return kept
 
 
 def tag_offset(job):

@@ -2,13 +2,13 @@
 
 from collections import namedtuple
 
-from . import jobs
+from . import jobs, sampling
 from .messages import days_touched
 
 UNIT, PERIOD = 2**40, 28
 
 # `prices` is by the slots of each release that the section went into. `dated` is its day for the phone's limit.
-Sent = namedtuple("Sent", "job day dated prices charge")
+Sent = namedtuple("Sent", "job day dated prices charge narrow")
 
 
 class Meter:
@@ -20,8 +20,11 @@ class Meter:
     def copy(self):
         return type(self)(self.sent, self.wiped_on)
 
-    def pay(self, job_id, job, slot, counts, limit, own_day=None):
-        """For a section whose cells have these counts. Returns "sent", or the limit for which it is held back."""
+    def pay(self, job_id, job, slot, counts, limit, own_day=None, is_new=False):
+        """For a section whose cells have these counts. Returns "sent", or the limit for which it is held back.
+
+        `is_new` says that the installation is newer than the job.
+        """
         if not counts or not job.budget:
             return "sent"
         day = slot // 24
@@ -36,10 +39,26 @@ class Meter:
             return "job"
         if self.recent(own, day) + charge > budget * PERIOD // max(days_touched(job.slots), PERIOD):
             return "pace"
+        if narrow := self.narrow_charge(job, slot, counts):
+            narrow_budget = 0 if is_new else left_for_narrow(job)
+            own = [sent._replace(charge=sent.narrow) for sent in own]
+            if self.total(own) + narrow > narrow_budget:
+                return "job"
+            if self.recent(own, day) + narrow > narrow_budget * PERIOD // max(days_touched(job.slots), PERIOD):
+                return "pace"
         if self.recent([sent._replace(day=sent.dated) for sent in self.sent], earlier) + charge > UNIT * limit:
             return "phone"
-        self.sent.append(Sent(job_id, day, later, prices, charge))
+        self.sent.append(Sent(job_id, day, later, prices, charge, narrow))
         return "sent"
+
+    def narrow_charge(self, job, slot, counts):
+        if "narrow" not in sampling.roles(job) or affords_the_worst_case(job):
+            return 0
+        others = [sampling.without_narrow(job, cell) for cell in counts]
+        return sum(
+            days_touched(slots) * (self.price(counts, variances) - self.price(others, variances))
+            for slots, variances in releases(job, slot).items()
+        )
 
     def price(self, counts, variances):
         columns = zip(*([1, *cell] for cell in counts), strict=True)
@@ -59,17 +78,29 @@ class Meter:
 
 def may_answer(job, slot, installed):
     """Whether the job's budget is kept, whatever an earlier installation told it up to the slot `installed`."""
-    if not job.budget or job.slots.start > installed:
+    if not job.budget:
         return True
-    return slot // 24 > installed // 24 and affords_the_worst_case(job)
+    has_narrow = "narrow" in sampling.roles(job)
+    if has_narrow and left_for_narrow(job) < 0:
+        return False
+    return job.slots.start > installed or slot // 24 > installed // 24 and (has_narrow or affords_the_worst_case(job))
 
 
 def affords_the_worst_case(job):
-    most = [jobs.caps(job)[1:]] * job.max_cohorts
+    return left_after(job, jobs.caps(job)[1:]) >= 0
+
+
+def left_for_narrow(job):
+    return left_after(job, sampling.without_narrow(job, jobs.caps(job)[1:]))
+
+
+def left_after(job, counts):
+    """What is left of the budget if every cell of every day has these counts."""
+    most = [counts] * job.max_cohorts
     each_day = sum(
         max(m * Meter().price(most, it.variances) for m, it in kind.calibrations.items()) for kind in job.releases
     )
-    return each_day * days_touched(job.slots) <= int(UNIT * jobs.rho(job.budget.epsilon, job.budget.delta))
+    return int(UNIT * jobs.rho(job.budget.epsilon, job.budget.delta)) - each_day * days_touched(job.slots)
 
 
 def releases(job, slot):

@@ -5,7 +5,7 @@ encapsulates if it is given a key. An `issuer` is a function of a run's first da
 the body of a 200, and otherwise None.
 """
 
-from . import checkpoints, counting, merkle, oblivious, questions, sealing, tokens
+from . import checkpoints, counting, merkle, oblivious, questions, sampling, sealing, tokens
 from .jobs import is_opaque
 from .messages import TRUST, VIEW, entry_id, sha256
 from .meter import PERIOD, Meter, may_answer
@@ -160,10 +160,14 @@ class Phone:
         self.meter_if_sealed, limit = self.meter.copy(), PERIOD * self.limits.daily_rho
         told = [at for at, its_cells in enumerate(cells) if its_cells and verified.jobs[at].budget]
         for at in sorted(told, key=lambda at: questions.read(verified.jobs[at].question)["from"] != "check_ins"):
-            job_id, job, counts = verified.offer.jobs[at], verified.jobs[at], [counts for _, counts in cells[at]]
-            own_day = self.own_slot(verified) // 24
-            if self.meter_if_sealed.pay(job_id, job, verified.slot, counts, limit, own_day) != "sent":
-                cells[at] = []
+            job_id, job, own_day = verified.offer.jobs[at], verified.jobs[at], self.own_slot(verified) // 24
+            whole, cells[at] = cells[at], []
+            rest = [(cohort, sampling.without_narrow(job, counts)) for cohort, counts in whole]
+            for section in whole, [cell for cell in rest if any(cell[1])]:
+                counts, is_new = [counts for _, counts in section], job.slots.start <= self.installed
+                if self.meter_if_sealed.pay(job_id, job, verified.slot, counts, limit, own_day, is_new) == "sent":
+                    cells[at] = section
+                    break
         return cells
 
     def seal(self, verified, record, token):

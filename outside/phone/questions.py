@@ -13,14 +13,17 @@ def read(text):
     """The question, with a function of (row, earlier) for each expression. None if this phone cannot read it."""
     try:
         question = json.loads(text)
-        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup", "needs"}:
+        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup", "needs", "sample"}:
             raise Unreadable
         # This phone has no schema, so it lacks no value.
         if not all(type(low) is type(high) is int for low, high in question.get("needs", {}).values()):
             raise Unreadable
         select = {name: expression(each) for name, each in question.get("select", {}).items()}
         where = expression(question.get("where") or {"value": {"integer": 1}})
-        return {"from": question["from"], "where": where, "select": select, "rollup": question.get("rollup", False)}
+        sample, rollup = question.get("sample"), question.get("rollup", False)
+        if sample is not None and not sample.keys() <= {"narrow", "cut"}:
+            raise Unreadable
+        return {"from": question["from"], "where": where, "select": select, "rollup": rollup, "sample": sample}
     except (Unreadable, ValueError, TypeError, AttributeError):
         return None
 

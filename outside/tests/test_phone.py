@@ -2,6 +2,7 @@
 
 import json
 import re
+from fractions import Fraction
 from hashlib import shake_256
 from pathlib import Path
 from types import SimpleNamespace
@@ -176,7 +177,8 @@ def test_each_questions_rows_give_its_cells(vector):
         max_cohorts=vector["max_cohorts"],
     )
     expected = [(int(cohort, 16 if len(cohort) == 64 else 10), counts) for cohort, counts in vector["cells"]]
-    assert sorted(counting.cells(job, {"t": vector["rows"]}, {})) == expected
+    coins = map(Fraction, vector.get("coins", []))
+    assert sorted(counting.cells(job, {"t": vector["rows"]}, {}, lambda: next(coins))) == expected
 
 
 def test_a_question_from_the_future_is_not_read():

@@ -25,9 +25,13 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
             });
         }
         if let Some((epsilon, delta)) = job.budget {
-            let rho = over_a_life(job, |terms| rho_per_upload(job, terms));
-            // What phones really gave a metered job is judged in `privacy_loss`. Its thresholds are judged here.
-            let by_noise = if job.is_metered { 0.0 } else { delta_at(rho, epsilon) };
+            // What phones really gave a metered job is judged in `privacy_loss`. Its thresholds are judged here, and so is
+            // whatever a new installation sends to it.
+            let by_noise = match (job.is_metered, job.narrow_count) {
+                (false, _) => delta_at(worst_case(job, job.caps()), epsilon),
+                (true, Some(_)) => delta_at(worst_case_without_narrow(job), epsilon),
+                (true, None) => 0.0,
+            };
             let spent =
                 by_noise + over_a_life(job, |terms| f64::from(job.max_cohorts) * delta_per_cohort(terms));
             findings.case(Check::NoiseAffordsBudget, spent <= delta * (1.0 + SLACK), || {
@@ -35,6 +39,16 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
             });
         }
     }
+}
+
+/// The ρ of a phone that sends a sampled job its other columns' caps on every day.
+pub fn worst_case_without_narrow(job: &Job) -> f64 {
+    let [wide, _, cut] = job.caps();
+    worst_case(job, [wide, 0, cut])
+}
+
+fn worst_case(job: &Job, caps: [u64; 3]) -> f64 {
+    over_a_life(job, |terms| rho_per_upload(job, caps, terms))
 }
 
 /// The sum over days of what an upload costs in the day's worst slot, in all the releases that cover it.
@@ -53,8 +67,8 @@ fn over_a_life(job: &Job, cost: impl Fn(&Scheduled) -> f64) -> f64 {
 }
 
 /// In zero-concentrated privacy. A phone's u uploads to one release cost u² times one, and u is at most the days.
-fn rho_per_upload(job: &Job, terms: &Scheduled) -> f64 {
-    let caps = [1].into_iter().chain(job.max_count).map(f64::from);
+fn rho_per_upload(job: &Job, caps: [u64; 3], terms: &Scheduled) -> f64 {
+    let caps = [1].into_iter().chain(caps).map(|cap| cap as f64);
     let cohort: f64 =
         caps.zip(&terms.variances).map(|(cap, variance)| cap * cap / (2.0 * *variance as f64)).sum();
     cohort * f64::from(job.max_cohorts) * f64::from(terms.slots.days_touched())

@@ -69,6 +69,7 @@ pub struct Upload {
     is_cells: bool,
     /// The jobs that the phone says that its meter told nothing.
     pub held_back: Vec<u32>,
+    pub drew: Vec<history::Drew>,
     pub attempts: u32,
     /// When the first attempt began.
     pub first_sent_ms: u64,
@@ -190,6 +191,10 @@ impl Evidence {
                 let place = *self.by_serial.get(&serial).ok_or("nobody sealed its upload")?;
                 self.uploads[place].held_back.push(job);
             }
+            Event::Drew(drew) => {
+                let place = *self.by_serial.get(&drew.serial).ok_or("nobody sealed its upload")?;
+                self.uploads[place].drew.push(drew);
+            }
             Event::Cheated(cheated) => {
                 let place = |serial| self.by_serial.get(&serial).copied().ok_or("nobody sealed its upload");
                 let upload = &mut self.uploads[place(cheated.serial)?];
@@ -236,6 +241,7 @@ impl Evidence {
         let has =
             |column: &String| known.contains(column) || job.max_count.is_none() && column == SERIAL_COLUMN;
         require(job.dimensions.iter().all(|it| has(&it.column)), "it groups by a column that its rows lack")?;
+        require(job.narrow_count.is_none() || job.max_count.is_some(), "a narrow count needs a wide one")?;
         let cohorts = job.dimensions.iter().try_fold(1u64, |product, it| product.checked_mul(it.size));
         require(cohorts.is_some(), "it has too many cohorts")?;
         require(job.slots.end.saturating_sub(job.slots.start) <= MAX_JOB_SLOTS, "it runs for too long")?;
@@ -244,10 +250,7 @@ impl Evidence {
                 job.slots.start <= slots.start && slots.start < slots.end && slots.end <= job.slots.end;
             require(within, "a release lies outside its job")?;
             require(share.1 > 0, "a share has no denominator")?;
-            require(
-                variances.len() == 1 + usize::from(job.max_count.is_some()),
-                "each column needs a variance",
-            )?;
+            require(variances.len() == job.columns(), "each column needs a variance")?;
         }
         define(&mut self.jobs, job.job, job)
     }
@@ -287,6 +290,7 @@ impl Evidence {
             values: start..self.values.len(),
             is_cells: matches!(contents, Contents::Cells(_)),
             held_back: Vec::new(),
+            drew: Vec::new(),
             attempts: 0,
             first_sent_ms: u64::MAX,
             done_ms: at_ms,

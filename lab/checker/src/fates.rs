@@ -106,7 +106,7 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
         let (serial, span) = (upload.serial, Span(upload.at_ms, release.span.1));
         bounds.cells(upload, &mut cells);
         // An attacker need not name itself.
-        if cells != [(serial, 0)] {
+        if cells != [(serial, [1, 0, 0, 0])] {
             continue;
         }
         let times = listed.binary_search_by_key(&serial, |(serial, ..)| *serial).map_or(0, |at| {

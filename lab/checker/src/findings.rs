@@ -24,6 +24,8 @@ pub enum Check {
     NoisyTotals,
     LargeCohortsAppear,
     HeldBackOnlyIfNeeded,
+    DrawsPossible,
+    DrawsUnbiased,
     SameAnswer,
     EarlyRefused,
     ClosedBeforeRelease,
@@ -49,7 +51,7 @@ pub enum Check {
 }
 
 /// Each check with its promise and its name.
-const CHECKS: [(Check, &str, &str); 37] = [
+const CHECKS: [(Check, &str, &str); 39] = [
     (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
     (Check::NeverCountedTwice, "P1", "never-counted-twice"),
     (Check::OnlySentCounted, "P1", "only-sent-counted"),
@@ -65,6 +67,8 @@ const CHECKS: [(Check, &str, &str); 37] = [
     (Check::NoisyTotals, "P1", "noisy-totals"),
     (Check::LargeCohortsAppear, "P1", "large-cohorts-appear"),
     (Check::HeldBackOnlyIfNeeded, "P1", "held-back-only-if-needed"),
+    (Check::DrawsPossible, "P1", "draws-possible"),
+    (Check::DrawsUnbiased, "P1", "draws-unbiased"),
     (Check::SameAnswer, "P2", "same-answer"),
     (Check::EarlyRefused, "P2", "early-refused"),
     (Check::ClosedBeforeRelease, "P2", "closed-before-release"),

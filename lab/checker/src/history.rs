@@ -45,6 +45,8 @@ pub enum Event {
     Sealed(Sealed),
     /// A phone's meter emptied a section of the upload that it just sealed.
     HeldBack(HeldBack),
+    /// The cell that an upload which was just sealed holds for a sampled job.
+    Drew(Drew),
     /// An upload that was just sealed has no right to count.
     Cheated(Cheated),
     /// The issuer signed something for an account.
@@ -130,6 +132,10 @@ pub struct Job {
     /// `Some`: it has a row for each warning, and one counter with this cap. `None`: it has one row for the
     /// check-in, and no counter.
     pub max_count: Option<u32>,
+    /// `Some`: phones draw one cohort. The counter is then the wide one, and is followed by a narrow one with this cap, and by
+    /// `cut`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub narrow_count: Option<u32>,
     /// The most cohorts that one upload may name.
     pub max_cohorts: u32,
     /// A cohort with fewer contributors is withheld.
@@ -161,7 +167,7 @@ pub struct Scheduled {
     pub slots: Slots,
     /// The share of the budget that it spends in those slots, as (numerator, denominator).
     pub share: (u32, u32),
-    /// Of the noise on the count of uploads, then on the counter.
+    /// Of the noise on the count of uploads, then on each counter.
     pub variances: Vec<u64>,
     /// The least true count of uploads in a released cohort.
     pub gate: u64,
@@ -280,11 +286,24 @@ pub enum Contents {
         warnings: Vec<Vec<u64>>,
     },
     /// What was found in the record, or what an attacker wrote into it, as (job, cohort, count), in the order written. Counts may exceed
-    /// the job's cap, and must be clipped to it. The count is 0 in a job with no counter.
+    /// the job's cap, and must be clipped to it. The count is 0 in a job with no counter, and is in each counter of a sampled one.
     Cells(Vec<(u32, u64, u64)>),
 }
 
-/// A section that was sent empty, to keep within a budget. Only a [metered](Job::is_metered) job may have any.
+/// What a phone's record holds for a job with a [narrow count](Job::narrow_count), if its section is not empty.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Drew {
+    /// Which upload.
+    pub serial: u64,
+    /// Which job.
+    pub job: u32,
+    /// The cohort.
+    pub cohort: u64,
+    /// Wide, narrow and `cut`.
+    pub counts: [u64; 3],
+}
+
+/// A section that was sent empty or without its narrow count, to keep within a budget. Only a [metered](Job::is_metered) job may have any.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldBack {
     /// Which upload.
@@ -555,6 +574,18 @@ pub fn read(history: impl BufRead) -> impl Iterator<Item = io::Result<Event>> {
             io::Error::new(io::ErrorKind::InvalidData, format!("line {number} is not an event: {error}"))
         })
     })
+}
+
+impl Job {
+    /// The cap of each counter. Those that it lacks have 0.
+    pub fn caps(&self) -> [u64; 3] {
+        [self.max_count, self.narrow_count, self.narrow_count.map(|_| 1)].map(|cap| cap.unwrap_or(0).into())
+    }
+
+    /// How many numbers a cohort has.
+    pub fn columns(&self) -> usize {
+        1 + usize::from(self.max_count.is_some()) + 2 * usize::from(self.narrow_count.is_some())
+    }
 }
 
 impl Slots {

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    budget::delta_at,
+    budget::{delta_at, worst_case_without_narrow},
     evidence::{Evidence, Upload},
     findings::{Check, Findings},
     history::{Job, Limit, SLOTS_PER_DAY, Scheduled},
-    totals::Bounds,
+    totals::{Bounds, Cell, NARROW},
 };
 
 /// The days over which a long job's budget is paced.
@@ -20,13 +20,17 @@ const DAYS_OF_SKEW: u32 = 4;
 /// A phone rounds its charges up and its budgets down. This forgives that.
 const ROUNDING: f64 = 1e-5;
 
-/// What one upload had to tell one job: cohorts, each with what it adds to the counter.
+/// What one upload had to tell one job.
+#[derive(Clone)]
 struct Section<'a> {
     job: &'a Job,
     /// Its place among the phone's uploads.
     place: usize,
     upload: &'a Upload,
-    cells: Vec<(u64, u64)>,
+    /// As they were sent.
+    cells: Vec<Cell>,
+    /// As they would have been without a meter.
+    wanted: Vec<Cell>,
 }
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) {
@@ -48,12 +52,17 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
                 // Of this upload's other sections, it may have paid for any before this one.
                 let so_far = sections.iter().take_while(|it| it.place <= place);
                 let is_the_one = |it: &&Section<'_>| it.place == place && it.job.job == *job;
-                let is_sent = |it: &&Section<'_>| !it.upload.held_back.contains(&it.job.job);
-                let if_sent: Vec<_> = so_far.clone().filter(|it| is_sent(it) || is_the_one(it)).collect();
-                let had_to = so_far
-                    .clone()
-                    .find(is_the_one)
-                    .is_some_and(|section| passes_a_limit(section, &if_sent, evidence.limit));
+                let had_to = so_far.clone().find(is_the_one).is_some_and(|section| {
+                    let mut unsent = Section { cells: section.wanted.clone(), ..section.clone() };
+                    // A phone drops a whole cell only if it cannot afford even the rest of it.
+                    if section.job.narrow_count.is_some() && section.cells.is_empty() {
+                        unsent.cells.iter_mut().for_each(|(_, columns)| columns[NARROW] = 0);
+                    }
+                    let sent = so_far.clone().filter(|it| !is_the_one(it) && !it.cells.is_empty());
+                    let mut if_sent: Vec<_> = sent.collect();
+                    if_sent.push(&unsent);
+                    passes_a_limit(&unsent, &if_sent, evidence.limit)
+                });
                 findings.case(Check::HeldBackOnlyIfNeeded, had_to, || {
                     format!("upload {} held back from job {job}, though no limit made it", upload.serial)
                 });
@@ -70,9 +79,12 @@ fn sections<'a>(evidence: &'a Evidence, uploads: &[&'a Upload]) -> Vec<Section<'
         let jobs =
             evidence.jobs.values().filter(|job| job.budget.is_some() && job.slots.contains(upload.slot));
         for job in jobs.filter(|job| is_offered(job)) {
-            let mut cells = Vec::new();
-            Bounds::new(evidence, job).cells_before_the_meter(upload, &mut cells);
-            sections.extend((!cells.is_empty()).then_some(Section { job, place, upload, cells }));
+            let (bounds, mut cells, mut wanted) = (Bounds::new(evidence, job), Vec::new(), Vec::new());
+            bounds.cells_before_the_meter(upload, &mut wanted);
+            if job.narrow_count.is_some() || !upload.held_back.contains(&job.job) {
+                bounds.cells(upload, &mut cells);
+            }
+            sections.extend((!wanted.is_empty()).then_some(Section { job, place, upload, cells, wanted }));
         }
     }
     sections
@@ -90,8 +102,28 @@ fn passes_a_limit(latest: &Section<'_>, sections: &[&Section<'_>], limit: Option
         |rho: f64, (epsilon, delta): (f64, f64)| delta_at(rho * (1.0 + ROUNDING), epsilon) > delta / 2.0;
     let its: Vec<_> = sections.iter().copied().filter(|it| it.job.job == job.job).collect();
     let at_that_pace = in_last(PACE_DAYS, &its) * f64::from(job.slots.days_touched()) / f64::from(PACE_DAYS);
-    job.budget.is_some_and(|budget| passes(charged(&its).max(at_that_pace), budget))
+    let spent = charged(&its).max(at_that_pace).max(with_narrow_counts(latest, &its));
+    job.budget.is_some_and(|budget| passes(spent, budget))
         || limit.is_some_and(|it| passes(in_last(it.days + DAYS_OF_SKEW, sections), (it.epsilon, it.delta)))
+}
+
+/// The ρ that a sampled job needs for its other columns' worst case, and for the narrow counts of `sections` at their pace.
+fn with_narrow_counts(latest: &Section<'_>, sections: &[&Section<'_>]) -> f64 {
+    let (job, today) = (latest.job, latest.upload.slot / SLOTS_PER_DAY);
+    if latest.cells.iter().all(|(_, columns)| columns[NARROW] == 0) {
+        return 0.0;
+    }
+    let charge = |Section { upload, cells, .. }: &&Section<'_>| -> f64 {
+        let squares: f64 = cells.iter().map(|(_, columns)| (columns[NARROW] as f64).powi(2)).sum();
+        let releases = job.releases.iter().filter(|release| release.slots.contains(upload.slot));
+        releases
+            .map(|it| f64::from(it.slots.days_touched()) * squares / (2.0 * it.variances[NARROW] as f64))
+            .sum()
+    };
+    let recent = sections.iter().filter(|it| it.upload.slot / SLOTS_PER_DAY + PACE_DAYS > today);
+    let at_that_pace =
+        recent.map(charge).sum::<f64>() * f64::from(job.slots.days_touched()) / f64::from(PACE_DAYS);
+    worst_case_without_narrow(job) + at_that_pace.max(sections.iter().map(charge).sum())
 }
 
 /// The ρ that a meter charges in all: for each release, the number of sections in it times the sum of their prices.
@@ -106,7 +138,7 @@ fn charged(sections: &[&Section<'_>]) -> f64 {
     releases.values().map(|(count, prices)| count * prices).sum()
 }
 
-fn price(cells: &[(u64, u64)], release: &Scheduled) -> f64 {
-    let shifts = cells.iter().flat_map(|(_, count)| [1, *count].into_iter().zip(&release.variances));
+fn price(cells: &[Cell], release: &Scheduled) -> f64 {
+    let shifts = cells.iter().flat_map(|(_, columns)| columns.iter().copied().zip(&release.variances));
     shifts.map(|(shift, variance)| (shift as f64).powi(2) / (2.0 * *variance as f64)).sum()
 }

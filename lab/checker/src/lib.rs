@@ -8,6 +8,7 @@ mod answers;
 mod budget;
 mod closing;
 mod comparison;
+mod draws;
 mod evidence;
 mod fates;
 mod findings;
@@ -49,6 +50,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     budget::judge(&evidence, &mut findings);
     privacy_loss::judge(&evidence, &mut findings);
     holding_back::judge(&evidence, &mut findings);
+    draws::judge(&evidence, &mut findings);
     spending::judge(&evidence, &released, &fates, &losses, &mut findings);
     phones::judge(&evidence, &ledger, &mut findings);
     tokens::judge(&evidence, &mut findings);

@@ -19,7 +19,7 @@ use crate::{
 const FALSE_ALARM: f64 = 5e-7;
 /// Each job is compared with so many of those after it, which keeps a run of thousands of jobs quick.
 const NEIGHBOURS: usize = 32;
-const COLUMNS: [&str; 2] = ["uploads", "counters"];
+const COLUMNS: [&str; 4] = ["uploads", "counters", "narrow counters", "cuts"];
 
 /// One release's scores, by cohort and column.
 type Scores = BTreeMap<(u64, usize), f64>;
@@ -108,12 +108,12 @@ fn test_shape(sample: &Sample, what: &str, tests: &mut Vec<Test>) {
     }
 }
 
-/// A cohort's two columns; neighbouring cohorts; and the same cohort in one release and the next.
+/// A cohort's columns, in twos; neighbouring cohorts; and the same cohort in one release and the next.
 fn test_within(job: &Series, tests: &mut Vec<Test>) {
     let [mut columns, mut cohorts, mut releases] = [Pairs::default(); 3];
     for (_, scores) in &job.releases {
-        for ((cohort, _), counter) in scores.iter().filter(|(at, _)| at.1 == 1) {
-            columns.add(scores[&(*cohort, 0)], *counter);
+        for ((cohort, column), counter) in scores.iter().filter(|(at, _)| at.1 % 2 == 1) {
+            columns.add(scores[&(*cohort, column - 1)], *counter);
         }
         for column in 0..COLUMNS.len() {
             let all: Vec<f64> = scores.iter().filter(|(at, _)| at.1 == column).map(|(_, z)| *z).collect();

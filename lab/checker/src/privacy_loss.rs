@@ -11,14 +11,14 @@ use crate::{
     evidence::Evidence,
     findings::{Check, Findings},
     history::{Job, Limit, SLOTS_PER_DAY},
-    totals::Bounds,
+    totals::{Bounds, Cell, add},
 };
 
-/// What one upload told one job: cohorts, each with what it added to the counter.
+/// What one upload told one job.
 struct Section<'a> {
     job: &'a Job,
     slot: u32,
-    cells: Vec<(u64, u64)>,
+    cells: Vec<Cell>,
 }
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) {
@@ -74,12 +74,12 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
 
 /// The ρ that the sections cost together, and the chance that one of them makes a cohort appear by lifting it over a gate.
 fn loss(sections: &[&Section<'_>]) -> (f64, f64) {
-    let (mut shifts, mut by_gates) = (BTreeMap::<_, [u64; 2]>::new(), 0.0);
+    let (mut shifts, mut by_gates) = (BTreeMap::<_, [u64; 4]>::new(), 0.0);
     for Section { job, slot, cells } in sections {
         for release in job.releases.iter().filter(|release| release.slots.contains(*slot)) {
-            for (cohort, count) in cells {
+            for (cohort, columns) in cells {
                 let shift = shifts.entry((job.job, release.slots, *cohort, &release.variances)).or_default();
-                *shift = [shift[0] + 1, shift[1] + count];
+                add(shift, *columns);
                 by_gates += delta_per_cohort(release);
             }
         }

@@ -170,6 +170,7 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
             | Event::Loaded(_)
             | Event::Attempt(_)
             | Event::HeldBack(_)
+            | Event::Drew(_)
             | Event::Cheated(_)
             | Event::Issued(_)
             | Event::Junk(_)

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use checker::history::{Contents, SERIAL_COLUMN, Share, Start};
 use phone::Value;
 use phone::{Action, Columns, Warning};
-use protocol::{CohortKey, Domain};
+use protocol::{CheckedJob, CohortKey, Domain};
 use question::domain_name;
 
 use crate::workload::{Dimension, MODEL_VERSION, Scope, Workload};
@@ -48,6 +48,22 @@ pub fn domain_key(index: u64) -> CohortKey {
 pub fn cohort_number(key: CohortKey) -> u64 {
     let index = || domain_name::unpack(key)?.strip_suffix(".example")?.parse().ok();
     key.number().or_else(index).unwrap_or(u64::MAX)
+}
+
+/// The same for a cohort of `job` that a phone's disclosure spells out.
+pub fn cohort_labelled(job: &CheckedJob, labels: &[(String, Value)]) -> u64 {
+    let position = |(dimension, (_, label)): (&protocol::Dimension, &(String, Value))| match (
+        &dimension.domain,
+        label,
+    ) {
+        (Domain::Names(names), Value::Name(name)) => {
+            names.iter().position(|it| it == name).map(|at| at as u64)
+        }
+        (_, Value::Name(domain)) => domain_name::pack(domain).map(cohort_number),
+        (_, Value::Integer(index)) => u64::try_from(*index).ok(),
+    };
+    let positions: Option<Vec<_>> = job.dimensions.iter().zip(labels).map(position).collect();
+    positions.map_or(u64::MAX, |positions| job.cohort(&positions))
 }
 
 /// The phone has to cut it down to its registrable domain. The zeros make domains sort as their indexes do.

@@ -3,7 +3,8 @@
 use anyhow::{Context, Result};
 use checker::history::SERIAL_COLUMN;
 use privacy::{Budget, Fraction};
-use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot, Slots};
+use protocol::{Counter, Dimension, Domain, Job, JobError, ReleaseKind, Slot, Slots};
+use question::{Question, Sample};
 
 use crate::{
     columns,
@@ -54,8 +55,7 @@ impl Jobs {
                 match term(workload, table, first, round_up(publish_h)) {
                     Ok((slots, budget)) => {
                         let job = job(workload, table, name, slots, budget)?;
-                        let noise = table.noise.map_or_else(Vec::new, |noise| vec![noise; job.columns()]);
-                        let job = job.with_noise(&noise);
+                        let job = with_noise(job, table);
                         let job = job.with_context(|| format!("job {number} cannot be published"))?;
                         jobs.planned.push(Planned { job, publish_h, is_metered: table.noise.is_some() });
                     }
@@ -104,24 +104,45 @@ fn job(
     let dimension = |name: &String| {
         Ok(columns::dimension(workload, &workload.dimension[workload.dimension_named(name)?]))
     };
-    let (table_name, counters) = match table.metric {
-        Metric::Uploads => (phone::CHECK_INS, Vec::new()),
-        Metric::Warnings => {
-            (phone::WARNINGS, vec![Counter { name: "warnings".into(), cap: table.max_count }])
+    let counter = |name: &str, cap| Counter { name: name.into(), cap };
+    let (question, counters, max_cohorts) = match (table.metric, table.wide_count) {
+        (Metric::Uploads, _) => (Question::of(phone::CHECK_INS), Vec::new(), table.max_cohorts),
+        (Metric::Warnings, None) => {
+            (Question::of(phone::WARNINGS), vec![counter("warnings", table.max_count)], table.max_cohorts)
+        }
+        (Metric::Warnings, Some(wide)) => {
+            let sample = Some(Sample { narrow: vec!["narrow".into()], cut: Some("cut".into()) });
+            let counters =
+                vec![counter("warnings", wide), counter("narrow", table.max_count), counter("cut", 1)];
+            (Question { sample, ..Question::of(phone::WARNINGS) }, counters, 1)
         }
     };
     Ok(Job {
         name,
-        question: phone::Question::of(table_name).text(),
+        question: question.text(),
         notes: String::new(),
         dimensions: table.group_by.iter().map(dimension).collect::<Result<_>>()?,
         counters,
-        max_cohorts: table.max_cohorts,
+        max_cohorts,
         k: table.k.into(),
         slots,
         budget,
         releases: vec![ReleaseKind::new(table.window_h as u32, Fraction::ONE)],
     })
+}
+
+/// A sampled job's `noise` is that of its narrow counter alone. Its other columns keep noise for the worst case.
+fn with_noise(job: Job, table: &workload::Job) -> Result<Job, JobError> {
+    let Some(noise) = table.noise else { return job.calibrated() };
+    let mut columns = vec![noise; job.columns()];
+    if table.wide_count.is_some() {
+        let worst_case = job.clone().calibrated()?;
+        for column in [0, 1, 3] {
+            let variances = worst_case.releases[0].calibrations.values().map(|it| it.variances[column]);
+            columns[column] = (variances.max().unwrap_or(0) as f64).sqrt();
+        }
+    }
+    job.with_noise(&columns)
 }
 
 /// When a copy that starts at hour `start_h` collects, and the budget that it publishes.

@@ -68,8 +68,9 @@ pub async fn prepare(
     let ids = early().map(|planned| Ok(planned.job.clone().check(&trust)?.id()));
     let ids = ids.collect::<Result<Vec<_>>>()?;
     let config = phone::Config::shared(trust, deployment.endorsers()?, Limits::for_tests());
-    // Only a disclosure says what a meter held back.
-    let config = if jobs.planned.iter().any(|it| it.is_metered) { config.with_disclosures() } else { config };
+    // Only a disclosure says what a meter held back, and which cohort a phone drew.
+    let discloses = jobs.planned.iter().any(|it| it.is_metered || it.job.counters.len() > 1);
+    let config = if discloses { config.with_disclosures() } else { config };
     let site = Site {
         dialer: Dialer::new(&*deployment.tls()?),
         fronts: deployment.fronts()?,

@@ -87,6 +87,7 @@ impl Recorder {
             name: job.name.clone(),
             dimensions: job.dimensions.iter().map(dimension).collect(),
             max_count: job.counters.first().map(|counter| counter.cap),
+            narrow_count: job.counters.get(1).map(|counter| counter.cap),
             max_cohorts: job.max_cohorts,
             k: job.k,
             slots: slots(job.slots),

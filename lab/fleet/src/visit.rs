@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use checker::history::{Answer, Event, Saw, Sealed};
+use checker::history::{Answer, Drew, Event, HeldBack, Saw, Sealed};
 use phone::{Destination, MemoryStorage, Outcome, Phone, Refusal, Request, Step};
 use protocol::{Entry, Hash, Header, ProvenEntry, Upload, View, decode};
 use rand::RngExt;
@@ -303,10 +303,18 @@ impl<'a> Visit<'a> {
             size: sent.bytes.len() as u32,
         }));
         let answers = self.phone.disclosure().and_then(|it| it.read()).into_iter().flat_map(|it| it.answers);
-        let held_back = answers.filter(|answer| answer.held_back);
-        for job in held_back.filter_map(|answer| world.jobs.iter().position(|job| job.id() == answer.job)) {
-            recorder
-                .record(Event::HeldBack(checker::history::HeldBack { serial: sent.serial, job: job as u32 }));
+        for answer in answers {
+            let Some(place) = world.jobs.iter().position(|job| job.id() == answer.job) else { continue };
+            let (serial, job) = (sent.serial, place as u32);
+            if answer.held_back {
+                recorder.record(Event::HeldBack(HeldBack { serial, job }));
+            }
+            for drawn in &answer.cohorts {
+                if let [(_, wide), (_, narrow), (_, cut)] = drawn.counts[..] {
+                    let cohort = columns::cohort_labelled(&world.jobs[place], &drawn.labels);
+                    recorder.record(Event::Drew(Drew { serial, job, cohort, counts: [wide, narrow, cut] }));
+                }
+            }
         }
         self.handset.unsealed = Vec::new();
     }

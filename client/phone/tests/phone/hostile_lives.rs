@@ -96,7 +96,7 @@ fn live(seed: u64) -> (World, Vec<CheckedJob>) {
     (world, jobs)
 }
 
-fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
+pub fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
     let start = history::Start {
         phone_columns: vec![],
         warning_columns: vec!["n".into()],
@@ -125,12 +125,17 @@ fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
     events.extend(jobs.iter().zip(0..).map(|(job, number)| Event::Job(described(job, number))));
     for (upload, serial) in BTreeSet::from_iter(world.posts()).iter().zip(0..) {
         let header = Upload::parse(upload).unwrap().header;
-        let mut cells = Vec::new();
+        let (mut cells, mut drew) = (Vec::new(), Vec::new());
         for (id, section) in
             world.catalog.offer(&header.offer).unwrap().offer().jobs.iter().zip(world.read(upload))
         {
             let job = jobs.iter().position(|job| job.id() == *id).unwrap() as u32;
-            cells.extend(section.into_iter().map(|(cohort, counts)| (job, cohort, counts[0])));
+            for (cohort, counts) in section {
+                match counts[..].try_into() {
+                    Ok(counts) => drew.push(Event::Drew(history::Drew { serial, job, cohort, counts })),
+                    Err(_) => cells.push((job, cohort, counts[0])),
+                }
+            }
         }
         let (slot, contents) = (header.slot.0, Contents::Cells(cells));
         let (at_ms, key, offer, checkpoint, hash, size) = Default::default();
@@ -147,6 +152,7 @@ fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
             hash,
             size,
         }));
+        events.extend(drew);
     }
     events
 }
@@ -166,6 +172,7 @@ fn described(job: &CheckedJob, number: u32) -> history::Job {
         name: job.name.clone(),
         dimensions: vec![history::Dimension { column: "n".into(), size: job.cohorts() }],
         max_count: Some(job.counters[0].cap),
+        narrow_count: job.counters.get(1).map(|counter| counter.cap),
         max_cohorts: job.max_cohorts,
         k: job.k,
         slots: slots(job.slots),

@@ -12,6 +12,7 @@ mod issuer;
 mod life;
 mod limits;
 mod metering;
+mod sampling;
 mod tokens;
 mod vectors;
 mod world;

@@ -260,7 +260,7 @@ fn noise_for_the_worst_case_keeps_a_long_job_within_its_pace() {
 }
 
 /// A real phone with empty storage, which cannot know whether it has had the app before.
-fn install(world: &World) -> Phone<MemoryStorage> {
+pub fn install(world: &World) -> Phone<MemoryStorage> {
     let config = Config::new(world.trust.clone(), world.endorsers.clone(), Limits::default());
     Phone::open(config.with_clock(std::sync::Arc::new(crate::change_log::Stopped)), MemoryStorage::default())
         .unwrap()

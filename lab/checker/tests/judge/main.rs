@@ -482,3 +482,15 @@ fn a_name_that_was_never_defined_is_an_error() {
     let error = checker::judge(run.0.into_iter().map(Ok)).unwrap_err();
     assert!(error.to_string().ends_with("its checkpoint is not defined"), "{error}");
 }
+
+#[test]
+fn a_drawn_cell_must_follow_from_the_phones_rows() {
+    let changed =
+        |change: fn(&mut Drew)| move |run: &mut Run| change(find!(run, Drew, |it| it.serial == OVERFULL));
+    allowed(changed(|drew| drew.cohort = 51));
+    caught(&["draws-possible"], changed(|drew| drew.cohort = 50));
+    caught(&["draws-possible"], changed(|drew| drew.counts[0] -= 1));
+    caught(&["draws-possible"], changed(|drew| drew.counts[1] = 0));
+    caught(&["draws-possible"], changed(|drew| drew.counts[2] = 0));
+    caught(&["draws-possible"], changed(|drew| drew.job = u32::MAX));
+}

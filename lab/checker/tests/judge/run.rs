@@ -12,6 +12,8 @@ pub const SERIAL: u32 = 0;
 pub const EXACT: u32 = 1;
 pub const NOISY: u32 = 2;
 pub const TWIN: u32 = 3;
+/// The twin's entry again, as a sampled job that has no releases.
+pub const SAMPLED: u32 = 4;
 pub const WINDOWS: [Slots; 2] = [Slots { start: 0, end: 12 }, Slots { start: 12, end: 24 }];
 pub const VARIANCES: [u64; 2] = [25, 225];
 pub const THRESHOLD: u64 = 40;
@@ -30,7 +32,7 @@ pub const UNSURE_COUNTED: u64 = 1;
 /// Its phone never got a receipt, and it did not count.
 pub const UNSURE_DROPPED: u64 = 2;
 /// Has more cohorts than a job takes.
-const OVERFULL: u64 = 3;
+pub const OVERFULL: u64 = 3;
 /// An attacker's, beyond the caps.
 const HOSTILE: u64 = 4;
 /// An attacker's, with a spent token.
@@ -99,7 +101,10 @@ impl Run {
         let mut run =
             Self(vec![Event::Start(start), Event::Limit(Limit { days: 28, epsilon: 8.0, delta: 1e-5 })]);
         run.0.extend([SERIAL, EXACT, NOISY, TWIN].map(|number| Event::Job(job(number))));
+        let sampled =
+            Job { job: SAMPLED, narrow_count: Some(2), budget: None, releases: vec![], ..job(TWIN) };
         run.0.extend([
+            Event::Job(sampled),
             Event::Offer(Offer { offer: 0, id: id(9), jobs: (2..6).map(id).collect() }),
             Event::Key(Key {
                 key: 0,
@@ -227,9 +232,10 @@ impl Run {
     fn upload(&mut self, serial: u64, window: usize, contents: Contents, answers: &[Answer]) {
         let (at_ms, slot, hash) = (10 + 2000 * window as u64, WINDOWS[window].start, serial as u32);
         let phone = (![HOSTILE, STUFFED].contains(&serial)).then_some(serial as u32);
+        let drew = drew(serial, &contents);
         let sealed =
             Sealed { serial, at_ms, phone, slot, key: 0, offer: 0, checkpoint: 1, contents, hash, size: 200 };
-        self.0.push(Event::Sealed(sealed));
+        self.0.extend([Event::Sealed(sealed)].into_iter().chain(drew));
         let attempt =
             |&answer| Event::Attempt(Attempt { serial, hash, sent_ms: at_ms, done_ms: at_ms + 5, answer });
         self.0.extend(answers.iter().map(attempt));
@@ -254,6 +260,14 @@ fn truth(window: usize) -> impl Iterator<Item = (u64, Vec<i64>)> {
         let phones = 20 + 2 * region;
         (region as u64, vec![phones + uploads, phones * (region % 5 + 1).min(3) + count])
     })
+}
+
+/// The cohort of the first warning.
+fn drew(serial: u64, contents: &Contents) -> Option<Event> {
+    let Contents::Rows { warnings, .. } = contents else { return None };
+    let rows = warnings.iter().filter(|row| row[0] <= REGIONS).count() as u64;
+    let counts = [rows.min(3), rows.min(2), (rows > 3).into()];
+    Some(Event::Drew(Drew { serial, job: SAMPLED, cohort: warnings[0][0], counts }))
 }
 
 fn warnings(regions: &[u64]) -> Contents {
@@ -287,6 +301,7 @@ fn job(number: u32) -> Job {
         name: format!("job {number}"),
         dimensions: vec![Dimension { column: column.into(), size }],
         max_count,
+        narrow_count: None,
         max_cohorts: 2,
         k,
         slots: Slots { start: 0, end: 24 },

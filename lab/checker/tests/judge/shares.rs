@@ -22,6 +22,7 @@ fn split(run: &Run) -> [Vec<Event>; 2] {
                     return it.serial % 2 == u64::from(number);
                 }
                 Event::Attempt(it) => return it.serial % 2 == u64::from(number),
+                Event::Drew(it) => return it.serial % 2 == u64::from(number),
                 Event::Job(_) | Event::Clock(_) | Event::Entry(_) | Event::End(_) => {}
                 _ => return number == 0,
             }

@@ -133,6 +133,10 @@ fn check_job(file: &File, job: &Job) -> Result<()> {
             "the metric \"uploads\" takes only dimensions whose scope is \"phone\", which {name:?} is not"
         );
     }
+    ensure!(
+        job.wide_count.is_none_or(|wide| job.metric == Metric::Warnings && wide >= job.max_count),
+        "`wide_count` needs the metric \"warnings\", and must be at least `max_count`"
+    );
     ensure!(distinct(job.group_by.iter()), "`group_by` repeats a dimension");
     ensure!(job.delta > 0.0 && job.delta < 1.0, "`delta` must lie between 0 and 1");
     ensure!(job.window_h.fract() == 0.0, "`window_h` must be a whole number");

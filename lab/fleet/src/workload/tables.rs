@@ -112,6 +112,8 @@ pub struct Job {
     pub delta: f64,
     pub budget_epsilon: Option<f64>,
     pub noise: Option<f64>,
+    /// Makes it a sampled job, whose narrow cap is `max_count`.
+    pub wide_count: Option<u32>,
     #[serde(default = "count::<50>")]
     pub k: u32,
     #[serde(default = "count::<4>")]

@@ -108,6 +108,56 @@ fn meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail(
 }
 
 #[test]
+fn sampled_jobs_get_fair_draws_and_lose_only_narrow_counts_to_the_meter() {
+    // The last job's budget pays for a narrow count of 1 once, and never for one of 2.
+    let run = Run::of(
+        r#"phones = 200
+        days = 4
+        phase = [{ duration_s = 16, rate = 45 }]
+        dimension = [
+          { name = "sender", values = ["contact", "stranger", "group"] },
+          { name = "link", cardinality = 5, domains = true },
+        ]
+        job = [
+          { group_by = ["sender"], k = 1, audit = true, window_h = 24, max_count = 2, wide_count = 8 },
+          { group_by = ["link"], k = 1, audit = true, window_h = 24, max_count = 2, wide_count = 2 },
+          { group_by = ["sender"], k = 1, window_h = 24, max_count = 2, wide_count = 8, epsilon = 4, noise = 2 },
+        ]
+        warnings = { zero_share = 0.1, alpha = 0.6, max = 40 }
+        network = { lost_ack = 0.2, duplicate = 0.2 }
+        hostile = { rate = 3, kinds = ["over-bounds"] }
+        fault = [{ at_s = 5, action = "kill", role = "aggregator-leader", for_s = 2 }]"#,
+        &plain_unless(""),
+    );
+    for counts in [[1, 1, 0], [1, 0, 0], [8, 0, 1]] {
+        assert!(run.any(|event| matches!(event, Event::Drew(it) if it.job == 3 && it.counts == counts)));
+    }
+    let broken = run.broken_once_edited(|event| {
+        if let Event::Drew(drew) = event {
+            drew.counts[1] = drew.counts[0].min(2);
+        }
+    });
+    assert!(broken.contains_key("phone-keeps-job-budget"), "{broken:?}");
+    let broken = run.broken_once_edited(|event| {
+        if let Event::Job(job) = event {
+            job.budget.iter_mut().for_each(|(epsilon, _)| *epsilon *= 2.0);
+        }
+    });
+    assert!(broken.contains_key("held-back-only-if-needed"), "{broken:?}");
+    // The judge would notice phones that always drew their first warning's cohort.
+    let mut first = 0;
+    let broken = run.broken_once_edited(|event| match event {
+        Event::Sealed(sealed) => {
+            let Contents::Rows { warnings, .. } = &sealed.contents else { return };
+            first = warnings.first().map_or(0, |row| row[0]);
+        }
+        Event::Drew(drew) if drew.job == 1 => drew.cohort = first,
+        _ => {}
+    });
+    assert!(broken.contains_key("draws-unbiased"), "{broken:?}");
+}
+
+#[test]
 fn jobs_of_every_shape_are_counted_over_several_days() {
     let run = Run::of(
         r#"seed = 7
