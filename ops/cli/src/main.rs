@@ -13,6 +13,7 @@ mod init;
 mod job;
 mod machine;
 mod model;
+mod model_files;
 mod monitoring;
 mod relay;
 mod release;

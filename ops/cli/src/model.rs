@@ -2,15 +2,18 @@
 
 use std::{
     fs,
+    io::{IsTerminal, stderr, stdin},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use deployment::Survey;
 use front::api::Role;
+use indicatif::HumanBytes;
 
 use crate::{
-    output::say,
+    model_files::{ModelFile, ModelFiles},
+    output::{harmless, say},
     target::{Folder, Target},
 };
 
@@ -18,11 +21,13 @@ use crate::{
 pub enum Command {
     /// Log a model, for good. Phones run no model that is not logged
     Publish {
-        /// A folder that holds the model's files and nothing else. They become public
-        folder: PathBuf,
+        /// The model's file, or its folder. Everything in that becomes public, but for hidden files
+        path: PathBuf,
         /// What jobs will call `model_version`
         #[arg(long)]
         version: u32,
+        #[command(flatten)]
+        go: GoAhead,
         #[command(flatten)]
         target: Target,
     },
@@ -35,9 +40,19 @@ pub enum Command {
     },
 }
 
+#[derive(clap::Args)]
+pub struct GoAhead {
+    /// Do not ask first. It asks only at a terminal
+    #[arg(long, short)]
+    yes: bool,
+    /// Only list the files
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Publish { folder, version, target } => publish(&folder, version, &target).await,
+        Command::Publish { path, version, go, target } => publish(&path, version, go, &target).await,
         Command::Retire { version, folder } => {
             Survey::of(&folder.open()?).await?.retire_model(version).await?;
             say!("Model {version} is retired, and no longer offered.");
@@ -46,24 +61,42 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-async fn publish(folder: &Path, version: u32, target: &Target) -> Result<()> {
+async fn publish(path: &Path, version: u32, go: GoAhead, target: &Target) -> Result<()> {
+    let cannot_read = || format!("cannot read a model from {}", path.display());
+    let ModelFiles { shown, hidden } = ModelFiles::at(path).with_context(cannot_read)?;
+    let names = shown.iter().map(|file| file.name.as_str()).collect::<Vec<_>>().join(", ");
+    let preview = preview(&shown, &hidden);
+    if go.dry_run {
+        say!("{preview}");
+        return Ok(());
+    }
+    eprintln!("{}", harmless(&preview));
     let client = target.client(Role::Publisher)?;
-    let files =
-        read_files(folder).with_context(|| format!("cannot read a model from {}", folder.display()))?;
-    let names = files.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
+    ensure!(
+        go.yes || !(stdin().is_terminal() && stderr().is_terminal()) || is_confirmed()?,
+        "nothing was published"
+    );
+    let files = shown.into_iter().map(|file| Ok((file.name, fs::read(file.path)?)));
+    let files = files.collect::<Result<Vec<_>>>().with_context(cannot_read)?;
     let published = client.publish_model(version, files).await?;
     say!("Model {version} ({names}) is entry {} of the ledger.", published.index);
     Ok(())
 }
 
-fn read_files(folder: &Path) -> Result<Vec<(String, Vec<u8>)>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let name = entry.file_name().into_string().ok().context("a file's name is not UTF-8")?;
-        ensure!(entry.path().is_file(), "{name} is not a file; a model's folder holds only files");
-        files.push((name, fs::read(entry.path())?));
+fn preview(shown: &[ModelFile], hidden: &[String]) -> String {
+    let mut lines = vec!["Anyone will be able to download these files, for good:".to_owned()];
+    for file in shown {
+        let link = if file.is_elsewhere { format!(", from {}", file.path.display()) } else { String::new() };
+        lines.push(format!("  {} ({}{link})", file.name, HumanBytes(file.bytes)));
     }
-    files.sort();
-    Ok(files)
+    if !hidden.is_empty() {
+        lines.push(format!("These are hidden, and are left out: {}", hidden.join(", ")));
+    }
+    lines.join("\n")
+}
+
+fn is_confirmed() -> Result<bool> {
+    eprint!("Publish them? [y/N] ");
+    let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
 }

@@ -33,6 +33,35 @@ fn without_a_deployment() {
 }
 
 #[test]
+fn a_models_hidden_files_stay_private() {
+    let site = Site::initialised();
+    let _up = site.up();
+    for (name, text) in
+        [("model/.env", "a secret"), ("model/Data/weights.bin", "weights"), ("one.tflite", "one")]
+    {
+        fs::create_dir_all(site.path(name).parent().unwrap()).unwrap();
+        fs::write(site.path(name), text).unwrap();
+    }
+    let front = site.node("front-1").address(Service::Main);
+    let is_public = |text: &str| {
+        let url = format!("https://{front}/v1/blobs/{}", Hash::of(text.as_bytes()));
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["--silent", "--noproxy", "*", "--cacert"]).arg(site.path("tally-local/public/ca.pem"));
+        curl.arg(url).output().unwrap().stdout == text.as_bytes()
+    };
+    let listed = site.ok("model publish --version 1 model --dry-run");
+    assert!(listed.contains("Data/weights.bin (7 B)") && listed.contains("left out: .env"), "{listed}");
+    assert!(!is_public("weights"));
+    assert!(site.ok("model publish --version 1 model").contains("Model 1 (Data/weights.bin) is entry"));
+    assert!(site.ok("model publish --version 2 one.tflite").contains("Model 2 (one.tflite) is entry"));
+    crate::site::eventually(|| {
+        (is_public("weights") && is_public("one")).then_some(()).ok_or("not served".into())
+    });
+    assert!(!is_public("a secret"));
+    site.fails("model publish --version 3 model/.env", "not hidden");
+}
+
+#[test]
 fn a_port_in_use() {
     let site = Site::initialised();
     for name in ["front-1", "witness-3", "ledger-2", "aggregator-0-2"] {
