@@ -14,6 +14,8 @@ Where a later decision replaced part of a page, this index says so.
 - [What a phone computes](questions.md)
 - [Bounds are applied by reading a record](records.md)
 - [Metering privacy on the phone](metering.md)
+- [Drawing a cohort, and metering narrow counts apart](drawing-a-cohort.md)
+- [Demanding mitigations in a report](mitigations-in-reports.md)
 - [Post-quantum uploads](post-quantum-uploads.md)
 
 ## The SDK and the packages

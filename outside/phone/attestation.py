@@ -57,6 +57,9 @@ def measurement(certificate, compact, vendor, trust_digest, data):
         require(report[0x180 + place] == extensions[f"{AMD}3.{component}"][-1], "bad-key", "another patch level")
         least = min(report[at + place] for at in (0x38, 0x180, 0x1E0, 0x1F0))
         require(least >= FLOORS[len(chip)].get(component, 0), "bad-key", "old firmware")
+    is_emulated = x509.load_der_x509_certificate(certificate).issuer.rfc4514_string() == "CN=SEV-Emulated"
+    is_mitigated = number(0x1F8, 8) and number(0x200, 8) if number(0, 4) == 5 else is_emulated
+    require(is_mitigated and number(0x40, 8) >> 5 & 1, "bad-key", "no mitigations")
     policy = number(8, 8)
     require(not policy >> 18 & 3 and policy >> 24 & 1 and number(0x30, 4) == 0, "bad-key", "its host can read it")
     require(report[0xC0:0xE0] == trust_digest, "bad-key", "another trust configuration")

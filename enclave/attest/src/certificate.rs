@@ -13,8 +13,10 @@ use crate::{Generation, PatchLevel, QuoteError, der::Contents};
 /// The object id 1.3.6.1.4.1.3704.1, under which AMD names the extensions of a VCEK's certificate.
 pub const AMD_EXTENSIONS: &[u8] = &[0x2b, 6, 1, 4, 1, 0x9c, 0x78, 1];
 
-/// The RSA key that certifies chips (the ASK), in PKCS #1. It is all that differs between AMD's chips and emulated ones.
-/// The default one certifies nothing.
+/// What an emulated vendor calls its signing key, in each certificate that it signs.
+pub const EMULATED_SIGNER: &str = "SEV-Emulated";
+
+/// The RSA key that certifies chips (the ASK), in PKCS #1. The default one certifies nothing.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VendorKey(#[serde(with = "byte_string")] Vec<u8>);
 
@@ -32,6 +34,8 @@ pub struct CertifiedChip {
     pub(crate) generation: Generation,
     /// The firmware that holds the key is at least this new.
     pub(crate) level: PatchLevel,
+    /// The vendor itself says so, and AMD never would.
+    pub(crate) is_emulated: bool,
 }
 
 /// Whose word for a chip an enclave takes. The trust configuration says, so the host cannot choose.
@@ -85,7 +89,8 @@ impl CertifiedChip {
             snp: level_of(3)?,
             microcode: level_of(8)?,
         };
-        Some(Self { key: contents.key.to_vec(), hardware_id, generation, level })
+        let is_emulated = contents.issuer.ends_with(EMULATED_SIGNER.as_bytes());
+        Some(Self { key: contents.key.to_vec(), hardware_id, generation, level, is_emulated })
     }
 
     /// The patch level that the vendor certified.

@@ -12,11 +12,12 @@ const SEQUENCE: u8 = 0x30;
 const VERSION: u8 = 0xa0;
 const EXTENSIONS: u8 = 0xa3;
 
-/// The parts of a certificate that we use. Its names and dates are not among them: the key that must have signed it is
-/// given, and the host owns the clock.
+/// The parts of a certificate that we use. Its dates are not among them, since the host owns the clock.
 pub(crate) struct Contents<'a> {
     /// The subject's public key: PKCS #1 for RSA, or an uncompressed point.
     pub key: &'a [u8],
+    /// The signer's name, which ends with its common name.
+    pub issuer: &'a [u8],
     extensions: &'a [u8],
 }
 
@@ -62,12 +63,13 @@ impl<'a> Contents<'a> {
     }
 
     fn of_body(body: &'a [u8]) -> Option<Self> {
-        // Past the version, serial number, algorithm, issuer, dates and subject.
-        let rest = skip(&[VERSION, INTEGER, SEQUENCE, SEQUENCE, SEQUENCE, SEQUENCE], body)?;
+        // The issuer follows the version, serial number and algorithm. The dates and the subject follow it.
+        let (issuer, rest) = take(SEQUENCE, skip(&[VERSION, INTEGER, SEQUENCE], body)?)?;
+        let rest = skip(&[SEQUENCE, SEQUENCE], rest)?;
         let (key_info, rest) = take(SEQUENCE, rest)?;
         let ([0, key @ ..], _) = take(BIT_STRING, skip(&[SEQUENCE], key_info)?)? else { return None };
         let (extensions, _) = take(SEQUENCE, take(EXTENSIONS, rest)?.0)?;
-        Some(Self { key, extensions })
+        Some(Self { key, issuer, extensions })
     }
 }
 

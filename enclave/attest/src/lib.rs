@@ -22,7 +22,7 @@ mod ra_tls;
 pub mod report;
 mod requirements;
 
-pub use certificate::{AMD_EXTENSIONS, CertifiedChip, ChipCertificate, Roots, VendorKey};
+pub use certificate::{AMD_EXTENSIONS, CertifiedChip, ChipCertificate, EMULATED_SIGNER, Roots, VendorKey};
 #[cfg(feature = "enclave")]
 pub use hardware::{Hardware, HardwareError};
 pub use quote::{Attested, Identity, Quote, QuoteError};

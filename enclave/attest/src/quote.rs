@@ -57,6 +57,14 @@ pub enum QuoteError {
         floor: PatchLevel,
     },
     /// See the message.
+    #[error("the report shows no mitigations that its firmware has verified; update that, and restart")]
+    Unmitigated,
+    /// See the message.
+    #[error(
+        "the firmware has not checked that no memory has two addresses, so the host may be able to change the guest's"
+    )]
+    AliasedMemory,
+    /// See the message.
     #[error("the quoted guest allows debugging, so its host can read it")]
     Debuggable,
     /// See the message.

@@ -21,6 +21,7 @@ pub mod field {
     pub const VMPL: usize = 0x030;
     pub const SIGNATURE_ALGO: usize = 0x034;
     pub const CURRENT_TCB: usize = 0x038;
+    pub const PLATFORM_INFO: usize = 0x040;
     pub const KEY_INFO: usize = 0x048;
     pub const REPORT_DATA: usize = 0x050;
     pub const MEASUREMENT: usize = 0x090;
@@ -29,6 +30,8 @@ pub mod field {
     pub const CHIP_ID: usize = 0x1a0;
     pub const COMMITTED_TCB: usize = 0x1e0;
     pub const LAUNCH_TCB: usize = 0x1f0;
+    pub const LAUNCH_MIT_VECTOR: usize = 0x1f8;
+    pub const CURRENT_MIT_VECTOR: usize = 0x200;
     /// The signature covers everything before it. Each of its two numbers has 48 bytes, padded to 72.
     pub const SIGNATURE_R: usize = 0x2a0;
     pub const SIGNATURE_S: usize = 0x2e8;
@@ -38,6 +41,8 @@ pub mod field {
 const ALLOWS_MIGRATION: u64 = 1 << 18;
 const ALLOWS_DEBUGGING: u64 = 1 << 19;
 const DEMANDS_HIDDEN_CIPHERTEXT: u64 = 1 << 24;
+/// The bit of the platform's information that rules out the BadRAM attack (AMD-SB-3015).
+const ALIAS_CHECK_COMPLETE: u64 = 1 << 5;
 
 /// A report without the data that it vouches for. The verifier supplies that from what it is about to rely on, and so
 /// cannot forget to compare.
@@ -77,6 +82,9 @@ impl Report {
     ) -> Result<Attested, QuoteError> {
         self.check_signature(chip, data)?;
         self.check_firmware(chip, requirements.floor(chip.generation))?;
+        if requirements.mitigations {
+            self.check_mitigations(chip)?;
+        }
         self.check_guest(requirements)?;
         // The host sets this field at the launch, and the guest cannot change it.
         let found = Hash(self.field(field::HOST_DATA));
@@ -124,6 +132,21 @@ impl Report {
             Some(found) => Err(QuoteError::Unpatched { found, floor }),
             None => Ok(()),
         }
+    }
+
+    fn check_mitigations(&self, chip: &CertifiedChip) -> Result<(), QuoteError> {
+        let bits = |at| u64::from_le_bytes(self.field(at));
+        // Reports have these vectors from version 5 on. An emulated chip has no firmware, and so may give an earlier one.
+        let is_mitigated = match u32::from_le_bytes(self.field(field::VERSION)) {
+            5.. => bits(field::LAUNCH_MIT_VECTOR) != 0 && bits(field::CURRENT_MIT_VECTOR) != 0,
+            _ => chip.is_emulated,
+        };
+        if !is_mitigated {
+            return Err(QuoteError::Unmitigated);
+        }
+        (bits(field::PLATFORM_INFO) & ALIAS_CHECK_COMPLETE != 0)
+            .then_some(())
+            .ok_or(QuoteError::AliasedMemory)
     }
 
     fn check_guest(&self, requirements: &Requirements) -> Result<(), QuoteError> {

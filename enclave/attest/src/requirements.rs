@@ -37,6 +37,8 @@ pub struct Requirements {
     pub turin: PatchLevel,
     /// The host must be unable to read the guest's memory even as ciphertext, which would show when a value changes.
     pub hidden_ciphertext: bool,
+    /// The firmware must have verified its mitigations, and checked that no memory has two addresses.
+    pub mitigations: bool,
 }
 
 impl Requirements {
@@ -47,11 +49,16 @@ impl Requirements {
         // That of the only genuine Turin certificate that we have.
         turin: PatchLevel { fmc: 0, boot_loader: 0, tee: 0, snp: 0, microcode: 9 },
         hidden_ciphertext: true,
+        mitigations: true,
     };
 
     /// For replaying the log, which must give the same result in every build.
-    pub const ANY_FIRMWARE: Self =
-        Self { milan_or_genoa: PatchLevel::LOWEST, turin: PatchLevel::LOWEST, ..Self::CURRENT };
+    pub const ANY_FIRMWARE: Self = Self {
+        milan_or_genoa: PatchLevel::LOWEST,
+        turin: PatchLevel::LOWEST,
+        mitigations: false,
+        ..Self::CURRENT
+    };
 
     /// What [`Self::CURRENT`] was in earlier builds, oldest first, each with the Unix time by which no aggregator ran on
     /// such firmware any more. Whoever raises a floor adds the old one here.

@@ -19,7 +19,6 @@ pub(crate) const PATCH_LEVEL: PatchLevel =
 const POLICY: u64 = 1 << 16 | 1 << 17 | 1 << 24;
 
 /// Fields that the verifier does not read. They are filled so that a report is as long on the wire as a real one.
-const PLATFORM_INFO: usize = 0x040;
 const REPORT_ID: usize = 0x140;
 const MIGRATION_AGENTS_REPORT_ID: usize = 0x160;
 const PROCESSOR_FAMILY: usize = 0x188;
@@ -94,7 +93,7 @@ impl Chip {
         for at in [field::CURRENT_TCB, field::REPORTED_TCB, field::COMMITTED_TCB, field::LAUNCH_TCB] {
             put(at, &level);
         }
-        put(PLATFORM_INFO, &[0x31]);
+        put(field::PLATFORM_INFO, &[0x31]);
         put(REPORT_ID, &*self.derive(&[b"tally report id v1\n", &identity.measurement.0]));
         put(MIGRATION_AGENTS_REPORT_ID, &[0xff; 32]);
         put(PROCESSOR_FAMILY, &[0x1a, 2, 1]);

@@ -19,7 +19,7 @@ use crate::{
 };
 
 const ROOT_NAME: &str = "ARK-Emulated";
-const SIGNER_NAME: &str = "SEV-Emulated";
+const SIGNER_NAME: &str = attest::EMULATED_SIGNER;
 
 /// The maker of chips. Whoever holds it can forge any quote, so nothing that runs ever needs it.
 #[derive(Clone)]

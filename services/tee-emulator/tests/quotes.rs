@@ -46,6 +46,7 @@ fn a_report_that_the_chip_signed_is_refused_if_the_host_could_read_the_guest() {
         (field::POLICY, 19, QuoteError::Debuggable),
         (field::POLICY, 18, QuoteError::Migratable),
         (field::POLICY, 24, QuoteError::VisibleCiphertext),
+        (field::PLATFORM_INFO, 5, QuoteError::AliasedMemory),
         (field::VMPL, 0, QuoteError::Unprivileged),
         (field::CHIP_ID, 0, QuoteError::OtherCertificate),
         (field::CHIP_ID, 100, QuoteError::OtherCertificate),
@@ -55,6 +56,19 @@ fn a_report_that_the_chip_signed_is_refused_if_the_host_could_read_the_guest() {
     ] {
         let quote = chip.quote_altered(OURS, &DATA, |report| report[at + bit / 8] ^= 1 << (bit % 8));
         assert_eq!(check(&quote, &vendor), Err(refusal), "bit {bit} of the field at {at:#x}");
+    }
+}
+
+#[test]
+fn a_report_with_mitigation_vectors_must_show_some_since_its_launch() {
+    let vendor = Vendor::for_tests();
+    let chip = vendor.make_chip();
+    for (at_launch, now, is_accepted) in [(0, 0, false), (0, 2, false), (2, 0, false), (2, 3, true)] {
+        let quote = chip.quote_altered(OURS, &DATA, |report| {
+            report[field::VERSION] = 5;
+            (report[field::LAUNCH_MIT_VECTOR], report[field::CURRENT_MIT_VECTOR]) = (at_launch, now);
+        });
+        assert_eq!(check(&quote, &vendor).err(), (!is_accepted).then_some(QuoteError::Unmitigated));
     }
 }
 

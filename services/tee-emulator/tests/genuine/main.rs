@@ -14,10 +14,11 @@ use sev::{
 use tee_emulator::Vendor;
 use tlog::Hash;
 
-/// The evidence is years old, and from processors that cannot hide ciphertext. Nothing else is waived for it.
+/// The evidence is years old, and from processors that cannot hide ciphertext or report mitigations. Nothing else is waived for it.
 const OF_ITS_TIME: Requirements = Requirements {
     milan_or_genoa: PatchLevel { fmc: 0, boot_loader: 2, tee: 0, snp: 5, microcode: 62 },
     hidden_ciphertext: false,
+    mitigations: false,
     ..Requirements::CURRENT
 };
 
@@ -85,6 +86,12 @@ fn a_genuine_report_with_old_firmware_is_refused_by_this_builds_floor() {
     let refusal = Evidence::named("milan").verify(&milan(), &Requirements::CURRENT).unwrap_err();
     let found = PatchLevel { fmc: 0, boot_loader: 3, tee: 0, snp: 8, microcode: 115 };
     assert_eq!(refusal, QuoteError::Unpatched { found, floor: Requirements::CURRENT.milan_or_genoa });
+}
+
+#[test]
+fn a_genuine_report_that_shows_no_mitigations_is_refused() {
+    let requirements = Requirements { mitigations: true, ..OF_ITS_TIME };
+    assert_eq!(Evidence::named("milan").verify(&milan(), &requirements), Err(QuoteError::Unmitigated));
 }
 
 #[test]
