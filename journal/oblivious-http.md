@@ -5,7 +5,7 @@ with IFMA that was **heavily** loaded with other work (a load average of 50 to 1
 
 ## Whose HPKE
 
-To open a 440-byte upload and seal its receipt, in three runs of `cargo run --release -p oblivious --example cost`:
+To open a 440-byte upload and seal its receipt, in three runs of `cargo run --release -p ohttp-codec --example gateway_cost`:
 
 | | µs each |
 |---|---|

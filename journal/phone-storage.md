@@ -31,7 +31,7 @@ root and to a different old root, so the phone tells `fork` from `inconsistent`.
 root, and a fork that starts after the phone's checkpoint contradicts nothing that it holds; both are kept as undecided. Four
 pieces are kept, proven ones first, so that a flood cannot push one out.
 
-**Measured** with `cargo run --release -p phone --example cost`: 20 jobs, a log of 20,000 entries, last seen a day ago. Three
+**Measured** with `cargo run --release -p phone --example check_in_cost`: 20 jobs, a log of 20,000 entries, last seen a day ago. Three
 runs on one core of a shared Xeon whose load average was 23, so times are rough. Storage is in memory, and TLS, HTTP and the
 receipt are left out. Memory includes the pending upload.
 

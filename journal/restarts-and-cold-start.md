@@ -53,7 +53,7 @@ answers show that too many voters' ids have stopped, it proceeds at once; otherw
 name, 150 ms apart. When two collide, both may give up, which is always safe.
 
 ## Figures
-`cargo run --release -p replica --example speed`: three replicas in one process, an empty state, loopback. Six runs, of three variants of
+`cargo run --release -p replica --example replica_speed`: three replicas in one process, an empty state, loopback. Six runs, of three variants of
 the log's code, on a shared 32-core machine with a load average of 40 to 95, so these are noisy.
 
 | | ms |

@@ -24,7 +24,7 @@ disk in a cold start.
   changed (A13, A17).
 
 ## Speed
-`cargo run --release -p replica --example speed`: CPU of all three replicas and the load together, in µs per command, proposed through each
+`cargo run --release -p replica --example replica_speed`: CPU of all three replicas and the load together, in µs per command, proposed through each
 replica in turn. The three variants ran side by side on a shared machine with a load average near 70, so only large differences mean anything.
 
 | Commands/s | KB | As built | With `O_DIRECT` | Applying on Raft's thread |

@@ -1,11 +1,12 @@
 //! Building the SDK as apps ship it, and running programs in Kotlin and Python against it.
 
 use std::{
-    env::join_paths,
-    fs,
+    env::{self, join_paths},
+    fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
-    sync::{Once, OnceLock},
+    sync::LazyLock,
+    time::SystemTime,
 };
 
 use crate::{
@@ -15,11 +16,11 @@ use crate::{
 
 /// Builds the SDK, and returns a folder that has the generated calls for the example schema and for an awkward one.
 pub fn generated() -> &'static Path {
-    static FOLDER: OnceLock<PathBuf> = OnceLock::new();
-    FOLDER.get_or_init(|| {
+    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| Path::new(env!("CARGO_TARGET_TMPDIR")).join("sdk"));
+    let folder = FOLDER.as_path();
+    once_per_run("generated", || {
         run(&mut Command::new(repository("tools/build-sdk")));
-        let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("sdk");
-        fs::create_dir_all(&folder).unwrap();
+        fs::create_dir_all(folder).unwrap();
         for (schema, module, package) in [
             ("examples/schema.toml", "events", "tally.events"),
             ("client/sdk/tests/awkward.toml", "awkward", "awkward"),
@@ -32,8 +33,26 @@ pub fn generated() -> &'static Path {
                 fs::write(folder.join(format!("{module}.{extension}")), run(&mut generate)).unwrap();
             }
         }
-        folder
-    })
+    });
+    folder
+}
+
+/// Tells this run of the tests from others.
+pub fn run_id() -> &'static str {
+    static ID: LazyLock<String> =
+        LazyLock::new(|| env::var("NEXTEST_RUN_ID").unwrap_or_else(|_| format!("{:?}", SystemTime::now())));
+    &ID
+}
+
+/// Does `work` unless another test of this run has. nextest gives each test a process, so they agree through a file.
+fn once_per_run(name: &str, work: impl FnOnce()) {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}.once"));
+    let turn = File::options().create(true).append(true).open(&path).unwrap();
+    turn.lock().unwrap();
+    if fs::read_to_string(&path).unwrap() != run_id() {
+        work();
+        fs::write(&path, run_id()).unwrap();
+    }
 }
 
 /// One of the repository's programs, with the site's public folder as its first argument.
@@ -65,9 +84,8 @@ pub fn kotlin(site: &Site, class: &str) -> Command {
 
 /// The Kotlin programs, the SDK in `jar`, and the libraries that it needs.
 pub fn class_path(jar: &Path) -> String {
-    static COMPILED: Once = Once::new();
     let classes = generated().join("classes");
-    COMPILED.call_once(|| {
+    once_per_run("classes", || {
         let tests =
             ["Crowd.kt", "Marked.kt", "TypedCalls.kt"].map(|it| repository("client/sdk/tests").join(it));
         let mut compile = kotlin_compiler(&classes);

@@ -25,7 +25,7 @@ use super::{
 };
 
 pub const TALLY: &str = env!("CARGO_BIN_EXE_tally");
-/// A cluster is at least 14 processes.
+/// For `cargo test`, which runs all tests in one process. nextest gives each its own, and a few cores.
 const CLUSTERS_AT_ONCE: usize = 4;
 
 pub type Phone = phone::Phone<MemoryStorage>;

@@ -1,6 +1,6 @@
 //! What a gateway spends on opening an upload and sealing its receipt: ours in batches, and the `ohttp` crate's.
 //!
-//! `cargo run --release -p ohttp-codec --example cost`
+//! `cargo run --release -p ohttp-codec --example gateway_cost`
 
 use std::{hint::black_box, time::Instant};
 

@@ -1,7 +1,7 @@
 //! Measures a group of three in one process, on loopback and the temporary folder's disk.
 //!
 //! ```text
-//! cargo run --release -p replica --example speed
+//! cargo run --release -p replica --example replica_speed
 //! ```
 
 use std::error::Error;

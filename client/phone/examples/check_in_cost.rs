@@ -1,6 +1,6 @@
 //! What a returning phone's check-in costs it, with 20 jobs and a log of 20,000 entries.
 //!
-//! `cargo run --release -p phone --example cost`
+//! `cargo run --release -p phone --example check_in_cost`
 
 #[path = "../tests/phone/issuer.rs"]
 mod issuer;
