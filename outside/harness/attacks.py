@@ -1,11 +1,13 @@
 """What a dishonest phone tries. Each attack is given a phone whose upload was saved, and a way to draw a route."""
 
 import threading
+from collections.abc import Callable
 
 from phone import counting, tokens
 from phone.refusal import require
 
 from . import routes, workload
+from .owner import OwnedPhone
 
 
 def send(new_route, body):
@@ -49,6 +51,13 @@ def seal_and_send(phone, new_route, verified, token, kind):
 
 def replay(phone, new_route):
     send(new_route, phone.saved.upload.body)
+
+
+def held_back(phone: OwnedPhone, new_route: Callable[[], routes.Route]) -> None:
+    """A good upload that first comes long after the hour which it names, as from a phone that was asleep."""
+    other, verified, token = fresh_token(phone, new_route)
+    slot = max(verified.slot - 4, verified.offer.slots.start)
+    seal_and_send(other, new_route, verified._replace(slot=slot), token, "held-back")
 
 
 def junk(phone, new_route):
@@ -124,5 +133,5 @@ def second_token(phone, new_route):
         routes.issuer(phone.site, phone.account)(day, first.request)
 
 
-ALWAYS = [replay, replay, junk, unlogged_offer, out_of_bounds]
+ALWAYS = [replay, replay, held_back, junk, unlogged_offer, out_of_bounds]
 WITH_TOKENS = [spent_token, spent_token, racing_token, bad_token, wrong_key, second_token]

@@ -1,6 +1,7 @@
 """P1: an acknowledged upload is counted exactly once, and nothing else changes a total."""
 
 import math
+from types import SimpleNamespace
 
 from . import losses, truth
 from .record import grouped, window_of
@@ -52,12 +53,19 @@ def refused_never_counts(record):
             yield not any(record.counts[name]) and "saved" not in record.receipts[name], f"upload {name} was refused"
 
 
+def says_closed(upload: SimpleNamespace, receipt: str) -> bool:
+    """So does `refused`, to an upload that has nothing else to be refused for. The rules on tokens judge the others."""
+    word = upload.receipts.get(receipt)
+    is_good = upload.kind == "held-back" or upload.kind == "honest" and not upload.token
+    return word == "closed" or word == "refused" and is_good
+
+
 @rule("P1")
 def closed_is_true(record):
     """A phone that is told `closed` gives up its day, so the slot must be past its grace or lost, and take no more."""
     for (key, slot), uploads in grouped(record.uploads.values(), lambda upload: (upload.key, upload.slot)).items():
         sends = [(upload, sent) for upload in uploads for sent in record.sends.get(upload.upload, [])]
-        told = [sent for upload, sent in sends if upload.receipts.get(sent.receipt) == "closed"]
+        told = [sent for upload, sent in sends if says_closed(upload, sent.receipt)]
         if not told:
             continue
         first, terms = min(told, key=lambda sent: sent.at), record.logged[key].value.terms

@@ -1,8 +1,11 @@
 """An account gets one token for each run of days, and a token buys one upload a day."""
 
+from types import SimpleNamespace
+
 from phone.tokens import runs_offered
 
-from .record import grouped
+from . import losses
+from .record import Record, grouped
 from .rules import EXCUSED, rule
 
 
@@ -31,7 +34,18 @@ def an_unspent_token_is_taken(record):
             refused = record.receipts[uploads[0].upload].get("refused")
             its_disasters = (d for d in record.disasters if d.group == record.group(uploads[0]))
             is_excused = refused and len(uploads) > 1 and any(uploads[0].at < d.began < refused for d in its_disasters)
-            yield not refused or is_excused and EXCUSED, f"upload {uploads[0].upload} was refused"
+            is_right = not refused or came_too_late(record, uploads[0])
+            yield is_right or is_excused and EXCUSED, f"upload {uploads[0].upload} was refused"
+
+
+def came_too_late(record: Record, upload: SimpleNamespace) -> bool:
+    """Whether each `refused` came when its slot was due or logged as unused, and it is in no count."""
+    told = (sent for sent in record.sends[upload.upload] if upload.receipts.get(sent.receipt) == "refused")
+    terms = record.logged[upload.key].value.terms
+    closes = record.closes[terms.public, upload.slot]
+    is_due = all(sent.clock >= losses.due(upload.slot + 1) for sent in told) or "unused" in closes
+    is_uncounted = not any(record.counts[upload.upload]) and "saved" not in record.receipts[upload.upload]
+    return bool(closes) and is_due and is_uncounted
 
 
 def by_account_and_day(record):

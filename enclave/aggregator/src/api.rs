@@ -94,6 +94,11 @@ pub enum Request {
     PrepareRelease { state: StateId, job: Hash, slots: Slots, sort_memory_bytes: usize },
     /// Answered with the blob that the entry names, if the ledger has charged that very entry.
     Reveal(StateId, ReleaseEntry, Sealed),
+
+    // A host also runs older builds, which know the requests above by their places. So new ones go last.
+    /// Says which uploads of one of [`Opened::commands`] a state had counted when their slots closed. It changes nothing.
+    /// Answered with [`Sealed`] verdicts, of which an upload for an open slot has none.
+    LookUp(StateId, Sealed),
 }
 
 /// What the enclave says while it works on a request.
@@ -198,7 +203,7 @@ pub struct KeyringSummary {
 pub struct StateSummary {
     /// How many of the ledger's entries it holds.
     pub log_size: u64,
-    /// How many uploads it remembers, of the days that are not over.
+    /// How many uploads it remembers, of the days that it has not forgotten.
     pub remembered_ids: usize,
     /// How many it has found too late since it was made or restored. Those that share a token count as one.
     pub late_uploads: u64,

@@ -150,6 +150,8 @@ impl Enclave {
                 encode(&self.prepare_release(state, job, slots, sort_memory_bytes, host)?)
             }
             Request::Reveal(id, entry, numbers) => encode(&self.reveal(id, entry, &numbers)?),
+
+            Request::LookUp(id, command) => encode(&self.look_up(id, &command)?),
         };
         Ok(answer.into())
     }

@@ -1,8 +1,10 @@
 //! A batch of uploads, from ciphertext to receipts, in three steps.
 //!
 //! 1. One replica opens the uploads and checks their tokens. That changes nothing, so it can use every core.
-//! 2. Every replica counts the sealed commands that come of it. Only this step deduplicates and gives verdicts.
+//! 2. Every replica counts the sealed commands that come of it. Only this step deduplicates.
 //! 3. The first replica writes receipts from those verdicts, and from nothing else.
+//!
+//! Where step 2 says `closed`, the host may have the command looked up, which gives other verdicts for step 3.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -101,6 +103,17 @@ impl Enclave {
         })?;
         let bytes = secret.seal_value(Purpose::Verdicts(Hash::of(&command.bytes)), &verdicts?);
         Ok(Counted { verdicts: Sealed { key: command.key, bytes }, new_uploads, summary })
+    }
+
+    pub(crate) fn look_up(&self, state: StateId, command: &Sealed) -> Result<Sealed, Refusal> {
+        let secret = self.keyring().sealing_key(command.key)?;
+        let all: Vec<Records> = secret.open_value(Purpose::Command, &command.bytes)?;
+        // A retired chip must not learn whether an id of its choosing was counted on a later day.
+        all.iter().try_for_each(|records| command.key.require_for(records.header.slot.day()))?;
+        let verdicts: Result<Vec<_>, _> =
+            self.read(state, |state| all.into_iter().map(|records| state.look_up(records)).collect())?;
+        let bytes = secret.seal_value(Purpose::Verdicts(Hash::of(&command.bytes)), &verdicts?);
+        Ok(Sealed { key: command.key, bytes })
     }
 
     pub(crate) fn write_receipts(

@@ -47,6 +47,11 @@ impl Shard {
         }
     }
 
+    pub fn contains(&mut self, fingerprint: Fingerprint) -> bool {
+        let wanted = Cell::of(fingerprint);
+        self.len > 0 && *self.place_of(wanted) == wanted
+    }
+
     /// Makes room for `len` cells in all.
     pub fn reserve(&mut self, len: usize) {
         let (needed, held) = (len.div_ceil(BLOCK_CELLS / 8 * 7), self.blocks.len());

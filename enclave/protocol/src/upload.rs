@@ -86,9 +86,10 @@ pub struct Unreadable;
 pub enum Verdict {
     /// It is on a majority of disks and counts once, however often it was sent.
     Saved,
-    /// Its slot takes no more uploads. An earlier copy may have been counted.
+    /// Its slot takes no more uploads, and the group cannot tell whether an earlier copy was counted.
     Closed,
-    /// Its token is missing, forged, not for this day or key, or was spent by another upload. It is not counted.
+    /// It is not counted, and never will be. Its slot closed before any copy came, or its token is missing, forged, not for this
+    /// day or key, or was spent by another upload.
     Refused,
 }
 

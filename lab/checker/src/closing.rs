@@ -1,4 +1,4 @@
-//! Whether each `closed` receipt was true.
+//! Whether each `closed` receipt was true, and each `refused` to an upload with a good token, which also says that its slot is closed.
 //!
 //! A phone that is told `closed` throws its day away, and no total shows that. So a group that said it too readily
 //! would keep every other promise while it lost uploads.
@@ -22,8 +22,10 @@ pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
     }
     // For each key and slot: when a client was first told that it was closed, and when that client first asked.
     let mut first_told = HashMap::<(u32, u32), (u64, u64)>::new();
-    for upload in &evidence.uploads {
-        let Some(told_ms) = upload.closed_ms else { continue };
+    let closed = evidence.uploads.iter().filter_map(|it| Some((it, it.closed_ms?, Check::ClosedWasTrue)));
+    let good = evidence.uploads.iter().filter(|it| it.bad_token.is_none());
+    let refused = good.filter_map(|it| Some((it, it.refused_ms?, Check::GoodTokensAccepted)));
+    for (upload, told_ms, check) in closed.chain(refused) {
         let first = first_told.entry((upload.key, upload.slot)).or_insert((u64::MAX, 0));
         *first = (told_ms, upload.first_sent_ms).min(*first);
 
@@ -31,9 +33,11 @@ pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
         let untruth = if !is_logged && evidence.all_lost_ms.is_none() {
             Some("the ledger has no close of that slot")
         } else {
-            is_too_early(evidence, losses, upload, told_ms, findings).then_some("the slot was not yet due")
+            let may_be_lost = check == Check::ClosedWasTrue;
+            is_too_early(evidence, losses, upload, told_ms, may_be_lost, findings)
+                .then_some("the slot was not yet due")
         };
-        findings.case_during(Span(upload.at_ms, told_ms), Check::ClosedWasTrue, untruth.is_none(), || {
+        findings.case_during(Span(upload.at_ms, told_ms), check, untruth.is_none(), || {
             let (serial, slot, untruth) = (upload.serial, upload.slot, untruth.unwrap_or_default());
             format!("upload {serial} was told at {told_ms} ms that slot {slot} was closed, but {untruth}")
         });
@@ -60,6 +64,7 @@ fn is_too_early(
     losses: &Losses,
     upload: &Upload,
     told_ms: u64,
+    may_be_lost: bool,
     findings: &mut Findings,
 ) -> bool {
     let due = (u64::from(upload.slot) + 1) * SLOT_SECONDS + GRACE_SECONDS;
@@ -67,7 +72,7 @@ fn is_too_early(
         return false;
     }
     let key = &evidence.keys[&upload.key];
-    let loss = (losses.of_slot(key.group, upload.slot, told_ms))
+    let loss = (losses.of_slot(key.group, upload.slot, told_ms).filter(|_| may_be_lost))
         .or_else(|| losses.of_key(&key.public, upload.slot, told_ms));
     if let Some(loss) = loss {
         findings.excuse(format!("slot {} closed before it was due, since {loss}", upload.slot));

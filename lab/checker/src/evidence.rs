@@ -78,8 +78,8 @@ pub struct Upload {
     pub saved: bool,
     /// When it first had an authentic receipt that its slot is closed.
     pub closed_ms: Option<u64>,
-    /// It had an authentic receipt that its token is no good.
-    pub refused: bool,
+    /// When it first had an authentic receipt that it is not counted.
+    pub refused_ms: Option<u64>,
     pub bad_token: Option<history::BadToken>,
     /// The place in [`Evidence::uploads`] of the one that had spent its token.
     pub spent_by: Option<usize>,
@@ -296,7 +296,7 @@ impl Evidence {
             done_ms: at_ms,
             saved: false,
             closed_ms: None,
-            refused: false,
+            refused_ms: None,
             bad_token: None,
             spent_by: None,
             may_have_arrived: false,
@@ -318,7 +318,9 @@ impl Evidence {
         if attempt.answer == Answer::Saved {
             upload.saved = true;
         }
-        upload.refused |= attempt.answer == Answer::Refused;
+        if attempt.answer == Answer::Refused {
+            upload.refused_ms = Some(attempt.done_ms.min(upload.refused_ms.unwrap_or(u64::MAX)));
+        }
         upload.may_have_arrived |= !matches!(attempt.answer, Answer::Status(400 | 413));
         upload.forged_receipt |= attempt.answer == Answer::Forged;
         upload.bytes_changed |= attempt.hash != upload.hash;

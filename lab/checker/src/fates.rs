@@ -129,6 +129,11 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
                 format!("upload {serial} is in {release}, though its token was {token:?}")
             });
         }
+        if upload.bad_token.is_none() && upload.refused_ms.is_some() {
+            findings.case_during(span, Check::GoodTokensAccepted, times == 0, || {
+                format!("upload {serial} is in {release}, though it was told that it is not counted")
+            });
+        }
         if times > 0 {
             findings.case_during(span, Check::OnlySentCounted, upload.may_have_arrived, || {
                 format!("upload {serial} is in {release}, but was never sent, or was refused for good")

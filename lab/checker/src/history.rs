@@ -376,7 +376,7 @@ pub enum Answer {
     Saved,
     /// An authentic receipt: its slot takes no more. An earlier copy may count.
     Closed,
-    /// An authentic receipt: its token was not accepted, so it is not counted.
+    /// An authentic receipt: it is not counted, since it came too late or its token was not accepted.
     Refused,
     /// Status 200, with a receipt that is not authentic.
     Forged,

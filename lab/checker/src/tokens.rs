@@ -19,9 +19,11 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
             findings.excuse(format!(
                 "upload {serial} was saved with a spent token, since its group lost its disks"
             ));
-        } else if upload.bad_token.is_none() && (upload.refused || !evidence.issued.is_empty()) {
-            findings.case_during(span, Check::GoodTokensAccepted, !upload.refused, || {
-                format!("upload {serial} was refused, though its token was good and its own")
+        } else if upload.bad_token.is_none() && (upload.refused_ms.is_some() || !evidence.issued.is_empty()) {
+            // Whether it had come too late is judged with the closes.
+            let holds = upload.refused_ms.is_none() || !upload.saved;
+            findings.case_during(span, Check::GoodTokensAccepted, holds, || {
+                format!("upload {serial} was both saved and refused, though its token was good and its own")
             });
         }
     }

@@ -33,7 +33,7 @@ impl Health for Node {
             );
             metrics.gauge(
                 "remembered_uploads",
-                "Uploads whose ids are kept, at 15 bytes of memory each, until their day is closed.",
+                "Uploads whose ids are kept, at 15 bytes of memory each, until the day after their own has ended.",
                 state.remembered_ids() as u64,
             );
             metrics.describe(

@@ -20,6 +20,7 @@ use crate::{
     register::Register,
     rounds::Answer,
     state::{Command, State},
+    verdicts::{LateUploads, says_closed},
 };
 
 #[derive(Clone)]
@@ -43,18 +44,17 @@ impl Intake {
         if self.replica.read(State::is_retired)? {
             return Ok((vec![Outcome::Unknown; uploads.len()], false));
         }
-        let request =
-            self.replica.read(|state| state.request_to_open(uploads))?.ok_or(Unavailable::CatchingUp)?;
-        let Opened { mut outcomes, commands, keys, receipt_keys } =
-            self.enclave.call(request).await.map_err(obstacle)?;
+        let request = self.replica.read(|state| state.request_to_open(uploads.clone()))?;
+        let request = request.ok_or(Unavailable::CatchingUp)?;
+        let mut batch: Opened = self.enclave.call(request).await.map_err(obstacle)?;
         drop(core);
-        if commands.is_empty() {
-            return Ok((outcomes, false));
+        if batch.commands.is_empty() {
+            return Ok((batch.outcomes, false));
         }
 
         // Commit point. The verdicts are decided as each command is applied, after a majority's fsync.
-        let propose = |records| self.replica.propose(Command::Count { keys: keys.clone(), records });
-        let replies = try_join_all(commands.into_iter().map(propose)).await?;
+        let propose = |records| self.replica.propose(Command::Count { keys: batch.keys.clone(), records });
+        let replies = try_join_all(batch.commands.iter().cloned().map(propose)).await?;
         let watermark = replies.iter().map(|reply| reply.watermark).max_by_key(|it| it.batches);
         // One watermark must vouch for every receipt, and cannot if a cold start came between two commands.
         if replies.iter().any(|reply| Some(reply.watermark.generation) != watermark.map(|it| it.generation)) {
@@ -69,10 +69,16 @@ impl Intake {
         }
 
         let verdicts = replies.into_iter().map(|reply| reply.verdicts).collect();
-        let receipts: Vec<(usize, Receipt)> =
-            self.enclave.call(Request::WriteReceipts { receipt_keys, verdicts }).await.map_err(obstacle)?;
-        receipts.into_iter().for_each(|(place, receipt)| outcomes[place] = Outcome::Receipt(receipt));
-        Ok((outcomes, true))
+        let request = Request::WriteReceipts { receipt_keys: batch.receipt_keys.clone(), verdicts };
+        let receipts: Vec<(usize, Receipt)> = self.enclave.call(request).await.map_err(obstacle)?;
+        receipts.into_iter().for_each(|(place, receipt)| batch.outcomes[place] = Outcome::Receipt(receipt));
+        if batch.outcomes.iter().any(says_closed)
+            && let Some(late) =
+                self.replica.read(|state| LateUploads::find(state, &uploads, &mut batch.outcomes))?
+        {
+            late.answer(&self.enclave, &mut batch).await;
+        }
+        Ok((batch.outcomes, true))
     }
 }
 

@@ -61,16 +61,32 @@ impl Ids {
 
     /// The table of `day`, which must not have been forgotten. A new one derives its key from `storage_secret`.
     pub fn on(&mut self, day: Day, storage_secret: &Secret) -> Result<&mut DayIds, Refusal> {
-        // A table with a chunk left out would take that chunk's uploads for new ones.
-        if !self.unindexed.get_mut().expect("no holder panics").is_empty() {
-            return Err(Refusal::because("this state has not been shown all its chunks of ids"));
-        }
+        self.require_every_chunk()?;
         Ok(self.days.entry(day).or_insert_with(|| DayIds {
             key: storage_secret.derive(&"id table"),
             count: 0,
             log: ChunkLog::new(&("ids", day), storage_secret),
             table: IdTable::default(),
         }))
+    }
+
+    /// Whether that very upload was counted on `day`, unless the day has been forgotten.
+    pub fn holds(
+        &self,
+        day: Day,
+        id: &UploadId,
+        nullifier: Option<&Nullifier>,
+    ) -> Result<Option<bool>, Refusal> {
+        self.require_every_chunk()?;
+        let is_in = |ids: &DayIds| ids.table.contains(ids.fingerprint(id, nullifier));
+        Ok((!self.has_forgotten(day)).then(|| self.days.get(&day).is_some_and(is_in)))
+    }
+
+    /// A table with a chunk left out would take that chunk's uploads for new ones.
+    fn require_every_chunk(&self) -> Result<(), Refusal> {
+        let is_whole = self.unindexed.lock().expect("no holder panics").is_empty();
+        let lacks_some = || Refusal::because("this state has not been shown all its chunks of ids");
+        is_whole.then_some(()).ok_or_else(lacks_some)
     }
 
     /// Forgets the days before `day`, and returns whether there were any. It is called whenever a slot has ended.
@@ -136,15 +152,8 @@ impl DayIds {
         &mut self,
         uploads: impl Iterator<Item = (&'a UploadId, Option<&'a Nullifier>)>,
     ) -> Vec<Use> {
-        let hash = |label: u8, id: &[u8; 16]| {
-            Sha256::new().chain_update(self.key.bytes()).chain_update([label]).chain_update(id).finalize()
-        };
-        let fingerprint = |(id, nullifier): (&UploadId, Option<&Nullifier>)| {
-            let name = nullifier.map_or_else(|| hash(b'u', id), |nullifier| hash(b't', nullifier));
-            Fingerprint::from_hashes(&name, &hash(b'c', id))
-        };
         // All the hashing comes first, so that the processor can overlap the table's cache misses.
-        let fingerprints: Vec<_> = uploads.map(fingerprint).collect();
+        let fingerprints: Vec<_> = uploads.map(|(id, nullifier)| self.fingerprint(id, nullifier)).collect();
         let uses: Vec<_> = fingerprints.iter().map(|fingerprint| self.table.insert(*fingerprint)).collect();
         let new = fingerprints.iter().zip(&uses).filter(|(_, known)| **known == Use::First);
         let new: Vec<_> = new.map(|(fingerprint, _)| fingerprint.to_bytes()).collect();
@@ -152,6 +161,14 @@ impl DayIds {
         self.log.append(&Hash::of(new.as_flattened()), &new, |bytes, page| page.extend_from_slice(bytes));
         self.count += new.len();
         uses
+    }
+
+    fn fingerprint(&self, id: &UploadId, nullifier: Option<&Nullifier>) -> Fingerprint {
+        let hash = |label: u8, id: &[u8; 16]| {
+            Sha256::new().chain_update(self.key.bytes()).chain_update([label]).chain_update(id).finalize()
+        };
+        let name = nullifier.map_or_else(|| hash(b'u', id), |nullifier| hash(b't', nullifier));
+        Fingerprint::from_hashes(&name, &hash(b'c', id))
     }
 }
 

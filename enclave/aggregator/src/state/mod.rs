@@ -149,6 +149,23 @@ impl State {
         Ok(verdicts)
     }
 
+    /// Says of each upload whether it was counted, if their slot is closed. `Closed` means that their day's ids are forgotten.
+    pub fn look_up(&self, Records { header, bytes, .. }: Records) -> Result<Vec<Verdict>, Refusal> {
+        let mut bytes = Zeroizing::new(Vec::from(bytes));
+        let offer = self.catalog.offer(&header.offer).filter(|offer| covers(offer, &header));
+        let offer = offer.filter(|_| is_closed(&self.closed, &self.ids, &header.key, header.slot));
+        let Some(offer) = offer else { return Ok(Vec::new()) };
+        let verdict = |upload| {
+            let (id, nullifier, _) = Records::split(offer, upload);
+            Ok(match self.ids.holds(header.slot.day(), id, nullifier)? {
+                Some(true) => Verdict::Saved,
+                Some(false) => Verdict::Refused,
+                None => Verdict::Closed,
+            })
+        };
+        bytes.chunks_exact_mut(Records::stride(offer)).map(verdict).collect()
+    }
+
     /// The partial aggregate `id`, if the build `requester` may have it.
     pub fn partial(&self, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
         let not_ready = || Refusal::because("by this group's ledger, that release cannot be computed now");

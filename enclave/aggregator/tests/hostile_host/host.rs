@@ -314,6 +314,8 @@ impl<'a> HostileHost<'a> {
         let counted: Counted = state.machine.call(Request::Count(state.id, command.clone()))?;
         self.view.borrow_mut().push(format!("{:?} {:?}", counted.new_uploads, counted.summary));
         self.verdicts.push((command.bytes.clone(), counted.verdicts));
+        let looked_up = state.machine.call(Request::LookUp(state.id, command.clone()));
+        self.verdicts.extend(looked_up.map(|verdicts| (command.bytes.clone(), verdicts)));
         Some(())
     }
 

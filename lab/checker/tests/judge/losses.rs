@@ -240,6 +240,19 @@ fn closed_is_said_only_once_the_grace_is_over_or_the_slot_is_lost() {
 }
 
 #[test]
+fn a_good_token_is_refused_only_once_the_grace_is_over_and_only_if_it_is_not_counted() {
+    let refuse = |serial, done_ms| {
+        move |run: &mut Run| {
+            let attempt = find!(run, Attempt, |it| it.answer == Answer::Closed && it.serial == serial);
+            (attempt.answer, attempt.sent_ms, attempt.done_ms) = (Answer::Refused, done_ms - 1, done_ms);
+        }
+    };
+    allowed(refuse(UNSURE_DROPPED, 2 * HOUR_MS));
+    caught(&["good-tokens-accepted"], refuse(UNSURE_DROPPED, HOUR_MS + 1));
+    caught(&["good-tokens-accepted"], refuse(UNSURE_COUNTED, 2 * HOUR_MS));
+}
+
+#[test]
 fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_as_unused() {
     let lose_again = |run: &mut Run, group, at_ms| {
         run.fault(at_ms, "restore-old-disk", true);

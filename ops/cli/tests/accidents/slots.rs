@@ -22,7 +22,7 @@ use crate::{
 const OUTAGE: Duration = Duration::from_secs(4);
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f4_uploads_that_race_a_close_are_counted_or_told_closed() {
+async fn f4_uploads_that_race_a_close_are_counted_or_refused() {
     let stage = Stage::start().await;
     let early = stage.save_some().await;
 
@@ -31,13 +31,11 @@ async fn f4_uploads_that_race_a_close_are_counted_or_told_closed() {
     let race = async |_| while stage.deliver(&stage.seal().await).await == Verdict::Saved {};
     timeout(PATIENCE, join_all((0..16).map(race))).await.unwrap();
     let late = stage.seal().await;
-    assert_eq!(stage.deliver(&late).await, Verdict::Closed);
-    assert_eq!(stage.deliver(&early[0]).await, Verdict::Closed, "its id is gone, so it must not look new");
+    assert_eq!(stage.deliver(&late).await, Verdict::Refused);
+    assert_eq!(stage.deliver(&early[0]).await, Verdict::Saved, "it was counted before the close");
 
-    // `closed` does not say "uncounted": an earlier copy of a racing batch may have got in.
-    let counted = stage.counted(stage.hourly, hours(1, 1)).await;
-    assert!(counted.is_superset(&stage.acknowledged(hours(1, 1))));
-    assert!(!counted.contains(&late.serial));
+    // Every upload has its verdict, so the two agree exactly.
+    assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, stage.acknowledged(hours(1, 1)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -282,10 +282,10 @@ fn an_upload_that_came_too_late_is_not_counted_as_saved() {
     let late = Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop(), ..view() };
     operator.end_first_hour();
     operator.census().unwrap();
-    assert_eq!(find("a receipt", || operator.front(&late))[0], Verdict::Closed as u8);
+    assert_eq!(find("a receipt", || operator.front(&late))[0], Verdict::Refused as u8);
     let count =
         |outcome| metric(&operator, Role::Front, &format!("tally_uploads_total{{outcome={outcome:?}}}"));
-    assert_eq!((count("receipt"), count("closed")), (0, 1));
+    assert_eq!((count("receipt"), count("refused")), (0, 1));
 }
 
 /// TallyUploadsLate pages on the groups' count, since a front cannot tell whose upload it is, or whether it is a copy.

@@ -10,7 +10,7 @@ use platform::Seed;
 use protocol::{
     Cell, CheckedOffer, Day, Entry, Header, Job, Offer, RSA_BYTES, RunLength, TOKEN_BYTES, TOKENS_PATH,
     TokenRequest, Upload,
-    Verdict::{self, Refused, Saved},
+    Verdict::{Refused, Saved},
     service,
 };
 use transport::Bytes;
@@ -154,10 +154,10 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
     group.expect(&others(), Refused);
     holds_firm(0);
 
-    // The ids of the first upload's slot are gone now, and its token is not.
+    // The first upload's slot is closed now, and its token is still spent.
     operator.advance_to(3);
     group.holds(0);
-    group.expect(&first, Verdict::Closed);
+    group.expect(&first, Saved);
     group.expect(&others()[1..], Refused);
 
     // The close put the token into a chunk, which a restart reads back from the disk. The slot's cells are another.

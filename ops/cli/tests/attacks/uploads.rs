@@ -113,7 +113,7 @@ fn a10_an_upload_replayed_after_the_clocks_have_expired_its_id_is_not_counted_ag
     group.holds(1);
     operator.end_first_hour();
     group.holds(0);
-    group.expect(&upload, Verdict::Closed);
+    group.expect(&upload, Verdict::Saved);
 
     // Back to the morning: the clocks, the witnesses' memory of the time, and the ledger as the group sees it.
     group.kill();
@@ -128,7 +128,7 @@ fn a10_an_upload_replayed_after_the_clocks_have_expired_its_id_is_not_counted_ag
     operator.advance_to(3);
     // The window's last slot has its grace only once the group is in service again.
     group.start();
-    group.expect(&upload, Verdict::Closed);
+    group.expect(&upload, Verdict::Saved);
     operator.advance_to(5);
     assert_eq!(uploads(&operator.release(&dense(), dense().slots).unwrap()), once_each([1]));
 }

@@ -80,7 +80,7 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
                 .block_on(dialer.line(&address, PATIENCE).carry(phone, step))
                 .map_err(|why| why.to_string())
         });
-        assert!(matches!(outcome, Outcome::Answered { verdict: Verdict::Saved | Verdict::Closed, .. }));
+        assert!(matches!(outcome, Outcome::Answered { verdict: Verdict::Saved | Verdict::Refused, .. }));
     };
 
     let (mut early, old_key) = sealed();

@@ -35,5 +35,5 @@ fn f14_slots_also_wait_while_the_only_relay_is_down() {
     let small = SMALL.replace("phones = 2000", "phones = 20000");
     let run = Run::of(&format!("{small}\n{workload}"), "--relay on --tokens on");
     assert!(run.count("/phases/1/offered") > 200);
-    assert_eq!(run.count("/refused/closed"), 0);
+    assert_eq!(run.count("/refused/closed") + run.count("/refused/refused"), 0);
 }

@@ -19,7 +19,26 @@ pub(super) enum Doubt {
     SlotsUntilNow,
 }
 
+/// What the ledger says of the way in which a state closed a slot.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum CloseStatus {
+    /// Nothing yet, so another copy of the group may close it with other uploads.
+    Unconfirmed,
+    /// It has the same close. So any release of the slot holds exactly the uploads that this state counted.
+    Confirmed,
+    /// The state does not know which uploads the slot had.
+    Lost,
+}
+
 impl State {
+    pub fn close_status(&self, key: &PublicKey, slot: Slot) -> CloseStatus {
+        match self.keys.get(key).and_then(|key| key.closings.get(&slot).copied()) {
+            Some(Closing::Lost) => CloseStatus::Lost,
+            ours @ Some(_) if ours == self.catalog.closing(key, slot) => CloseStatus::Confirmed,
+            _ => CloseStatus::Unconfirmed,
+        }
+    }
+
     /// Whether acknowledged uploads may be missing from slots that are not marked lost yet.
     pub fn is_in_doubt(&self) -> bool {
         self.doubt != Doubt::None

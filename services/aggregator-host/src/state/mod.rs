@@ -30,6 +30,13 @@ use protocol::{
 use replica::{Loss, Part, StateMachine};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::{
+    closing::CloseStatus,
+    enclave_state::role_of_cells,
+    grace::Service,
+    keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
+    releases::{Due, HeldDraft, Piece},
+};
 use self::{
     closing::Doubt,
     enclave_state::EnclaveState,
@@ -37,12 +44,6 @@ use self::{
     history::History,
     kept::Kept,
     keys::{HeldKey, SealingKeys},
-};
-pub(crate) use self::{
-    enclave_state::role_of_cells,
-    grace::Service,
-    keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
-    releases::{Due, HeldDraft, Piece},
 };
 use crate::{enclave::Enclave, keyring::Keyring};
 
@@ -89,7 +90,7 @@ pub(crate) enum Command {
     Count { keys: BTreeSet<PublicKey>, records: Sealed },
     /// Takes in news from the ledger. Its last page comes with the witnessed checkpoint, for the enclave.
     Follow(Advance, Option<String>),
-    /// Freezes every open slot before `before`, and forgets the ids of the days that are over.
+    /// Freezes every open slot before `before`, and forgets the ids of the days whose keys have expired.
     Close { before: Slot, mark: Hash },
     /// Counts more of the records that were waiting for a block when their slots closed, if there were too many for one command.
     CountLeftovers,
@@ -240,7 +241,9 @@ impl StateMachine for State {
             Command::Close { .. } if !self.is_current() => {}
             Command::Close { before, mark } => {
                 self.close(before, mark);
-                self.close_in_enclave(Some(before.day()), true)?;
+                // A late upload is looked up among its day's ids for as long as its key can open it.
+                let oldest_in_use = Slot::first_not_overdue(self.catalog.position().time());
+                self.close_in_enclave(Some(before.min(oldest_in_use).day()), true)?;
             }
             Command::CountLeftovers => self.close_in_enclave(None, true)?,
             Command::CheckWatermark(held) => self.check_watermark(held),

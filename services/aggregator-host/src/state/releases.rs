@@ -8,12 +8,12 @@ use std::{
 use aggregator::api::{PartialId, Sealed, SealingKeyId, StateId};
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, LoggedJob, ReleaseEntry, ReleaseStatus, Slot,
-    Slots, coordinator,
+    Catalog, CheckedJob, CheckedKey, GroupId, Hash, LoggedJob, ReleaseEntry, ReleaseStatus, Slot, Slots,
+    coordinator,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{HeldKey, State};
+use super::{CloseStatus, HeldKey, State};
 
 /// A release that this group coordinates and has no draft of.
 pub(crate) struct Due {
@@ -61,11 +61,8 @@ impl State {
     /// ledger says. Otherwise this may be a clone or a backup, which lacks uploads that were acknowledged.
     pub fn holder_of_partial(&self, id: PartialId) -> Option<StateId> {
         let key = self.keys.get(&id.key)?;
-        let is_whole = key.terms.slots.within(id.slots).iter().all(|slot| {
-            let ours = key.closings.get(&slot).copied();
-            matches!(ours, Some(Closing::Frozen { .. } | Closing::Unused))
-                && ours == self.catalog.closing(&id.key, slot)
-        });
+        let is_confirmed = |slot| self.close_status(&id.key, slot) == CloseStatus::Confirmed;
+        let is_whole = key.terms.slots.within(id.slots).iter().all(is_confirmed);
         self.enclave_state().filter(|_| is_whole)
     }
 

@@ -35,7 +35,7 @@ impl State {
         self.keys.values().flat_map(|key| key.uploads.values()).sum()
     }
 
-    /// How many uploads the enclave remembers, of the days that are not over.
+    /// How many uploads the enclave remembers, of the days whose keys have not expired.
     pub fn remembered_ids(&self) -> usize {
         self.inside.as_ref().map_or(0, |inside| inside.summary.remembered_ids)
     }

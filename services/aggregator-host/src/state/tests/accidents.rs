@@ -6,7 +6,7 @@ use protocol::{CheckedJob, Close, Closing, Entry, ReleaseStatus, decode};
 
 use super::{
     group::{
-        Answer::{Closed, Retry, Saved},
+        Answer::{Refused, Retry, Saved},
         Group,
     },
     world::*,
@@ -14,7 +14,7 @@ use super::{
 use crate::state::Command;
 
 #[test]
-fn f4_a_batch_ordered_just_after_its_slot_s_close_is_told_closed() {
+fn f4_a_batch_ordered_just_after_its_slot_s_close_is_refused_once_the_ledger_has_the_close() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
     group.save(&world, 0, &[(0, 1)]);
     world.pass(0);
@@ -23,7 +23,9 @@ fn f4_a_batch_ordered_just_after_its_slot_s_close_is_told_closed() {
     let (count, opened) = group.open(&batch);
     group.apply(group.closing());
     let verdicts = group.apply_all(count);
-    assert_eq!(group.answer(&batch, &opened, verdicts), [Closed, Saved]);
+    assert_eq!(group.answer(&batch, &opened, verdicts), [Retry, Saved]);
+    group.close(&mut world);
+    assert_eq!(group.send_all(&batch), [Refused, Saved]);
     world.settle(&mut [group]);
     assert_eq!(world.released(&job, hour(0)).unwrap(), [(0, [1, 1])].into());
 }

@@ -7,7 +7,7 @@ use protocol::{
 
 use super::{
     accidents::closed_with_uploads,
-    group::Answer::{Closed, Invalid, Saved},
+    group::Answer::{Invalid, Retry, Saved},
     partials::Withheld,
     world::*,
 };
@@ -67,8 +67,10 @@ fn a10_an_upload_replayed_after_its_id_has_expired_is_not_counted_again() {
 
     group.apply(earlier_time);
     let mut group = group.copy();
-    assert_eq!(group.send(&upload), Closed);
+    assert_eq!(group.send(&upload), Retry);
     group.apply_all(count);
+    group.close(&mut world);
+    assert_eq!(group.send(&upload), Saved);
     world.pass(3);
     world.settle(&mut [group]);
     assert_eq!(world.released(&job, job.slots).unwrap(), [(0, [1, 1])].into());

@@ -6,7 +6,7 @@ use protocol::{Entry, Hash, Job, PublicKey, ReleaseKind, ReleaseStatus, Slot, Sl
 
 use super::{
     group::{
-        Answer::{Closed, Invalid, Retry, Saved},
+        Answer::{Invalid, Retry, Saved},
         Group,
     },
     world::*,
@@ -164,7 +164,7 @@ fn counts_and_then_the_key_are_erased_once_nothing_needs_them() {
     world.pass(23);
     world.settle(&mut groups);
     assert!(!holds_counts(&groups) && groups[0].state.drafts.is_empty());
-    assert_eq!(groups[0].send(&upload), Closed);
+    assert_eq!(groups[0].send(&upload), Saved);
 
     world.pass(48);
     world.log_build(ROGUE);
@@ -183,7 +183,7 @@ fn a_key_opens_nothing_a_day_after_its_last_slot_though_a_long_release_still_nee
     let releases = vec![ReleaseKind::new(week.len(), Fraction::new(1, 1).unwrap())];
     let (mut world, mut groups, job) = World::collecting::<1>(Job { slots: week, releases, ..job(DENSE) });
     let upload = groups[0].save(&world, 0, &[(0, 1)]);
-    for (time, answer) in [(slot(48).time() - 1, Closed), (slot(48).time(), Retry)] {
+    for (time, answer) in [(slot(48).time() - 1, Saved), (slot(48).time(), Retry)] {
         world.catalog.witness(time);
         world.settle(&mut groups);
         assert_eq!(groups[0].copy().send(&upload), answer);

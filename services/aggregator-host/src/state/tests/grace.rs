@@ -2,7 +2,7 @@
 
 use super::{
     group::{
-        Answer::{Closed, Saved},
+        Answer::{Refused, Saved},
         Group,
     },
     world::*,
@@ -29,11 +29,11 @@ fn f14_a_slot_gets_its_whole_hour_of_service_however_an_outage_divides_it() {
         }
         // The ledger was out too, and the first checkpoint that it shows is from before.
         group.follow(&world);
-        for (minute, answer) in [(440, Saved), (440 + 39, Saved), (440 + 40, Closed)] {
+        for (minute, answer) in [(440, Saved), (440 + 39, Saved), (440 + 40, Refused)] {
             go_to(minute, &mut world, &mut group);
             assert_eq!(group.send(&world.upload(&group, 0, &[(0, 1)])), answer, "at minute {minute}");
         }
-        for (minute, answer) in [(440 + 59, Saved), (440 + 60, Closed)] {
+        for (minute, answer) in [(440 + 59, Saved), (440 + 60, Refused)] {
             go_to(minute, &mut world, &mut group);
             let batch = [1, 6].map(|number| world.upload(&group, number, &[(0, 1)]));
             assert_eq!(group.send_all(&batch), [answer; 2], "at minute {minute}");
@@ -45,7 +45,7 @@ fn f14_a_slot_gets_its_whole_hour_of_service_however_an_outage_divides_it() {
 fn f14_without_service_a_slot_closes_a_day_after_it_ends() {
     let (mut world, [mut group], _) = World::collecting(job(DENSE));
     group.apply(Command::InterruptService);
-    for (minute, answer) in [(25 * 60 - 1, Saved), (25 * 60, Closed)] {
+    for (minute, answer) in [(25 * 60 - 1, Saved), (25 * 60, Refused)] {
         go_to(minute, &mut world, &mut group);
         assert_eq!(group.send(&world.upload(&group, 0, &[(0, 1)])), answer);
     }

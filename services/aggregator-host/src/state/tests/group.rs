@@ -30,6 +30,7 @@ use crate::{
     enclave::Enclave,
     keyring::Keyring,
     state::{Command, Context, Due, HeldDraft, NewKey, State},
+    verdicts::LateUploads,
 };
 
 pub(crate) struct Group {
@@ -60,7 +61,12 @@ pub type File = (String, bool, Bytes);
 impl Group {
     /// Starts an enclave, and gives the group its first sealing key.
     pub fn start(id: GroupId, world: &World) -> Self {
-        let (hardware, (ours, theirs)) = (world.hardware(GENUINE), UnixStream::pair().unwrap());
+        Self::start_over(UnixStream::pair().unwrap(), id, world)
+    }
+
+    /// The same, with the host and the enclave at these two sockets.
+    pub fn start_over((ours, theirs): (UnixStream, UnixStream), id: GroupId, world: &World) -> Self {
+        let hardware = world.hardware(GENUINE);
         let chip_secret = *hardware.sealing_key().unwrap();
         thread::spawn(move || aggregator::serve(hardware, theirs));
         let setup = Setup { group: id, keyring: None, chip_endorsements: world.chip_endorsements() };
@@ -179,9 +185,25 @@ impl Group {
     ) -> Vec<Answer> {
         let receipts: Vec<(usize, Receipt)> =
             self.ask(Request::WriteReceipts { receipt_keys: opened.receipt_keys.clone(), verdicts });
-        let mut outcomes = opened.outcomes.clone();
-        receipts.into_iter().for_each(|(place, receipt)| outcomes[place] = Outcome::Receipt(receipt));
-        outcomes.into_iter().zip(uploads).map(|(outcome, upload)| Answer::read(outcome, upload)).collect()
+        let Opened { outcomes, commands, keys, receipt_keys } = opened;
+        let mut batch = Opened {
+            outcomes: outcomes.clone(),
+            commands: commands.clone(),
+            keys: keys.clone(),
+            receipt_keys: receipt_keys.clone(),
+        };
+        receipts.into_iter().for_each(|(place, receipt)| batch.outcomes[place] = Outcome::Receipt(receipt));
+        let bytes: Vec<_> = uploads.iter().map(|upload| upload.bytes.clone()).collect();
+        if let Some(late) = LateUploads::find(&self.state, &bytes, &mut batch.outcomes) {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            runtime.block_on(late.answer(&self.context.enclave, &mut batch));
+        }
+        batch
+            .outcomes
+            .into_iter()
+            .zip(uploads)
+            .map(|(outcome, upload)| Answer::read(outcome, upload))
+            .collect()
     }
 
     pub fn send_all(&mut self, uploads: &[Sealed]) -> Vec<Answer> {

@@ -20,4 +20,5 @@ mod rollbacks;
 mod scale;
 mod stored_cells;
 mod tokens;
+mod verdicts;
 mod world;

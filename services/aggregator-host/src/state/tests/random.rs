@@ -23,7 +23,7 @@ fn releases_match_a_naive_model_and_restored_replicas_match_those_that_never_sto
         (0..STEPS).for_each(|_| run.step());
         run.finish(seed);
         seen[0] += run.phones.iter().filter(|phone| phone.saved).count();
-        seen[1] += run.phones.iter().filter(|phone| !phone.saved).count();
+        seen[1] += run.phones.iter().filter(|phone| phone.refused).count();
     }
     assert!(
         seen.iter().all(|count| *count > 100),
@@ -53,6 +53,7 @@ struct Phone {
     upload: Sealed,
     /// Whether any copy was answered `saved`.
     saved: bool,
+    refused: bool,
 }
 
 impl Run {
@@ -110,7 +111,7 @@ impl Run {
         let cells = (0..self.rng.random_range(0..=MAX_COHORTS)).map(|_| cell(&mut self.rng));
         let cells: Vec<_> = cells.collect::<BTreeMap<_, _>>().into_iter().collect();
         let upload = self.world.upload(&self.restored[group], slot, &cells);
-        self.phones.push(Phone { group, slot, cells, upload, saved: false });
+        self.phones.push(Phone { group, slot, cells, upload, saved: false, refused: false });
         self.send(self.phones.len() - 1);
     }
 
@@ -139,7 +140,10 @@ impl Run {
             let upload = std::slice::from_ref(&self.phones[phone].upload);
             let [restored, steady] = verdicts.map(|it| self.steady[group].answer(upload, &opened, vec![it]));
             assert_eq!(restored, steady);
-            self.phones[phone].saved |= restored == [Answer::Saved];
+            let Phone { saved, refused, .. } = &mut self.phones[phone];
+            *saved |= restored == [Answer::Saved];
+            *refused |= restored == [Answer::Refused];
+            assert!(!(*saved && *refused) && restored != [Answer::Closed]);
         }
     }
 

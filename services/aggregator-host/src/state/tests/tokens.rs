@@ -1,5 +1,6 @@
 //! One token buys one upload.
 
+use aggregator::{Request, api::StateSummary};
 use aws_lc_rs::{
     rand::SystemRandom,
     rsa::{KeyPair, KeySize},
@@ -86,7 +87,7 @@ fn late_uploads_are_reported_once_for_each_good_token() {
     world.pass(0);
     group.close(&mut world);
     for _ in 0..2 {
-        assert_eq!(group.send_all(&batch), [Closed, Closed, Closed, Refused, Closed]);
+        assert_eq!(group.send_all(&batch), [Refused; 5]);
         assert_eq!(group.state.late_uploads(), 2);
     }
 }
@@ -120,7 +121,7 @@ fn a_group_s_second_key_of_the_day_knows_what_its_first_took() {
 }
 
 #[test]
-fn a_day_s_tokens_are_kept_until_its_last_slot_closes_and_then_it_takes_no_more() {
+fn a_day_s_tokens_are_kept_until_its_key_expires_and_then_it_takes_no_more() {
     let (mut world, mut groups, _) = World::collecting::<1>(job(DENSE));
     let token = Issuer::guarding(&mut world, &mut groups).token(&world, TODAY, 0);
     let [group] = &mut groups;
@@ -130,13 +131,28 @@ fn a_day_s_tokens_are_kept_until_its_last_slot_closes_and_then_it_takes_no_more(
     assert_eq!(group.send(&spend(&world, group, 23, 1, &token)), Refused);
     world.pass(23);
     group.close(&mut world);
-    assert_eq!(group.state.remembered_ids(), 0);
+    assert_eq!(group.state.remembered_ids(), 1);
 
     // A key that is made afterwards has open slots, until the next close.
     world.log_build(ROGUE);
     let key = world.log_key_of(group, &[ROGUE]);
     reoffer(&mut world, &[key], &mut groups);
-    assert_eq!(groups[0].copy().send(&spend(&world, &groups[0], 23, 1, &token)), Closed);
+    let again = [spend(&world, &groups[0], 23, 1, &token)];
+    assert_eq!(groups[0].copy().send_all(&again), [Refused]);
+
+    // It was opened while its key lived, and is counted only when the day is forgotten. Its own slot is still open.
+    let [group] = &mut groups;
+    let (count, opened) = group.open(&again);
+    world.pass(47);
+    group.follow(&world);
+    let state = group.state.enclave_state().unwrap();
+    let mut closed = group.copy();
+    closed.close(&mut world);
+    assert_eq!(closed.state.remembered_ids(), 0);
+    let forget = Request::Close { state, slots: Vec::new(), forget_before: Some(Day(TODAY.0 + 1)) };
+    let _: StateSummary = group.ask(forget);
+    let verdicts = group.apply_all(count);
+    assert_eq!((group.answer(&again, &opened, verdicts), group.state.open_ids()), (vec![Retry], 0));
 }
 
 #[test]
