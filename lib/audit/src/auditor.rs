@@ -8,21 +8,26 @@ use std::{
 
 use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
 use phone::Limits;
+use platform::Clock;
 use protocol::{Catalog, CheckedJob, Domain, Endorsers, Hash, Trust};
 use tlog::{Ed25519, Policy, Signed, Tree, Witnessed};
 use transport::Bytes;
+use witness_client::StockWitness;
 
 use crate::{
     Error, Fault, Finding, FormerEndorser, Memory, Report, Source, WitnessAnswer, evidence,
     source::CHECKPOINT,
     tiles,
-    witnesses::{Witnesses, ahead_of},
+    witnesses::{Witnesses, ahead_of, cosigned_at},
 };
 
 /// One URL may stand for several fronts or caches, of which one is a moment behind. So a log that seems short, or
 /// to lack a file, is read again this many times before that is believed.
 const SECOND_CHANCES: u32 = 3;
 const SECOND_CHANCE_AFTER: Duration = Duration::from_secs(1);
+
+/// How often stock witnesses are asked, a second apart. The log may grow meanwhile, and their clocks may be a little slow.
+const STOCK_TRIES: u32 = 10;
 
 /// One log, as far as it has been read. Auditing again fetches only what is new.
 pub struct Auditor {
@@ -66,6 +71,11 @@ impl Auditor {
         Self { former, ..self }
     }
 
+    /// Also asks these witnesses.
+    pub fn with_stock_witnesses(mut self, stock: &[StockWitness]) -> Result<Self, Error> {
+        self.witnesses.add_stock(&self.catalog.trust().ledger, stock).map(|()| self)
+    }
+
     /// Where it reads.
     pub fn source(&self) -> &Source {
         &self.source
@@ -79,9 +89,7 @@ impl Auditor {
     /// Makes every check. `now`, in Unix seconds, only bounds how old the checkpoint may be.
     pub async fn audit(&mut self, now: u64) -> Result<Report, Error> {
         let extends = self.head.as_ref().map(|head| head.checkpoint().size);
-        // The witnesses come first, so that an honest log can only have grown since they answered.
-        let witnesses = self.witnesses.ask().await;
-        let head = self.catch_up_with(&witnesses).await?;
+        let (witnesses, head) = self.hear_witnesses().await?;
         let mut report =
             Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &self.former, &head) };
         let doubt = self.compare_with_witnesses(&mut report)?;
@@ -120,8 +128,8 @@ impl Auditor {
         let mut checked = check(self);
         // A server that is behind shows no charge either. Only the witnesses can say that the log is whole.
         if matches!(checked, Err(ReleaseError::NotCharged(_))) {
-            let witnesses = self.witnesses.ask().await;
-            let size = self.catch_up_with(&witnesses).await?.checkpoint().size;
+            let (witnesses, head) = self.hear_witnesses().await?;
+            let size = head.checkpoint().size;
             let level = witnesses.iter().filter(|it| it.size.is_some_and(|theirs| theirs <= size)).count();
             checked = check(self);
             let quorum = self.catalog.trust().ledger.quorum;
@@ -161,6 +169,30 @@ impl Auditor {
         self.read().await
     }
 
+    /// What the witnesses have cosigned by now, and the log as it is after that.
+    async fn hear_witnesses(&mut self) -> Result<(Vec<WitnessAnswer>, Witnessed), Error> {
+        let began = Clock::system().now();
+        // Reports come first, so that an honest log can only have grown since they were given.
+        let mut answers = self.witnesses.ask().await;
+        let mut head = self.catch_up_with(&answers).await?;
+        if !self.witnesses.has_stock() {
+            return Ok((answers, head));
+        }
+        for _ in 0..STOCK_TRIES {
+            // Cosignatures are dated in whole seconds.
+            tokio::time::sleep(SECOND_CHANCE_AFTER).await;
+            head = self.catch_up().await?;
+            let policy = &self.catalog.trust().ledger;
+            let signed =
+                Signed::verify(head.note(), &policy.log, &Ed25519).expect("it was verified when read");
+            self.witnesses.ask_stock(&mut answers, began, &signed, head.note(), &self.tree).await;
+            if answers.iter().filter(|answer| answer.size.is_some()).count() >= policy.quorum {
+                break;
+            }
+        }
+        Ok((answers, head))
+    }
+
     /// Catches up, and gives the server a few more chances if several `witnesses` are ahead of it.
     async fn catch_up_with(&mut self, witnesses: &[WitnessAnswer]) -> Result<Witnessed, Error> {
         for _ in 0..SECOND_CHANCES {
@@ -197,7 +229,9 @@ impl Auditor {
         let few =
             format!("only {level} witnesses confirm that nothing is withheld, and {} must", policy.quorum);
         let why = if ahead.is_empty() { few } else { format!("{detail}; {few}") };
-        Ok(Some(format!("{why}, so phones may have been shown more")))
+        let doubt = |answer: &WitnessAnswer| Some(format!("; {}: {}", answer.name, answer.doubt.as_ref()?));
+        let doubts: String = report.witnesses.iter().filter_map(doubt).collect();
+        Ok(Some(format!("{why}, so phones may have been shown more{doubts}")))
     }
 
     /// Changes nothing unless every check on the log passes.
@@ -277,11 +311,8 @@ impl Auditor {
 /// Witnessed time, which is the median, would not do: a liar and one witness that is kept in the dark can keep that fresh.
 fn last_known_newest(head: &Witnessed, policy: &Policy) -> u64 {
     let Ok(signed) = Signed::verify(head.note(), &policy.log, &Ed25519) else { return 0 };
-    let lines = head.note().lines().skip_while(|line| !line.is_empty()).skip(1);
-    let lines: Vec<_> = lines.map(|line| format!("{line}\n")).collect();
-    let time_of =
-        |key| lines.iter().filter_map(|line| Some(signed.cosignature(line, key, &Ed25519).ok()?.1)).max();
-    let mut times: Vec<_> = policy.witnesses.iter().filter_map(time_of).collect();
+    let mut times: Vec<_> =
+        policy.witnesses.iter().filter_map(|key| cosigned_at(&signed, head.note(), key)).collect();
     times.sort_unstable();
     times.into_iter().nth_back(policy.quorum.saturating_sub(1)).unwrap_or(0)
 }

@@ -3,16 +3,21 @@
 //! The operator chooses which checkpoint an auditor is shown. By itself that lets him hide the last 36 hours, in which
 //! he may have shown phones anything. Each witness signs its answer together with a fresh nonce, so he can keep an
 //! answer from the auditor, but cannot forge or replay one.
+//!
+//! A stock witness signs no nonce, but it does sign the time. It cosigns only its newest checkpoint, so a cosignature that is
+//! dated after the audit began shows the same, as far as its clock and the auditor's agree.
 
 use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tlog::{Policy, Signed};
+use tlog::{Ed25519, Policy, Signed, Tree, VerifierKey};
 use transport::Client;
-use witness_client::Witness;
+use witness_client::{StockWitness, Witness};
 
-/// The witnesses that an auditor can dial.
+use crate::Error;
+
+/// The witnesses that an auditor can dial, each at most once.
 pub(crate) struct Witnesses(Vec<Witness>);
 
 /// What one witness said.
@@ -22,6 +27,9 @@ pub struct WitnessAnswer {
     pub name: String,
     /// The size of the last checkpoint that it cosigned, or 0. `None` if it gave no valid answer.
     pub size: Option<u64>,
+    /// Why a stock witness's answer does not count, if it does not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     #[serde(skip)]
     pub(crate) checkpoint: Option<Signed>,
 }
@@ -36,15 +44,70 @@ impl Witnesses {
         Self(reachable.map(client).collect())
     }
 
-    /// Asks them all at once.
+    /// Adds the witnesses of `policy` that are in `stock`, and have no address yet.
+    pub fn add_stock(&mut self, policy: &Policy, stock: &[StockWitness]) -> Result<(), Error> {
+        for stock in stock.iter().filter(|stock| policy.witnesses.contains(&stock.key)) {
+            if self.0.iter().all(|known| *known.key() != stock.key) {
+                let witness = Witness::stock(stock, policy.log.clone());
+                self.0.push(witness.map_err(|why| Error::Local(format!("{why:#}")))?);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_stock(&self) -> bool {
+        self.0.iter().any(Witness::is_stock)
+    }
+
+    /// Asks them all at once. The stock ones are left without an answer.
     pub async fn ask(&self) -> Vec<WitnessAnswer> {
         join_all(self.0.iter().map(|witness| async move {
-            let answer = witness.last_cosigned().await.ok();
+            let answer = if witness.is_stock() { None } else { witness.last_cosigned().await.ok() };
             let size = answer.as_ref().map(|last| last.as_ref().map_or(0, |last| last.checkpoint().size));
-            WitnessAnswer { name: witness.key().name().to_owned(), size, checkpoint: answer.flatten() }
+            let name = witness.key().name().to_owned();
+            WitnessAnswer { name, size, doubt: None, checkpoint: answer.flatten() }
         }))
         .await
     }
+
+    /// Fills in the `answers` of the stock witnesses that cosigned `head` after the time `began`. Those whose cosignature in its
+    /// `note` is older are asked for another. `tree` is that of `head`.
+    pub async fn ask_stock(
+        &self,
+        answers: &mut [WitnessAnswer],
+        began: u64,
+        head: &Signed,
+        note: &str,
+        tree: &Tree,
+    ) {
+        let size = head.checkpoint().size;
+        let open = self
+            .0
+            .iter()
+            .zip(answers)
+            .filter(|(witness, answer)| witness.is_stock() && answer.size.is_none());
+        join_all(open.map(|(witness, answer)| async move {
+            let time = match cosigned_at(head, note, witness.key()).filter(|time| *time > began) {
+                Some(time) => Ok(time),
+                None => witness.cosign(head, |old| tree.consistency(old, size)).await.map(|it| it.time),
+            };
+            (answer.size, answer.doubt) = match time {
+                Ok(time) if time > began => (Some(size), None),
+                Ok(time) => (
+                    None,
+                    Some(format!("it is dated {} s before the audit began: check the clocks", began - time)),
+                ),
+                Err(_) => (None, witness.heard().trouble),
+            };
+        }))
+        .await;
+    }
+}
+
+/// The latest time at which `note` shows `witness` to have cosigned `signed`.
+pub(crate) fn cosigned_at(signed: &Signed, note: &str, witness: &VerifierKey) -> Option<u64> {
+    let lines = note.lines().skip_while(|line| !line.is_empty()).skip(1);
+    lines.filter_map(|line| Some(signed.cosignature(&format!("{line}\n"), witness, &Ed25519).ok()?.1)).max()
 }
 
 /// The names of the witnesses that had cosigned more than `size` entries.

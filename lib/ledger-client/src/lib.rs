@@ -15,6 +15,7 @@
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
 //! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
 //! | `POST /v1/withdrawals/{count}` | The operator's changes to the directory, to be made only if it still has so many withdrawals |
+//! | `POST /v1/refill` | From the operator: a witnessed checkpoint and its last entries, for a log that has lost them |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
@@ -263,6 +264,14 @@ impl Ledger {
     /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.
     pub async fn confirm_time(&self, time: u64) -> Result<(), LedgerError> {
         self.post(&format!("/v1/time/{time}"), Vec::new()).await.map(drop)
+    }
+
+    /// Gives a log that was rolled back the `entries` that end with the witnessed checkpoint in `note`. Only the operator may.
+    pub async fn refill(&self, note: &str, entries: &[Bytes]) -> Result<(), LedgerError> {
+        let body = encode(&(note, entries));
+        let timeout = Duration::from_secs(30 + (body.len() / BLOB_BYTES_PER_SECOND) as u64);
+        self.0.call(Method::POST, "/v1/refill", body.into(), timeout).await?.ok()?;
+        Ok(())
     }
 
     async fn post_entries(&self, path: &str, entries: &[Entry]) -> Result<(), LedgerError> {

@@ -5,8 +5,10 @@ mod endpoint;
 mod entries;
 mod keeper;
 mod log_key;
+mod pace;
 mod report;
 mod setup;
+mod stock;
 pub mod watermarks;
 mod witness;
 
@@ -15,9 +17,10 @@ pub use keeper::{Keeper, MAX_ISSUER_BYTES, MAX_ISSUER_FILES, Seat};
 pub use log_key::{Ballot, LogKey, Proposal, is_from_the_issuer, is_from_the_log};
 pub use report::Report;
 pub use setup::{DiskProblems, KeeperSetup, MountKeeper};
+pub use stock::StockWitness;
 use transport::{CallError, Problem};
 pub use watermarks::{Watermark, WatermarkKey, WatermarkWriter};
-pub use witness::{Cosignature, Status, Witness};
+pub use witness::{Cosignature, Heard, Status, Witness};
 
 /// Why a witness or a keeper gave no usable answer. One of them may lie, so none of these is proof of anything.
 #[derive(Clone, Debug, thiserror::Error)]

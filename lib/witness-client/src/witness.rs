@@ -1,20 +1,26 @@
 //! Calling a witness. Cosignatures and reports are verified before they are returned.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use platform::{ClockReading, Seed};
 use serde::{Deserialize, Serialize};
 use tlog::{AddCheckpoint, Ed25519, Hash, Signed, VerifierKey};
+use tokio::sync::watch;
 use transport::{Client, Method, StatusCode};
 
-use crate::{Error, Report, bad_answer, endpoint::Endpoint};
+use crate::{Error, Report, StockWitness, bad_answer, endpoint::Endpoint, pace::Pace};
 
 /// How many sizes one witness may ask for proofs from. One of four that has just started asks for up
 /// to four, after our first guess.
 const MAX_PROOFS: usize = 16;
+/// How many characters of an error are remembered. The witness chooses the words.
+const MAX_QUOTED: usize = 300;
 
 /// One witness of one log. Clones share their connections and what they know of its size.
 #[derive(Clone)]
@@ -24,6 +30,20 @@ pub struct Witness {
     log: VerifierKey,
     /// The size that it last cosigned for us. A wrong guess costs one request.
     size: Arc<AtomicU64>,
+    /// Only a stock witness has one.
+    pace: Option<Pace>,
+    heard: watch::Sender<Heard>,
+}
+
+/// What came of asking a witness to cosign.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard {
+    /// The size of the checkpoint that it last cosigned for this client, and the time that it stated.
+    pub cosigned: Option<(u64, u64)>,
+    /// Why the last request failed, if it did.
+    pub trouble: Option<String>,
+    /// Whether that was for want of a server.
+    pub is_down: bool,
 }
 
 /// A witness's genuine cosignature of the checkpoint that it was asked about.
@@ -56,7 +76,45 @@ pub struct Status {
 impl Witness {
     /// The witness with `key` at `address`, which is `host:port`, or `host:port/prefix`.
     pub fn new(client: Client, address: &str, key: VerifierKey, log: VerifierKey) -> Self {
-        Self { endpoint: Endpoint::new(client, address), key, log, size: Arc::default() }
+        let (endpoint, size, heard) = (Endpoint::new(client, address), Arc::default(), Default::default());
+        Self { endpoint, key, log, size, pace: None, heard }
+    }
+
+    /// A witness that only [cosigns](Self::cosign).
+    pub fn stock(stock: &StockWitness, log: VerifierKey) -> anyhow::Result<Self> {
+        Ok(Self {
+            endpoint: stock.endpoint()?,
+            key: stock.key.clone(),
+            log,
+            // The first checkpoint that it is sent is one that it should have already.
+            size: Arc::new(u64::MAX.into()),
+            pace: Some(Pace::new(Duration::from_millis(stock.pause_ms))),
+            heard: watch::Sender::default(),
+        })
+    }
+
+    /// Whether it is a [`StockWitness`].
+    pub fn is_stock(&self) -> bool {
+        self.pace.is_some()
+    }
+
+    /// Returns once a request could be sent without waiting.
+    pub async fn ready(&self) {
+        if let Some(pace) = &self.pace {
+            pace.ready().await;
+        }
+    }
+
+    /// Counts a request that another process may just have sent.
+    pub async fn miss_a_turn(&self) {
+        if let Some(pace) = &self.pace {
+            drop(pace.turn().await);
+        }
+    }
+
+    /// How it has answered lately.
+    pub fn heard(&self) -> Heard {
+        self.heard.borrow().clone()
     }
 
     /// The witness's key.
@@ -69,6 +127,24 @@ impl Witness {
     pub async fn cosign(
         &self,
         signed: &Signed,
+        prove: impl FnMut(u64) -> Option<Vec<Hash>>,
+    ) -> Result<Cosignature, Error> {
+        let outcome = self.add_checkpoint(signed, prove).await;
+        self.heard.send_modify(|heard| {
+            heard.is_down = match &outcome {
+                Err(Error::Refused(problem)) => problem.status.is_server_error(),
+                outcome => matches!(outcome, Err(Error::Call(_))),
+            };
+            heard.trouble = outcome.as_ref().err().map(|why| format!("{:.MAX_QUOTED$}", why.to_string()));
+            heard.cosigned =
+                outcome.as_ref().map_or(heard.cosigned, |it| Some((signed.checkpoint().size, it.time)));
+        });
+        outcome
+    }
+
+    async fn add_checkpoint(
+        &self,
+        signed: &Signed,
         mut prove: impl FnMut(u64) -> Option<Vec<Hash>>,
     ) -> Result<Cosignature, Error> {
         let size = signed.checkpoint().size;
@@ -77,6 +153,10 @@ impl Witness {
             tried.push(old);
             let proof = prove(old).ok_or(Error::NoProof(old))?;
             let request = AddCheckpoint { old, proof, note: signed.note().to_owned() };
+            let _turn = match &self.pace {
+                Some(pace) => Some(pace.turn().await),
+                None => None,
+            };
             let response = self.endpoint.call(Method::POST, "add-checkpoint", request.text().into()).await?;
             if response.status != StatusCode::CONFLICT {
                 let body = response.ok()?.body;
@@ -87,6 +167,7 @@ impl Witness {
             }
             old = String::from_utf8_lossy(&response.body).trim().parse().map_err(bad_answer)?;
             if old > size {
+                self.size.store(old, Relaxed);
                 return Err(Error::Ahead(old));
             }
         }
@@ -94,16 +175,16 @@ impl Witness {
     }
 
     /// What the witness has stored, or `None` if nothing, at some moment during this call: the answer
-    /// is signed together with a fresh nonce. This is our addition, which other witnesses lack.
+    /// is signed together with a fresh nonce. This is our addition, which stock witnesses lack.
     pub async fn last_cosigned(&self) -> Result<Option<Signed>, Error> {
         let nonce = Hash(*Seed::generate().bytes());
         let report: Report = self.endpoint.json(&format!("report/{nonce}")).await?;
         report.verify(&self.key, &self.log, &nonce).map_err(Error::BadAnswer)
     }
 
-    /// Whether a server answers at its address.
+    /// Whether a server answers at its address. A stock witness is not asked, and is judged by its last answer.
     pub async fn is_there(&self) -> bool {
-        self.endpoint.is_there().await
+        if self.is_stock() { !self.heard().is_down } else { self.endpoint.is_there().await }
     }
 
     /// How the witness says it is doing. Unlike the other answers, this one is not signed.

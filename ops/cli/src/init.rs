@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use deployment::{Binaries, Options, Shape, Topology, read_toml};
+use deployment::{Binaries, Options, Placement, Shape, Topology, read_toml};
 use protocol::RunLength;
 
 use crate::{
@@ -108,6 +108,23 @@ pub fn run(
     );
     say!("  admin/      tokens and the vendor's key: keep these to yourself");
     say!("  machines/   {} folders, each with one machine's secrets", own_machines.count());
+    if let Some(cost) = cost_of(topology.placement()) {
+        say!("{cost} See docs/witnesses.md.");
+    }
     say!("{next}");
     Ok(())
+}
+
+/// What it gives up, against keeping everything at the witnesses.
+fn cost_of(placement: Placement) -> Option<String> {
+    let short = "No receipt waits for the witnesses. In exchange, if a group and two keepers are all restored from backups, a \
+                 release can silently lack about ten minutes of uploads, so never back the keepers up.";
+    let stranded = "Stock witnesses keep no entries. If the ledger and two keepers all lose their disks or are restored, the log \
+                    stops until someone returns its witnessed entries, and for ever if nobody has them. If the issuer's disk \
+                    goes too, an account can get a second token. Nor does a stock witness notice that its own disk is old.";
+    match placement {
+        Placement::AtWitnesses => None,
+        Placement::WatermarksAtKeepers => Some(short.to_owned()),
+        Placement::AtKeepers => Some(format!("{short}\n{stranded}")),
+    }
 }

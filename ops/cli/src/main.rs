@@ -15,6 +15,7 @@ mod machine;
 mod model;
 mod model_files;
 mod monitoring;
+mod refill_ledger;
 mod relay;
 mod release;
 mod role_tokens;
@@ -109,6 +110,8 @@ enum Command {
     Machine(machine::Command),
     /// Let time go on in a deployment that was off for over a day
     ConfirmDate(confirm_date::Args),
+    /// Return witnessed entries to a ledger that has lost them, from any copy of the log
+    RefillLedger(refill_ledger::Args),
     #[command(about = lab::FLEET)]
     Fleet(lab::Args),
     #[command(about = lab::CHECK)]
@@ -158,6 +161,7 @@ async fn main() -> ExitCode {
         Command::Relay(args) => relay::run(args).await,
         Command::Machine(command) => machine::run(command).await,
         Command::ConfirmDate(args) => confirm_date::run(args).await,
+        Command::RefillLedger(args) => refill_ledger::run(args).await,
         Command::Completions(args) => completions::run(&args),
         Command::Run(args) => run::run(args).await,
     };

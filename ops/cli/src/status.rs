@@ -9,6 +9,7 @@ use ledger::{Missing, Why};
 use protocol::{Hash, Trust};
 use serde::Serialize;
 use serde_json::json;
+use witness_client::Heard;
 
 use self::causes::{Findings, has_full_disk};
 use crate::{
@@ -53,7 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(any_answers, "no node of {name} answers; start it with `tally up{}`", args.folder.option());
 
     let wrong_clocks = clocks::wrong_clocks(&up);
-    let lines: Vec<_> = (nodes.iter().zip(&answers))
+    let mut lines: Vec<_> = (nodes.iter().zip(&answers))
         .map(|(node, answer)| match answer {
             Ok(status) => line(node, status, &up, wrong_clocks.get(&node.name)),
             Err(error) => {
@@ -63,6 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
             }
         })
         .collect();
+    lines.extend(stock_witnesses(&up));
     let ledger = up.iter().find(|(node, status)| node.role == Role::Ledger && status.waiting_for().is_none());
     let missing = match ledger {
         Some((node, _)) => (operator.backlog(node).await)
@@ -176,6 +178,23 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clo
             .chain(status.problems.iter().cloned())
             .reduce(|first, second| format!("{first}; {second}")),
     }
+}
+
+/// They are not asked, since they allow the log few requests. The ledger's leader says how they have answered it.
+fn stock_witnesses(up: &[(&Node, &NodeStatus)]) -> Vec<Line> {
+    let leader = up.iter().find(|(node, status)| node.role == Role::Ledger && status.is_leader());
+    let line = |(name, heard): (&String, &Heard)| {
+        let state = match (&heard.trouble, heard.cosigned) {
+            _ if heard.is_down => "down",
+            (Some(_), _) => "refusing",
+            (None, Some(_)) => "cosigning",
+            (None, None) => "not asked yet",
+        };
+        let (log_size, witnessed_time) = heard.cosigned.unzip();
+        let (name, state, note) = (name.clone(), state.to_owned(), heard.trouble.clone());
+        Line { name, state, log_size, witnessed_time, note, ..Line::default() }
+    };
+    leader.into_iter().flat_map(|(_, status)| &status.stock_witnesses).map(line).collect()
 }
 
 fn row(line: Line) -> Vec<String> {

@@ -14,10 +14,10 @@ use protocol::{Endorsers, GroupId, RunLength, Trust};
 use tee_emulator::Vendor;
 use tlog::{Policy, Signer};
 use transport::{BearerToken, Party, RoleToken};
-use witness_client::Seat;
+use witness_client::{Seat, StockWitness};
 
 use crate::{
-    Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
+    Deployment, Machine, MachineFolder, Node, Placement, Role, Service, Topology,
     authority::Authority,
     chips::ChipMaker,
     endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
@@ -148,12 +148,13 @@ impl Secrets {
         let vendor = Vendor::from_seed(vendor_seed.bytes());
         let own_keys = witnesses.iter().map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey());
         let outside_keys = topology.machines.iter().filter_map(|machine| machine.witness_key.clone());
+        let stock_keys = topology.stock_witnesses.iter().map(|stock| stock.key.clone());
         let ledger = Policy {
             log: Signer::log(&format!("{deployment}/log"), log.bytes()).vkey(),
-            witnesses: own_keys.chain(outside_keys).collect(),
+            witnesses: own_keys.chain(outside_keys).chain(stock_keys).collect(),
             quorum: WITNESS_QUORUM,
         };
-        ledger.check().context("a witness_key is unusable")?;
+        ledger.check().context("a witness's key is unusable")?;
         let (endorsers, trial_endorsers) = match topology.endorsers.clone() {
             Some(other_parties) => (other_parties, TrialEndorsers::default()),
             None => {
@@ -280,7 +281,8 @@ impl<'a> Writer<'a, '_> {
             log_seed: self.secrets.log.clone(),
             peer_seed: self.secrets.ledger_peers.clone(),
             witnesses: self.witnesses(node),
-            keepers: Vec::new(),
+            stock_witnesses: self.stock_witnesses(),
+            keepers: self.keepers_for_all(node),
             machines: self.peers(node),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
             groups: groups
@@ -376,14 +378,16 @@ impl<'a> Writer<'a, '_> {
     ) -> Result<issuer::Config> {
         let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
         let (log, addresses) = (witness_client::LogKey::new(&self.secrets.log), self.witnesses(node));
-        let witnesses = self.secrets.trust.ledger.witnesses.iter().map(|key| {
-            let (address, token) = (addresses[key.name()].clone(), log.issuer_token_for(key));
-            (key.name().to_owned(), issuer::WitnessLink { address, token })
-        });
+        let link = |key, address| issuer::WitnessLink { address, token: log.issuer_token_for(key) };
+        let witnesses = self.secrets.trust.ledger.witnesses.iter();
+        let witnesses = witnesses
+            .filter_map(|key| Some((key.name().to_owned(), link(key, addresses.get(key.name())?.clone()))));
+        let seats = self.keepers_for_all(node);
+        let keepers = seats.iter().map(|seat| link(&seat.key, seat.address.clone()));
         let accounts = issuer::Accounts::Signed { seed };
         Ok(issuer::Config {
             witnesses: witnesses.collect(),
-            keepers: Vec::new(),
+            keepers: keepers.collect(),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
@@ -434,6 +438,18 @@ impl<'a> Writer<'a, '_> {
         let links = self.dial(from, Service::Main, |to| to.role == Role::Keeper);
         let key = |to: &Node| Signer::witness(&to.name, self.secrets.keepers[&to.machine].bytes()).vkey();
         links.into_iter().map(|(to, address)| Seat { key: key(to), address }).collect()
+    }
+
+    /// The same, if they keep the log's entries and the issuer's lines too.
+    fn keepers_for_all(&mut self, from: &Node) -> Vec<Seat> {
+        if self.topology.placement() == Placement::AtKeepers { self.keepers(from) } else { Vec::new() }
+    }
+
+    /// Under a test's clock, a second may be an hour.
+    fn stock_witnesses(&self) -> Vec<StockWitness> {
+        let pause = |stock: &StockWitness| if self.options.clock_plan.is_some() { 0 } else { stock.pause_ms };
+        let stock = self.topology.stock_witnesses.iter();
+        stock.map(|stock| StockWitness { pause_ms: pause(stock), ..stock.clone() }).collect()
     }
 
     fn ledger_replicas(&mut self, from: &Node) -> Vec<String> {
@@ -492,6 +508,12 @@ pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, St
         (FRONTS, addresses(Role::Front)),
         (RELAYS, addresses(Role::Relay)),
         (ISSUER, addresses(Role::Issuer)),
-        (WITNESSES, toml::to_string_pretty(&Witnesses { machine: witnesses.collect() })?),
+        (
+            WITNESSES,
+            toml::to_string_pretty(&Witnesses {
+                machine: witnesses.collect(),
+                stock_witness: topology.stock_witnesses.clone(),
+            })?,
+        ),
     ])
 }

@@ -63,7 +63,7 @@ pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use moves::{move_machine, set_written_off, written_off_but_back};
 pub use node::{Node, Role, Service};
-pub use outside_witness::{join_as_witness, make_witness_key, witness_addresses};
+pub use outside_witness::{join_as_witness, make_witness_key, stock_witnesses, witness_addresses};
 pub use process::{Binaries, Process};
 pub use replace::replace_machine;
 pub use role_tokens::{add_role_tokens, retire_role_tokens, switch_role_tokens};

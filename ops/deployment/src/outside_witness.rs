@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
 use tlog::{Signer, VerifierKey};
+use witness_client::StockWitness;
 
 use crate::{
     Deployment, Machine, MachineFolder, Role, Service, files::write_toml, folder::WITNESSES, read_toml,
@@ -19,11 +20,14 @@ use crate::{
 
 const KEY: &str = "witness-key.toml";
 
-/// What the witnesses must know of each other.
+/// What the witnesses must know of each other, and auditors of them.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Witnesses {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub machine: Vec<Machine>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stock_witness: Vec<StockWitness>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,9 +39,14 @@ struct Key {
 
 /// Where each witness listens, by its name, from a deployment's `public/witnesses.toml` at `path`.
 pub fn witness_addresses(path: &Path) -> Result<BTreeMap<String, String>> {
-    let Witnesses { machine: machines } = read_toml(path)?;
+    let Witnesses { machine: machines, .. } = read_toml(path)?;
     let nodes = machines.iter().flat_map(Machine::nodes);
     Ok(nodes.map(|node| (node.machine.clone(), node.address(Service::Main))).collect())
+}
+
+/// The stock witnesses in the same file.
+pub fn stock_witnesses(path: &Path) -> Result<Vec<StockWitness>> {
+    Ok(read_toml::<Witnesses>(path)?.stock_witness)
 }
 
 /// Makes a witness's key in `folder`, and returns its public half, for the topology's `witness_key`.
@@ -59,7 +68,7 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         "this deployment does not name your key; its topology must say: witness_key = \"{}\"",
         key.public()
     );
-    let Witnesses { machine: machines } = read_toml(&deployment.path().join(WITNESSES))?;
+    let Witnesses { machine: machines, .. } = read_toml(&deployment.path().join(WITNESSES))?;
     let nodes: Vec<_> = machines.iter().flat_map(Machine::nodes).collect();
     let own = machines.iter().zip(&nodes).find(|(machine, _)| machine.name == key.name);
     let (machine, node) = own.with_context(|| format!("{WITNESSES} gives no address for {}", key.name))?;

@@ -50,6 +50,9 @@ pub struct NodeStatus {
     pub note: Option<String>,
     /// Why the ledger's leader cannot publish checkpoints.
     pub stalled: Option<String>,
+    /// How each stock witness last answered the ledger's leader.
+    #[serde(default)]
+    pub stock_witnesses: BTreeMap<String, witness_client::Heard>,
     /// Whatever else the node knows to be wrong, in words.
     #[serde(default)]
     pub problems: Vec<String>,

@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use protocol::{Endorsers, GroupId, Hash, Weight};
 use serde::{Deserialize, Serialize};
 use tlog::VerifierKey;
+use witness_client::StockWitness;
 
 use crate::{Node, Role, Service};
 
@@ -31,6 +32,9 @@ pub struct Topology {
     /// The other parties whose endorsements a build needs. Without them, the deployment gets trial endorsers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub endorsers: Option<Endorsers>,
+    /// Four witnesses that only cosign, in place of machines that run Tally's. They need keepers.
+    #[serde(default, rename = "stock_witness", skip_serializing_if = "Vec::is_empty")]
+    pub stock_witnesses: Vec<StockWitness>,
     /// Its machines.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
@@ -92,6 +96,8 @@ pub enum Placement {
     /// The keepers have the groups' watermarks. The witnesses have the log's entries and the issuer's lines, for which no
     /// receipt waits.
     WatermarksAtKeepers,
+    /// The witnesses are stock ones, and the keepers have everything.
+    AtKeepers,
 }
 
 /// The size of a [local](Topology::local) topology. The default is the smallest.
@@ -153,6 +159,7 @@ impl Topology {
             gateway: shape.relays > 0,
             weights: BTreeMap::new(),
             endorsers: None,
+            stock_witnesses: Vec::new(),
             machines,
         }
     }
@@ -167,6 +174,7 @@ impl Topology {
     /// Who keeps what.
     pub fn placement(&self) -> Placement {
         match self.machines.iter().any(|machine| machine.keeper.is_some()) {
+            true if !self.stock_witnesses.is_empty() => Placement::AtKeepers,
             true => Placement::WatermarksAtKeepers,
             false => Placement::AtWitnesses,
         }
@@ -212,7 +220,8 @@ impl Topology {
             ensure!(exists, "`weights` names group {group}, which has no aggregators; remove it");
         }
         check_ports(&nodes)?;
-        check_counts(&nodes)
+        self.stock_witnesses.iter().try_for_each(StockWitness::check)?;
+        check_counts(&nodes, self.stock_witnesses.len())
     }
 }
 
@@ -298,11 +307,19 @@ fn check_ports(nodes: &[Node]) -> Result<()> {
     Ok(())
 }
 
-fn check_counts(nodes: &[Node]) -> Result<()> {
+fn check_counts(nodes: &[Node], stock_witnesses: usize) -> Result<()> {
     let count = |role| nodes.iter().filter(|node| node.role == role).count();
     let (witnesses, ledgers) = (count(Role::Witness), count(Role::Ledger));
+    ensure!(
+        witnesses == 0 || stock_witnesses == 0,
+        "Tally's witnesses catch up from each other, and cannot from a stock one; make all {WITNESSES} of one kind"
+    );
+    let (witnesses, keepers) = (witnesses + stock_witnesses, count(Role::Keeper));
     ensure!(witnesses == WITNESSES, "there must be {WITNESSES} witnesses, not {witnesses}");
-    let keepers = count(Role::Keeper);
+    ensure!(
+        keepers > 0 || stock_witnesses == 0,
+        "stock witnesses keep nothing, so give {WITNESSES} machines a keeper"
+    );
     ensure!([0, WITNESSES].contains(&keepers), "there must be {WITNESSES} keepers or none, not {keepers}");
     ensure!(REPLICA_COUNTS.contains(&ledgers), "the ledger needs 3 or 5 replicas, not {ledgers}");
     ensure!(count(Role::Front) > 0, "there must be at least one front");

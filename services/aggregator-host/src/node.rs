@@ -243,7 +243,11 @@ impl Node {
         }
         let is_current = self.replica.read(State::is_current).ok()?;
         if self.awaits_witnesses() {
-            return Some(format!("the witnesses, to keep its watermark{}", self.register.troubles()));
+            return Some(format!(
+                "the {}, to keep its watermark{}",
+                self.register.kept_by,
+                self.register.troubles()
+            ));
         }
         (!is_current || !self.keyring.is_fresh())
             .then(|| "the ledger, to check that its disks are not from a backup".into())

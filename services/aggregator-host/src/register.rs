@@ -57,6 +57,8 @@ const SLOW: &str = "it answers too slowly for receipts to be given in time";
 const EMPTY: &str = "its register is empty, and too few of the others answer to refill it";
 
 pub(crate) struct Register {
+    /// What the operator calls them.
+    pub kept_by: &'static str,
     writer: WatermarkWriter,
     witnesses: Vec<Keeper>,
     /// How many witnesses must store a watermark, and at how many a generation must take over. It is the quorum that cosigns
@@ -98,6 +100,7 @@ impl Register {
             heard.push(Heard { keeps_no_register, trouble, ..Heard::default() });
         }
         Ok(Self {
+            kept_by: if config.keepers.is_empty() { "witnesses" } else { "keepers" },
             writer: config.watermark_key.writer(config.group.0),
             quorum: policy.quorum,
             wanted: watch::Sender::new(None),
@@ -343,6 +346,7 @@ mod tests {
         let [earlier, ours] = [1, 2].map(|number| Generation { number, nonce: 0 });
         let blank = |asked_by| Heard { held: Some(blank()), asked_by, ..Heard::default() };
         let register = |fourth| Register {
+            kept_by: "keepers",
             writer: witness_client::WatermarkKey::generate(&platform::Seed::generate()).writer(0),
             witnesses: Vec::new(),
             quorum: 3,

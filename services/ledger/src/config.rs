@@ -13,7 +13,7 @@ use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
 use transport::{Callers, Client, Party, RoleToken};
-use witness_client::{Keeper, LogKey, Seat, Witness};
+use witness_client::{Keeper, LogKey, Seat, StockWitness, Witness};
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +59,9 @@ pub struct Config {
     pub trial_endorsers: Vec<Seed>,
     /// Where each witness is dialled, by its name in `trust.ledger`.
     pub witnesses: BTreeMap<String, String>,
+    /// In place of those, the witnesses that only cosign. They need `keepers`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stock_witnesses: Vec<StockWitness>,
     /// Where entries are left before they are signed. If there are none, that is at the witnesses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<Seat>,
@@ -123,6 +126,11 @@ impl Config {
         let policy = &self.trust.ledger;
         let mut clients = Vec::new();
         for key in &policy.witnesses {
+            if let Some(stock) = self.stock_witnesses.iter().find(|stock| stock.key == *key) {
+                ensure!(!self.keepers.is_empty(), "stock witnesses keep nothing, so add `keepers`");
+                clients.push(Witness::stock(stock, policy.log.clone())?);
+                continue;
+            }
             let address = self.witnesses.get(key.name());
             let address = address.with_context(|| format!("add {}'s address to `witnesses`", key.name()))?;
             let client = Client::plain().with_token(LogKey::new(&self.log_seed).token_for(key));

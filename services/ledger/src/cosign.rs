@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use platform::ClockReading;
 use replica::Unavailable;
 use tlog::{Checkpoint, Ed25519, Policy, Signed, Signer, VerifierKey, Witnessed};
@@ -137,9 +137,15 @@ impl Cosigning {
         })
     }
 
+    pub fn stock_witnesses(&self) -> Vec<Witness> {
+        self.witnesses.iter().filter(|witness| witness.is_stock()).cloned().collect()
+    }
+
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
         node.stalled.send_replace(None);
+        // The last leader may have called them a moment ago.
+        join_all(self.witnesses.iter().map(Witness::miss_a_turn)).await;
         let rounds = Rounds::new(None);
         let calls = join_all(
             self.parties().into_iter().map(|party| call(node, &self.key, party, rounds.subscribe())),
@@ -175,8 +181,14 @@ impl Cosigning {
         ballots: &mut Ballots<'_>,
         reckoning: &mut Option<Reckoning>,
     ) -> Result<Infallible, Stall> {
-        let mut reconciled =
-            Box::pin(reconcile(node, &self.witnesses, self.policy.quorum, &self.copies, ballots));
+        let mut reconciled = Box::pin(reconcile(
+            node,
+            &self.signer,
+            &self.witnesses,
+            self.policy.quorum,
+            &self.copies,
+            ballots,
+        ));
         let outcome = match timeout(ROUND_TIMEOUT, &mut reconciled).await {
             Ok(outcome) => outcome,
             Err(_) => {
@@ -188,6 +200,9 @@ impl Cosigning {
         drop(reconciled);
         let cosigned = outcome.map_err(|lost| self.stall_of(lost))?;
         loop {
+            // A round that waited for its turn would hold back the entries that came meanwhile for a second turn.
+            let ready: FuturesUnordered<_> = self.witnesses.iter().map(Witness::ready).collect();
+            ready.take(self.policy.quorum).count().await;
             let ballot = ballots.keep_or_win(node, cosigned).await.map_err(|lost| self.stall_of(lost))?;
             let witnessed = self.publish(node, rounds, ballot, cosigned, reckoning).await?;
             if node.stalled.send_replace(None).is_some() {
@@ -382,11 +397,17 @@ async fn call(
 ) {
     let name = witness.map(Witness::key).or(keeper.map(Keeper::key)).expect("it has a role").name();
     let duty = if witness.is_some() { "cosigning" } else { "keeping entries" };
+    // Only by cosigning again can a stock witness show that it is there.
+    let idle = if witness.is_some_and(Witness::is_stock) { PROBE_EVERY } else { Duration::MAX };
     // How long until the next try, if the last one failed.
     let mut pause = None;
     let mut deposit = keeper.map(|keeper| Deposit::new(node, key, keeper));
     loop {
-        let _ = timeout(pause.unwrap_or(Duration::MAX), rounds.changed()).await;
+        let _ = timeout(pause.unwrap_or(idle), rounds.changed()).await;
+        if let Some(witness) = witness {
+            // First, so that its next turn goes to the newest round.
+            witness.ready().await;
+        }
         let Some(round) = rounds.borrow_and_update().clone() else { continue };
         let (size, mut later_rounds) = (round.head.size, rounds.clone());
         let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
@@ -407,7 +428,10 @@ async fn call(
             }
             let Some(signed) = round.signed.borrow().clone() else { return Ok(false) };
             let cosignature = witness.cosign(&signed, prove).await?;
-            round.answers.send_modify(|all| all.push(Answer { witness: name.to_owned(), cosignature }));
+            round.answers.send_modify(|all| {
+                all.retain(|answer| answer.witness != name);
+                all.push(Answer { witness: name.to_owned(), cosignature });
+            });
             Ok::<_, Error>(true)
         };
         match is_done.await {

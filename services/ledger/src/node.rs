@@ -47,6 +47,8 @@ pub(crate) struct Node {
     pub first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
+    /// They answer nobody's questions, so the leader says how they are.
+    pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
     pub requests: AtomicU64,
     changes: watch::Sender<()>,
@@ -76,6 +78,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         clock,
         copy_key: CopyKey::new(&config.peer_seed),
         stalled: watch::Sender::new(None),
+        stock_witnesses: cosigning.stock_witnesses(),
         requests: AtomicU64::new(0),
     });
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);

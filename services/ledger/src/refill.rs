@@ -1,7 +1,7 @@
 //! A log that was rolled back takes its missing entries from a copy. Each keeper keeps all that was proposed
-//! (`deposit`), and each group all that it has followed.
+//! (`deposit`), and each group all that it has followed. The operator can also bring anyone's copy.
 //!
-//! Neither is trusted for it: entries are taken only as far as they hash to a root that the log's key has
+//! None is trusted for it: entries are taken only as far as they hash to a root that the log's key has
 //! signed, in a checkpoint that a witness holds or a proposal that a keeper does.
 
 use std::{cmp::max_by_key, time::Duration};
@@ -10,14 +10,14 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{MAX_ENTRY_BYTES, decode, service::LOG_PATH};
 use replica::Unavailable;
-use tlog::{Checkpoint, Hash, Tree};
-use transport::{Client, Method, Replicas};
+use tlog::{Checkpoint, Ed25519, Hash, Tree};
+use transport::{Client, Method, Problem, Replicas, StatusCode};
 use witness_client::{Ballot, Keeper};
 
 use crate::{
     Config,
     node::Node,
-    state::{Command, State},
+    state::{Command, Gate, State},
 };
 
 /// For each of a group's replicas.
@@ -119,6 +119,40 @@ impl VotedFor {
     /// Puts them in the log, even in place of its unsigned end.
     pub async fn take(self, node: &Node) -> Result<bool, Unavailable> {
         self.end.bring_to(node, &self.entries).await
+    }
+}
+
+/// Takes from the operator the `entries` that end with the checkpoint in `note`, and begin no later than the first that is not
+/// published.
+pub(crate) async fn take_copy(node: &Node, note: &str, entries: &[Bytes]) -> Result<(), Problem> {
+    let unavailable = |why: Unavailable| Problem::unavailable("no_quorum", why);
+    let look = |state: &State| {
+        let theirs = state.catalog.trust().ledger.verify(note, &Ed25519);
+        let theirs = theirs.map_err(|why| Problem::bad_request("unwitnessed", why))?.checkpoint().clone();
+        if state.holds(&theirs) {
+            return Ok(None);
+        }
+        if state.gate == Gate::Open {
+            let why = "the ledger takes entries, so the witnesses hold nothing that it lacks";
+            return Err(Problem::new(StatusCode::CONFLICT, "not_rolled_back", why));
+        }
+        Ok(Some((theirs, End::of(state, 0))))
+    };
+    let Some((theirs, end)) = node.replica.read(look).map_err(unavailable)?? else { return Ok(()) };
+    let missing = theirs.size.saturating_sub(end.settled.size());
+    let entries = &entries[entries.len().saturating_sub(missing as usize)..];
+    let mut tree = end.settled.clone();
+    entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
+    if tree.root(theirs.size) != Some(theirs.root) {
+        return Err(Problem::bad_request(
+            "unproven",
+            "those entries do not take this log to that checkpoint",
+        ));
+    }
+    end.bring_to(node, entries).await.map_err(unavailable)?;
+    match node.replica.read(|state| state.holds(&theirs)).map_err(unavailable)? {
+        true => Ok(()),
+        false => Err(Problem::unavailable("changed", "the log changed meanwhile; try again")),
     }
 }
 

@@ -38,6 +38,8 @@ use crate::{
 
 /// The longest list of entries in one request.
 const MAX_APPEND_BYTES: usize = 4 << 20;
+/// Several years of a large deployment's log.
+const MAX_REFILL_BYTES: usize = 1 << 30;
 const MAX_AMENDMENT_BYTES: usize = 1 << 20;
 /// Each that is replaced is logged, so this bounds what a broken issuer can add to the log.
 const MAX_ISSUER_SETTINGS: usize = 1024;
@@ -74,6 +76,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/machines/{name}/lost", post(declare_lost))
         .route("/v1/withdrawals/{count}", post(amend_checked))
         .route("/v1/time/{time}", post(confirm_time))
+        .route("/v1/refill", post(refill))
         .route("/v1/backlog", get(missing_releases));
     callers
         .guard(&[Front, Aggregator, Issuer], for_followers)
@@ -405,6 +408,13 @@ async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), P
         Unavailable::NotLost(reason) => Problem::new(StatusCode::CONFLICT, "not_lost", reason),
         other => unavailable(other),
     })
+}
+
+async fn refill(node: Shared, body: Body) -> Result<(), Problem> {
+    let body = read_body(body, MAX_REFILL_BYTES, BLOB_BODY_TIMEOUT).await?;
+    let (note, entries): (String, Vec<Bytes>) =
+        decode(&body).map_err(|why| Problem::bad_request("malformed", why))?;
+    crate::refill::take_copy(&node, &note, &entries).await
 }
 
 async fn confirm_time(node: Shared, Path(time): Path<u64>) -> Result<(), Problem> {

@@ -47,6 +47,9 @@ pub struct Status {
     pub missing_builds: BTreeSet<Hash>,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
     pub stalled: Option<String>,
+    /// How each stock witness last answered it, by name. Only the leader's is up to date.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub stock_witnesses: BTreeMap<String, witness_client::Heard>,
 }
 
 impl Status {
@@ -102,6 +105,11 @@ impl Status {
             problems,
             missing_builds: node.replica.read(missing_builds).unwrap_or_default(),
             stalled,
+            stock_witnesses: node
+                .stock_witnesses
+                .iter()
+                .map(|it| (it.key().name().into(), it.heard()))
+                .collect(),
             replica,
             log_size,
             witnessed_time,

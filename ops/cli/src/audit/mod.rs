@@ -269,28 +269,31 @@ impl Args {
         let endorsers =
             deployment::read_toml(&endorsers).context("--endorsers must name the app's endorsers.toml")?;
         let beside = Some(policy.with_file_name("witnesses.toml")).filter(|path| path.exists());
-        let witnesses = self.witnesses.clone().or(beside).map(|path| deployment::witness_addresses(&path));
-        let witnesses = witnesses.transpose()?;
-        // The file comes from the operator, and one that names nobody must not pass for the auditor's choice to ask nobody.
-        let names_some = witnesses
-            .as_ref()
-            .is_none_or(|at| trust.ledger.witnesses.iter().any(|key| at.contains_key(key.name())));
-        anyhow::ensure!(names_some, "the witnesses.toml names none of the policy's witnesses");
-        Ok(Auditor::new(trust, endorsers, source, &witnesses.unwrap_or_default(), memory)?
-            .with_former(former))
+        let (mut addresses, mut stock) = Default::default();
+        if let Some(path) = self.witnesses.clone().or(beside) {
+            (addresses, stock) = (deployment::witness_addresses(&path)?, deployment::stock_witnesses(&path)?);
+            // The file comes from the operator, and one that names nobody must not pass for the auditor's choice to ask nobody.
+            let is_named = |key: &tlog::VerifierKey| {
+                addresses.contains_key(key.name()) || stock.iter().any(|it| it.key == *key)
+            };
+            let names_some = trust.ledger.witnesses.iter().any(is_named);
+            anyhow::ensure!(names_some, "the witnesses.toml names none of the policy's witnesses");
+        }
+        let auditor = Auditor::new(trust, endorsers, source, &addresses, memory)?;
+        Ok(auditor.with_former(former).with_stock_witnesses(&stock)?)
     }
 
     fn tls(&self) -> Result<Arc<ClientConfig>> {
         let beside = Some(self.policy().with_file_name("ca.pem")).filter(|path| path.exists());
-        let roots = platform::system_authorities(self.ca.clone().or(beside).as_deref())?;
-        let builder =
-            ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-        Ok(builder
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth()
-            .into())
+        tls_trusting(self.ca.clone().or(beside).as_deref())
     }
+}
+
+/// For a server of public files, whose certificate is from one of this machine's authorities or of those in `ca`.
+pub fn tls_trusting(ca: Option<&Path>) -> Result<Arc<ClientConfig>> {
+    let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions()?;
+    Ok(builder.with_root_certificates(platform::system_authorities(ca)?).with_no_client_auth().into())
 }
 
 impl Verdict {

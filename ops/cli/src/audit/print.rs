@@ -1,6 +1,6 @@
 //! An audit's results, for people or as JSON.
 
-use audit::{Endorser, Error, Finding, JobAccount, Loss, Reader, Report, WitnessAnswer};
+use audit::{Endorser, Error, Finding, JobAccount, Loss, Reader, Report};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::{Value, json};
 
@@ -105,7 +105,7 @@ fn whole(report: &Report) -> String {
         format!("Deployment {deployment}\n"),
         format!("ledger     {size} entries, witnessed at {} UTC", date(report.witnessed_time)),
         format!("history    {history}"),
-        format!("witnesses  {}", witnesses(&report.witnesses)),
+        format!("witnesses  {}", witnesses(report)),
         format!("builds     {}", newest(builds.collect())),
         format!(
             "models     {}",
@@ -133,11 +133,15 @@ fn whole(report: &Report) -> String {
     lines.join("\n")
 }
 
-fn witnesses(answers: &[WitnessAnswer]) -> String {
+fn witnesses(Report { witnesses: answers, findings, .. }: &Report) -> String {
     let answered = answers.iter().filter(|answer| answer.size.is_some()).count();
     match (answered, answers.len()) {
         (_, 0) => "not asked, so the last 36 hours could be hidden; give --witnesses".into(),
         (answered, asked) if answered == asked => format!("all {asked} were asked, and answered"),
+        // With too few there would be a finding, or no report.
+        (answered, asked) if findings.is_empty() => {
+            format!("{answered} of {asked} answered, which is enough")
+        }
         (answered, asked) => {
             format!("only {answered} of {asked} answered, so the last 36 hours could be hidden")
         }

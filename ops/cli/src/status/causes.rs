@@ -39,7 +39,9 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.hung_disks()),
             self.mixed_builds(),
             self.no_leaders(),
-            Vec::from_iter(self.too_few_witnesses()),
+            Vec::from_iter(self.too_few(Role::Keeper)),
+            Vec::from_iter(self.too_few(Role::Witness)),
+            Vec::from_iter(self.too_few_stock_witnesses()),
             Vec::from_iter(self.ledger_stalled()),
             self.groups_without_witnesses(),
             self.roles_down(),
@@ -51,7 +53,7 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.uploads_stopped()),
             Vec::from_iter(self.overdue_releases()),
             // These warn of what is to come, so they must not hide an outage.
-            self.reported_by(&[Role::Witness, Role::Ledger, Role::Aggregator]),
+            self.reported_by(&[Role::Witness, Role::Keeper, Role::Ledger, Role::Aggregator]),
             Vec::from_iter(self.not_serving()),
         ]
         .concat()
@@ -116,12 +118,27 @@ impl<'a> Findings<'a> {
         replicated.filter(|group| self.leader(*group).is_none()).map(describe).collect()
     }
 
-    fn too_few_witnesses(&self) -> Option<String> {
-        let (count, need) = (self.up(Role::Witness).count(), self.witness_quorum);
-        let down = self.down(|node| node.role == Role::Witness).filter(|_| count < need)?;
+    fn too_few(&self, role: Role) -> Option<String> {
+        let (count, need) = (self.up(role).count(), self.witness_quorum);
+        let down = self.down(|node| node.role == role).filter(|_| count < need)?;
+        let what = match role {
+            Role::Keeper => format!("uploads and releases need {need} keepers"),
+            _ if self.nodes.iter().any(|node| node.role == Role::Keeper) => {
+                format!("releases need {need} witnesses")
+            }
+            _ => format!("uploads and releases need {need} witnesses"),
+        };
+        Some(see("TallyTooFewWitnesses", format!("{what}, but there is no answer from {down}")))
+    }
+
+    /// One that is down beside a quorum is not the operator's to mend, and is only shown.
+    fn too_few_stock_witnesses(&self) -> Option<String> {
+        let (all, need) = (&self.leader(None)?.stock_witnesses, self.witness_quorum);
+        let down = Vec::from_iter(all.iter().filter(|(_, heard)| heard.is_down).map(|(name, _)| name));
+        let down = list(down.iter()).filter(|_| all.len() - down.len() < need)?;
         Some(see(
-            "TallyTooFewWitnesses",
-            format!("uploads and releases need {need} witnesses, but there is no answer from {down}"),
+            "TallyTimeStopped",
+            format!("releases need {need} witnesses, but there is no answer from {down}"),
         ))
     }
 
@@ -133,8 +150,10 @@ impl<'a> Findings<'a> {
     /// The witnesses may all be well, and only out of a group's reach.
     fn groups_without_witnesses(&self) -> Vec<String> {
         let describe = |group: GroupId| {
-            let what =
-                self.leader(Some(group))?.waiting_for().filter(|it| it.starts_with("the witnesses"))?;
+            let what = self
+                .leader(Some(group))?
+                .waiting_for()
+                .filter(|it| it.contains(", to keep its watermark"))?;
             Some(see(
                 "TallyTooFewWitnesses",
                 format!("group {group} gives no receipts, and waits for {what}"),

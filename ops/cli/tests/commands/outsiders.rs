@@ -24,10 +24,10 @@ use crate::{
 const NGINX_PORT: u16 = 8080;
 
 /// Killed when dropped.
-struct Server(Child);
+pub struct Server(pub Child);
 
 impl Server {
-    fn start(site: &Site, command: &mut Command, address: &str) -> Self {
+    pub fn start(site: &Site, command: &mut Command, address: &str) -> Self {
         let log = site.path("outsider.log");
         let server = Self(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
         eventually(|| TcpStream::connect(address).map_err(|_| fs::read_to_string(&log).unwrap()));

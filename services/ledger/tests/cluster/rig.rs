@@ -163,6 +163,7 @@ impl Cluster {
             log_seed: Seed::from([9; 32]),
             peer_seed: Seed::from([8; 32]),
             witnesses: self.witness_addresses(),
+            stock_witnesses: Vec::new(),
             keepers: Vec::new(),
             machines: self.peer_ports.iter().enumerate().map(machine).collect(),
             groups: self.groups.clone(),
