@@ -19,7 +19,7 @@ pub struct PublicKey(tlog::Hash);
 
 /// An Ed25519 signature.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Signature([[u8; 32]; 2]);
+pub struct Signature(pub [[u8; 32]; 2]);
 
 /// A value and a signature, which nobody has necessarily checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,11 +32,13 @@ pub struct Signed<T> {
 
 /// A caller's own key, or the public keys that a keeper knows. Clones are cheap.
 #[derive(Clone)]
-pub struct Keys(pub(crate) Arc<dyn Scheme>);
+pub struct Keys(Arc<dyn Scheme>);
 
-/// The model check brings a faster one.
-pub(crate) trait Scheme: Send + Sync {
+/// A way to sign. Servers use Ed25519, and model checks bring something faster.
+pub trait Scheme: Send + Sync {
+    /// Signs as `owner`.
     fn sign(&self, owner: Owner, message: &[u8]) -> Signature;
+    /// Whether `owner` signed.
     fn verify(&self, owner: Owner, message: &[u8], signature: &Signature) -> bool;
 }
 
@@ -58,6 +60,16 @@ impl PublicKey {
     pub fn of(seed: &[u8; 32]) -> Self {
         Self(tlog::Hash(pair(seed).public_key().as_ref().try_into().expect("a public key has 32 bytes")))
     }
+
+    pub(crate) fn bytes(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+}
+
+impl From<&tlog::VerifierKey> for PublicKey {
+    fn from(key: &tlog::VerifierKey) -> Self {
+        Self(tlog::Hash(*key.public_key()))
+    }
 }
 
 impl Keys {
@@ -72,6 +84,11 @@ impl Keys {
     /// For a keeper, which serves only the owners that are listed. It can sign nothing.
     pub fn public(public: BTreeMap<Owner, PublicKey>) -> Self {
         Self(Arc::new(Ed25519 { own: None, public }))
+    }
+
+    /// Only for model checks.
+    pub fn with_scheme(scheme: impl Scheme + 'static) -> Self {
+        Self(Arc::new(scheme))
     }
 
     /// For [`Request::Promise`](crate::Request::Promise). Like the next two, it panics without the owner's secret key.
@@ -129,8 +146,9 @@ impl Scheme for Ed25519 {
     }
 
     fn verify(&self, owner: Owner, message: &[u8], signature: &Signature) -> bool {
-        let key = self.public.get(&owner).map(|key| UnparsedPublicKey::new(&ED25519, key.0.0));
-        key.is_some_and(|key| key.verify(message, signature.0.as_flattened()).is_ok())
+        self.public.get(&owner).is_some_and(|key| {
+            UnparsedPublicKey::new(&ED25519, key.bytes()).verify(message, signature.0.as_flattened()).is_ok()
+        })
     }
 }
 

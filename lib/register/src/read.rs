@@ -1,6 +1,6 @@
 //! Following a register without writing to it.
 
-use crate::{Answer, Call, Caller, End, Found, Machine, Refusal, Request, survey::Survey};
+use crate::{Answer, Call, Caller, End, Found, Machine, Refusal, Request, Vote, survey::Survey};
 
 /// Brings a caller's list up to all that was committed before the read began. To follow a register, read it again and again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -22,7 +22,11 @@ impl Read {
 
     /// An end within what was found that these answers prove to be committed. A later read may prove less.
     pub fn committed(&self) -> Option<End> {
-        self.survey.committed(&self.caller, self.found.as_ref()?.vote).map(|vote| vote.end)
+        self.committed_vote().map(|vote| vote.end)
+    }
+
+    pub(crate) fn committed_vote(&self) -> Option<Vote> {
+        self.survey.committed(&self.caller, self.found.as_ref()?.vote)
     }
 
     /// Why there will be no result.

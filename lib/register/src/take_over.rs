@@ -31,6 +31,14 @@ impl TakeOver {
         Self { phase: Phase::asking(&caller, Ballot::FENCE), caller }
     }
 
+    /// Its ballot, once it has chosen one.
+    pub fn ballot(&self) -> Option<Ballot> {
+        match self.phase {
+            Phase::Looking(..) => None,
+            Phase::Asking(ballot, _) | Phase::Won(ballot, _) => Some(ballot),
+        }
+    }
+
     /// The result, once there is one.
     pub fn won(&self) -> Option<&Found> {
         match &self.phase {

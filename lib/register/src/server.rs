@@ -1,0 +1,280 @@
+//! A [`Keeper`] with its file and its route. All requests that wait share one sync.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use axum::{Router, body::Body, extract::State, http, response::IntoResponse, routing::post};
+use platform::Seed;
+use tokio::{
+    sync::{Notify, watch},
+    task::{JoinHandle, spawn_blocking},
+};
+use transport::{Client, Problem, StatusCode, read_body};
+
+use crate::{
+    Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, MAX_ENTRY_BYTES,
+    Machine, Message, Owner, ProcessId, PublicKey, Request, Seat, Status,
+    client::PATH,
+    link::{LinkKey, MAC_HEADER, Sender},
+};
+
+const MAX_REQUEST_BYTES: usize = MAX_ENTRY_BYTES + 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The file is written anew when it has grown by this, and to twice its size.
+const COMPACT_AFTER_BYTES: u64 = 16 << 20;
+const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
+const REPORT_JOIN_EVERY: Duration = Duration::from_secs(60);
+
+/// What a keeper is told.
+pub struct Setup {
+    /// Where its file is. The caller has locked it.
+    pub folder: PathBuf,
+    /// Its secret key, whose public half is that of one of `seats`.
+    pub seed: Seed,
+    /// All keepers, itself included.
+    pub seats: Vec<Seat>,
+    /// Whose registers it keeps. All keepers must list the same, since one cannot copy what it cannot check.
+    pub owners: BTreeMap<Owner, PublicKey>,
+    /// For calling its peers.
+    pub client: Client,
+}
+
+/// A keeper's process. Clones are the same one.
+#[derive(Clone)]
+pub struct Server(Arc<Shared>);
+
+struct Shared {
+    senders: Vec<(Sender, LinkKey)>,
+    memory: Mutex<Memory>,
+    has_changes: Notify,
+    /// How many of the changes that were made are on the disk.
+    synced: watch::Sender<u64>,
+    disk_problem: watch::Sender<Option<String>>,
+}
+
+struct Memory {
+    keeper: Keeper,
+    unwritten: Vec<Change>,
+    changes_made: u64,
+}
+
+impl Server {
+    /// Opens the file, which blocks. The future writes it, and catches up from the peers. Nothing is answered unless it runs.
+    pub fn open(setup: Setup) -> Result<(Self, impl Future<Output = Infallible> + Send)> {
+        let Setup { folder, seed, seats, owners, client } = setup;
+        let (own, keys) = (PublicKey::of(seed.bytes()), Keys::public(owners.clone()));
+        let seat = seats
+            .iter()
+            .position(|seat| seat.key == own)
+            .context("this keeper's key is in none of the seats")?;
+        let peers = Keepers::new(&client, &seats, keys.clone(), seed.bytes())?;
+        let (disk, stored, condition) = Disk::open(&folder).with_context(|| folder.display().to_string())?;
+        if condition == Condition::Damaged {
+            tracing::warn!(
+                "the registers in {} are damaged, and will be copied from the other keepers",
+                folder.display()
+            );
+        }
+        let keeper = Keeper::start(peers.seats(), seat, keys, ProcessId::generate(), stored);
+        let senders = (owners.into_iter().map(|(owner, key)| (Sender::Owner(owner), key)))
+            .chain(seats.iter().enumerate().map(|(seat, it)| (Sender::Peer(seat), it.key)));
+        let link = |(sender, key)| Some((sender, LinkKey::from_sender(seed.bytes(), key)?));
+        let server = Self(Arc::new(Shared {
+            senders: senders
+                .map(link)
+                .collect::<Option<_>>()
+                .context("an owner's key is not a sound Ed25519 key")?,
+            memory: Mutex::new(Memory { keeper, unwritten: Vec::new(), changes_made: 0 }),
+            has_changes: Notify::new(),
+            synced: watch::Sender::new(0),
+            disk_problem: watch::Sender::new(None),
+        }));
+        let running = server.clone();
+        Ok((
+            server,
+            async move { tokio::join!(running.keep_writing(folder, disk), running.catch_up(peers)).0 },
+        ))
+    }
+
+    /// `POST /register`, for the owners and the peers.
+    pub fn routes(&self) -> Router {
+        Router::new().route(PATH, post(serve)).with_state(self.clone())
+    }
+
+    /// How far it has caught up.
+    pub fn status(&self) -> Status {
+        self.memory().keeper.status()
+    }
+
+    /// Why answers are waiting for the disk, while they are.
+    pub fn disk_problem(&self) -> watch::Receiver<Option<String>> {
+        self.0.disk_problem.subscribe()
+    }
+
+    /// Answers once all that the answer could depend on is synced.
+    pub async fn answer(&self, request: Request) -> Answer {
+        let (answer, changes_made) = self.change(|keeper| keeper.handle(request));
+        self.0
+            .synced
+            .subscribe()
+            .wait_for(|synced| *synced >= changes_made)
+            .await
+            .expect("we hold the sender");
+        answer
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Keeper) -> T) -> (T, u64) {
+        let Memory { keeper, unwritten, changes_made } = &mut *self.memory();
+        let (result, changes) = (change(keeper), keeper.take_changes());
+        if !changes.is_empty() {
+            *changes_made += changes.len() as u64;
+            unwritten.extend(changes);
+            self.0.has_changes.notify_one();
+        }
+        (result, *changes_made)
+    }
+
+    async fn catch_up(&self, peers: Keepers) {
+        let mut driver = peers.drive(self.clone());
+        let is_ready = |server: &Self| (server.status() == Status::Ready).then_some(());
+        while tokio::time::timeout(REPORT_JOIN_EVERY, driver.until(is_ready)).await.is_err() {
+            let problems =
+                Vec::from_iter(driver.problems().map(|(seat, problem)| format!("seat {seat}: {problem}")));
+            tracing::warn!(
+                "the registers wait for other keepers, which must know the same owners' keys; {}",
+                problems.join("; ")
+            );
+        }
+    }
+
+    /// A failed sync may have lost any write before it. Memory still has them all, so the file is then written anew.
+    async fn keep_writing(&self, folder: PathBuf, disk: Disk) -> Infallible {
+        let mut disk = Ok(disk);
+        loop {
+            let error = match disk {
+                Ok(disk) => self.append_and_compact(&folder, disk).await,
+                Err(error) => error,
+            };
+            if self.0.disk_problem.send_replace(Some(error.to_string())).is_none() {
+                tracing::error!(
+                    "cannot write the registers in {}, and answers wait: {error}",
+                    folder.display()
+                );
+            }
+            tokio::time::sleep(RETRY_DISK_AFTER).await;
+            let ((_, snapshot, changes_made), folder) = (self.take_unwritten(true), folder.clone());
+            disk = blocking(move || Draft::write(&folder, &snapshot)?.install(&[])).await;
+            if disk.is_ok() {
+                self.0.disk_problem.send_replace(None);
+                self.0.synced.send_replace(changes_made);
+            }
+        }
+    }
+
+    /// Returns only with an error. All keepers compact at about the same time, so appends go on while a draft is written.
+    async fn append_and_compact(&self, folder: &Path, mut disk: Disk) -> io::Error {
+        let mut compact_at = next_compaction(&disk);
+        let mut drafting: Option<(JoinHandle<io::Result<Draft>>, Vec<Change>)> = None;
+        loop {
+            self.0.has_changes.notified().await;
+            let is_due = drafting.is_none() && disk.length() >= compact_at;
+            let (changes, snapshot, changes_made) = self.take_unwritten(is_due);
+            let written = if let Some((draft, mut since)) = drafting.take_if(|(draft, _)| draft.is_finished())
+            {
+                since.extend(changes);
+                let draft = draft.await.map_err(io::Error::other);
+                blocking(move || draft??.install(&since))
+                    .await
+                    .inspect(|disk| compact_at = next_compaction(disk))
+            } else {
+                if let Some((_, since)) = &mut drafting {
+                    since.extend(changes.iter().cloned());
+                } else if is_due {
+                    let folder = folder.to_owned();
+                    drafting = Some((spawn_blocking(move || Draft::write(&folder, &snapshot)), Vec::new()));
+                }
+                match changes.is_empty() {
+                    true => Ok(disk),
+                    false => blocking(move || disk.append(&changes).map(|()| disk)).await,
+                }
+            };
+            disk = match written {
+                Ok(disk) => disk,
+                Err(error) => {
+                    // The next draft has the same name.
+                    if let Some((draft, _)) = drafting {
+                        _ = draft.await;
+                    }
+                    return error;
+                }
+            };
+            self.0.synced.send_replace(changes_made);
+        }
+    }
+
+    /// Also a snapshot that includes them, if that is wanted, and how many changes there have then been.
+    fn take_unwritten(&self, with_snapshot: bool) -> (Vec<Change>, Vec<Change>, u64) {
+        let mut memory = self.memory();
+        let snapshot = if with_snapshot { memory.keeper.stored().snapshot() } else { Vec::new() };
+        (std::mem::take(&mut memory.unwritten), snapshot, memory.changes_made)
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.0.memory.lock().expect("no holder panics")
+    }
+}
+
+impl Machine for Server {
+    fn next_call(&mut self) -> Option<Call> {
+        self.change(Keeper::next_call).0
+    }
+
+    fn on_answer(&mut self, call: Call, answer: Option<Answer>) {
+        self.change(|keeper| keeper.on_answer(call, answer));
+    }
+}
+
+async fn serve(
+    State(server): State<Server>,
+    request: http::Request<Body>,
+) -> Result<impl IntoResponse, Problem> {
+    let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
+    let (http::request::Parts { headers, .. }, body) = request.into_parts();
+    let (sender, key) = server.0.senders.iter().find(|(_, key)| key.is_shown(&headers)).ok_or_else(|| {
+        refuse(
+            "wrong_token",
+            "this keeper does not know that token; check its key and address, and the owners that it lists",
+        )
+    })?;
+    let body = read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
+    let mac = key.check_request(&headers, &body);
+    let mac = mac.ok_or_else(|| refuse("wrong_mac", "the request is not as the token's holder sent it"))?;
+    let request = Request::decode(&body).map_err(|error| match error {
+        DecodeError::Newer(_) => Problem::bad_request("newer_version", error),
+        DecodeError::Malformed => Problem::bad_request("malformed", error),
+    })?;
+    if !sender.may_make(&request) {
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "wrong_role",
+            "this token may not make that request",
+        ));
+    }
+    let answer = server.answer(request).await.encode();
+    Ok(([(MAC_HEADER, key.sign_answer(&mac, &answer))], answer))
+}
+
+fn next_compaction(disk: &Disk) -> u64 {
+    disk.length() + disk.length().max(COMPACT_AFTER_BYTES)
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    spawn_blocking(work).await.map_err(io::Error::other)?
+}

@@ -1,0 +1,145 @@
+//! A keeper's file under power cuts, damage and other versions.
+
+use std::{fs, path::Path};
+
+use power_cut::Survivors;
+use register::{
+    Ballot, Change, Condition, Disk, Draft, End, Horizon, Keys, List, Name, OpenError, Owner, Page, Stored,
+    Vote,
+};
+use tlog::Hash;
+
+const RUN: Name = Name::Issuer { run: 1, part: 0 };
+
+/// Every kind of change, with entries that span sectors.
+fn history() -> Vec<Change> {
+    let (keys, mut list) = (Keys::of_owner(Owner::Issuer, &[1; 32]), List::default());
+    let old = Name::Issuer { run: 0, part: 0 };
+    let mut changes = vec![Change::CaughtUp, Change::Promise(old, keys.sign_ballot(old, Ballot::FENCE))];
+    for from in 0..4 {
+        let page = Page {
+            from,
+            previous: list.hash_at(from).unwrap(),
+            entries: vec![vec![from as u8 + 1; 1200].into()],
+        };
+        list.extend(page.entries.clone());
+        let end = End { length: from + 1, hash: list.hash_at(from + 1).unwrap(), slot: 0 };
+        changes.push(Change::Vote(RUN, keys.sign_vote(RUN, Vote { ballot: Ballot::default(), end }), page));
+    }
+    changes.insert(4, Change::Finish(keys.sign_horizon(Horizon::Runs(1))));
+    changes
+}
+
+fn after(changes: &[Change]) -> Stored {
+    let mut stored = Stored::default();
+    assert!(changes.iter().all(|change| stored.apply(change.clone())));
+    stored
+}
+
+/// The file's bytes, and where its last frame begins.
+fn written(folder: &Path) -> (Vec<u8>, usize) {
+    let (mut disk, ..) = Disk::open(folder).unwrap();
+    let starts = history().into_iter().map(|change| (disk.length(), disk.append(&[change]).unwrap()).0);
+    let last = starts.collect::<Vec<_>>().pop().unwrap();
+    (fs::read(folder.join("registers")).unwrap(), last as usize)
+}
+
+#[test]
+fn a_power_cut_at_any_sync_loses_no_confirmed_change_and_is_never_called_damage() {
+    let (root, history) = (tempfile::tempdir().unwrap(), history());
+    let folder = root.path().join("keeper");
+    let platter = power_cut::Disk::holding(&folder).unwrap();
+    platter.take_crash_points();
+    let work = || {
+        let (mut disk, mut points) = (Disk::open(&folder).unwrap().0, Vec::new());
+        for (done, change) in history.chunks(1).enumerate() {
+            match done {
+                3 => {
+                    disk = Draft::write(&folder, &after(&history[..done]).snapshot())
+                        .unwrap()
+                        .install(change)
+                        .unwrap()
+                }
+                5 => {
+                    disk = Disk::open(&folder).unwrap().0;
+                    disk.append(change).unwrap();
+                }
+                _ => disk.append(change).unwrap(),
+            }
+            points.extend(platter.take_crash_points().into_iter().map(|image| (done, image)));
+            assert_eq!(platter.unsynced().unwrap(), [] as [&Path; 0]);
+        }
+        points
+    };
+    let (points, mut torn) = (platter.run(work).unwrap(), 0);
+    for (confirmed, image) in points {
+        platter.restore(&image).unwrap();
+        let (_, stored, condition) = platter.run(|| Disk::open(&folder)).unwrap().unwrap();
+        assert!(
+            [confirmed, confirmed + 1].iter().any(|count| stored == after(&history[..*count])),
+            "{confirmed}"
+        );
+        assert_ne!(condition, Condition::Damaged);
+        torn += usize::from(condition == Condition::Torn);
+        platter.lose_unsynced(Survivors::Nothing).unwrap();
+        assert_eq!(Disk::open(&folder).unwrap().1, stored, "what was read once is not lost again");
+    }
+    assert!(torn > 0);
+}
+
+#[test]
+fn a_flipped_bit_before_the_last_frame_is_damage_and_makes_the_keeper_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let (whole, last) = written(folder.path());
+    for at in 0..whole.len() {
+        let mut bytes = whole.clone();
+        bytes[at] ^= 2;
+        let (stored, condition) = Disk::parse(&bytes).unwrap();
+        assert_eq!(condition, if at < last { Condition::Damaged } else { Condition::Torn }, "byte {at}");
+        assert_eq!(stored.snapshot().contains(&Change::CaughtUp), at >= last);
+    }
+}
+
+#[test]
+fn a_damaged_file_is_set_aside_and_what_came_before_the_damage_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut bytes, last) = written(folder.path());
+    bytes[last - 1] ^= 1;
+    fs::write(folder.path().join("registers"), &bytes).unwrap();
+    for expected in [Condition::Damaged, Condition::Whole] {
+        let (_, stored, condition) = Disk::open(folder.path()).unwrap();
+        assert_eq!((stored, condition), (after(&history()[1..5]), expected));
+    }
+    assert_eq!(fs::read(folder.path().join("registers.damaged")).unwrap(), bytes);
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_damage_too() {
+    let folder = tempfile::tempdir().unwrap();
+    written(folder.path());
+    let open = || {
+        power_cut::fail_reads_of_this_thread(&folder.path().join("registers"), 100).unwrap();
+        Disk::open(folder.path()).unwrap().2
+    };
+    assert_eq!(std::thread::scope(|scope| scope.spawn(open).join().unwrap()), Condition::Damaged);
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_as_it_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut bytes, _) = written(folder.path());
+    bytes[16] = 2;
+    let sum = Hash::of(&bytes[..28]);
+    bytes[28..44].copy_from_slice(&sum.0[..16]);
+    fs::write(folder.path().join("registers"), &bytes).unwrap();
+    assert!(matches!(Disk::open(folder.path()), Err(OpenError::Newer(2))));
+    assert_eq!(fs::read(folder.path().join("registers")).unwrap(), bytes);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+/// Its signatures are compared too, so this also pins what is signed.
+#[test]
+fn a_file_of_format_1_opens_whole() {
+    let read = Disk::parse(include_bytes!("format-1.registers")).unwrap();
+    assert_eq!(read, (after(&history()), Condition::Whole));
+}
