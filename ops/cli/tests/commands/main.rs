@@ -31,6 +31,7 @@ mod prometheus;
 mod questions;
 mod readme;
 mod relaying;
+mod released;
 mod releases;
 mod roles;
 mod running;

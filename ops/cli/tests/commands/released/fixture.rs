@@ -1,0 +1,142 @@
+//! A copy of what release 0.1 stored. `fixtures/README.md` says what it holds.
+
+use std::{
+    env, fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::UNIX_EPOCH,
+};
+
+use platform::{ClockPlan, real_ms};
+use serde_json::Value;
+
+use crate::{
+    apps::python_interpreter,
+    outsiders::run,
+    site::{Site, eventually, repository},
+};
+
+/// Where its configurations say that the clock plan is.
+const MADE_IN: &str = "/tmp/tally-fixture";
+pub const PHONES: [&str; 4] = ["waiting", "pending", "unconfirmed", "opted-out"];
+
+/// Its clock stands still, at 10:30 UTC on 7 January 2026.
+pub struct Fixture {
+    pub site: Site,
+}
+
+/// Runs `test` on a new copy, with nothing started yet.
+///
+/// The addresses are in its certificates and its ledger. So that copies can run side by side, the calling test runs
+/// itself again in a network namespace of its own.
+pub fn with_fixture(test: impl FnOnce(&Fixture)) {
+    if env::var_os("HAS_OWN_NETWORK").is_some() {
+        return test(&Fixture::unpack());
+    }
+    // Whatever needs the network or the true user is done first.
+    crate::outsiders::install();
+    python_interpreter();
+    let mut again = Command::new("unshare");
+    again.args([
+        "--map-root-user",
+        "--net",
+        "sh",
+        "-c",
+        r#"PATH=$PATH:/usr/sbin ip link set lo up && exec "$@""#,
+        "sh",
+    ]);
+    again.arg(env::current_exe().unwrap()).args([
+        "--exact",
+        thread::current().name().unwrap(),
+        "--nocapture",
+    ]);
+    let output =
+        again.env("HAS_OWN_NETWORK", "1").env("NEXTEST_RUN_ID", crate::apps::run_id()).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && said.contains("1 passed"), "{said}");
+}
+
+impl Fixture {
+    fn unpack() -> Self {
+        let site = Site::empty();
+        let (mut tar, folder) = (Command::new("tar"), site.folder.path().to_str().unwrap());
+        run(tar.args(["--extract", "--directory", folder, "--file"]).arg(repository("fixtures/0.1.tar.xz")));
+        for path in paths_in(&site.path("tally-local")) {
+            if path.extension().is_some_and(|it| it == "toml" || it == "json") {
+                fs::write(&path, fs::read_to_string(&path).unwrap().replace(MADE_IN, folder)).unwrap();
+            }
+        }
+        PHONES.iter().for_each(|name| vouch_for_state(&site.path("phones").join(name)));
+        Self { site }
+    }
+
+    /// What 0.1 said before it was stopped, by the name of its file in `seen/`.
+    pub fn seen(&self, name: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.site.path("seen").join(name)).unwrap()).unwrap()
+    }
+
+    /// The API token of that name in `tokens/`.
+    pub fn token(&self, name: &str) -> String {
+        fs::read_to_string(self.site.path("tokens").join(name)).unwrap().trim().to_owned()
+    }
+
+    /// What `tally LINE --json` prints, once it works.
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&eventually(|| self.site.run(&format!("{line} --json")))).unwrap()
+    }
+
+    /// The same with a token, since the reader's in `admin/` is revoked.
+    #[track_caller]
+    pub fn read(&self, line: &str) -> Value {
+        self.json(&format!("{line} --token {}", self.token("kept")))
+    }
+
+    pub fn now(&self) -> u64 {
+        ClockPlan::read(self.site.path("clock.json")).unwrap().at(real_ms())
+    }
+
+    pub fn set_clock(&self, time: u64, speed: f64) {
+        ClockPlan::starting_now(time, speed).write(self.site.path("clock.json")).unwrap();
+    }
+
+    /// Has a phone do a task of `tools/upgrade/phones.py` with today's SDK, by the deployment's clock.
+    pub fn phone(&self, name: &str, task: &str) -> Value {
+        let (mut faketime, python) = (Command::new("faketime"), python_interpreter());
+        faketime.envs(python.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        faketime.envs([("NO_FAKE_STAT", "1"), ("DONT_FAKE_MONOTONIC", "1")]).current_dir(&self.site.folder);
+        let offset = self.now().cast_signed() - (real_ms() / 1000).cast_signed();
+        faketime.args(["-m", "-f", &format!("{offset:+}")]).arg(python.get_program());
+        faketime.arg(repository("tools/upgrade/phones.py"));
+        serde_json::from_str(&run(faketime.args(["tally-local/public", task, &format!("phones/{name}")])))
+            .unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_nothing_is_set_aside(&self) {
+        let mut paths = paths_in(self.site.folder.path());
+        paths.retain(|path| path.file_name().unwrap().to_string_lossy().contains("aside"));
+        assert_eq!(paths, [] as [PathBuf; 0]);
+    }
+}
+
+/// The SDK takes any copy of a folder for a restored backup. This makes the folder what it would be had it never moved:
+/// in format 1, the state ends with its stamp's inode number, name and time of creation.
+fn vouch_for_state(folder: &Path) {
+    let state = fs::File::options().read(true).write(true).open(folder.join("state")).unwrap();
+    let (end, mut name) = (state.metadata().unwrap().len(), [0; 8]);
+    state.read_exact_at(&mut name, end - 16).unwrap();
+    let stamp = fs::metadata(folder.join(format!("stamp-{:016x}", u64::from_le_bytes(name)))).unwrap();
+    let created = stamp.created().unwrap().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
+    state
+        .write_all_at([stamp.ino().to_le_bytes(), name, created.to_le_bytes()].as_flattened(), end - 24)
+        .unwrap();
+}
+
+/// Files and folders, at any depth. A running server may remove some meanwhile.
+fn paths_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| [paths_in(&path), vec![path]].concat()).collect()
+}

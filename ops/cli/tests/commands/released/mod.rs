@@ -1,0 +1,136 @@
+//! Today's programs open what release 0.1 stored, and lose none of it.
+#![cfg(target_arch = "x86_64")]
+
+pub mod fixture;
+
+use std::fs;
+
+use fixture::{Fixture, PHONES, with_fixture};
+use protocol::{Closing, Entry};
+use serde_json::{Value, json};
+
+use crate::{
+    running::{fetch, persist},
+    site::eventually,
+};
+
+const HOUR: u64 = 3600;
+const DAY: u64 = 24 * HOUR;
+/// The phones that checked in on each of the three days, and were not kept.
+const CROWD: u64 = 200;
+
+#[test]
+fn the_log_the_releases_and_the_budgets_are_as_they_were() {
+    with_fixture(|old| {
+        let _up = old.site.up();
+        let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
+        let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
+        assert_eq!(now[..before.len()], before);
+
+        for (job, number) in [("daily", 1), ("daily", 2), ("ended", 1), ("retired", 1)] {
+            let (get, file) = (format!("release get {job} {number}"), format!("seen/{job}-{number}.raw"));
+            let [before, now] = [old.seen(&format!("{job}-{number}.json")), old.read(&get)]
+                .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
+            assert_eq!(now, before, "{get}");
+            let (raw, _) = old.site.output(&format!("{get} --format raw --token {}", old.token("kept")));
+            assert!(raw == fs::read(old.site.path(&file)).unwrap(), "{get} has other bytes");
+            old.site.ok(&format!("audit release {file}"));
+        }
+
+        let terms = ["/id", "/name", "/state", "/releases_charged", "/spending/epsilon_spent"];
+        assert_eq!(fields(&old.read("job list"), &terms), fields(&old.seen("jobs.json"), &terms));
+        old.assert_nothing_is_set_aside();
+    });
+}
+
+#[test]
+fn the_groups_the_schema_and_who_may_call_are_as_they_were() {
+    with_fixture(|old| {
+        let _up = old.site.up();
+        let terms = ["/id", "/build", "/state", "/weight"];
+        let groups = fields(&old.seen("groups.json"), &terms);
+        eventually(|| {
+            let now = fields(&old.json("group list"), &terms);
+            if now == groups { Ok(()) } else { Err(format!("{now:?}")) }
+        });
+
+        let call = |line: &str, token: &str| old.site.run(&format!("{line} --token {}", old.token(token)));
+        for token in ["kept", "granted"] {
+            assert!(eventually(|| call("schema show", token)).contains("name = \"added\""));
+        }
+        for token in ["gone", "first-reader", "first-engineer"] {
+            let complaint = call("job list", token).expect_err(token);
+            assert!(complaint.contains("token"), "{token}: {complaint}");
+        }
+        old.assert_nothing_is_set_aside();
+    });
+}
+
+#[test]
+fn phones_keep_their_warnings_their_history_and_their_users_choices() {
+    with_fixture(|old| {
+        for name in PHONES {
+            let (before, now) = (old.seen(&format!("phone-{name}.json")), old.phone(name, "look"));
+            assert_eq!(before["is_opted_out"], name == "opted-out");
+            assert_eq!(before["warnings"], u64::from(name == "waiting"));
+            assert_eq!(now, before, "{name}");
+        }
+    });
+}
+
+#[test]
+fn phones_finish_their_day_and_the_week_counts_each_upload_once() {
+    with_fixture(|old| {
+        let (_up, today) = (old.site.up(), old.now() / DAY * DAY);
+        for name in ["waiting", "pending", "unconfirmed"] {
+            let phone = old.phone(name, "check-in");
+            assert_eq!(phone["code"], "saved", "{name}");
+            let upload = json!([today + 10 * HOUR, "SAVED", ["region PT: one phone"]]);
+            assert_eq!(fields(&phone["history"], &["/time", "/delivery", "/counts/weekly"])[0], upload);
+        }
+        assert_eq!(old.phone("opted-out", "check-in")["code"], "opted-out");
+        // The issuer remembers that this account has had its token.
+        fs::copy(old.site.path("phones/waiting.credential"), old.site.path("phones/second.credential"))
+            .unwrap();
+        assert_eq!(old.phone("second", "fetch-tokens")["code"], "unissued");
+
+        // The week began two days ago.
+        for day in 1..=5 {
+            old.set_clock(today + day * DAY + 2 * HOUR, 60.0);
+            old.read(&format!("release get daily {}", day + 2));
+        }
+        let uploads = 2 * (CROWD + 4) + CROWD + 3;
+        let week = old.read("release get weekly 1");
+        let number = |pointer| week.pointer(pointer).and_then(Value::as_f64).expect(pointer);
+        let error = number("/rows/0/estimates/0/value") - uploads as f64;
+        assert!(error.abs() < 6.0 * number("/columns/0/standard_deviation"), "{week}");
+        assert_eq!(uploads_closed(old), uploads);
+        old.assert_nothing_is_set_aside();
+    });
+}
+
+/// All the uploads that the log's closes say were counted. None may say that a slot was lost.
+fn uploads_closed(old: &Fixture) -> u64 {
+    let (size, mut uploads) = (old.json("audit entries")["entries"].as_array().unwrap().len(), 0);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for first in (0..size).step_by(256) {
+        let partial = if size - first < 256 { format!(".p/{}", size - first) } else { String::new() };
+        let path = format!("/log/tile/entries/{:03}{partial}", first / 256);
+        let bundle = runtime.block_on(persist(async || fetch(&old.site, &path).await));
+        for entry in tlog::decode_bundle(&bundle).unwrap() {
+            let Ok(Entry::Close(close)) = protocol::decode(entry) else { continue };
+            assert_ne!(close.closing, Closing::Lost, "{close:?}");
+            if let Closing::Frozen { uploads: each, .. } = close.closing {
+                uploads += each * close.slots.iter().count() as u64;
+            }
+        }
+    }
+    uploads
+}
+
+/// Those fields of each item of a list. Later releases may print more.
+#[track_caller]
+fn fields(list: &Value, pointers: &[&str]) -> Vec<Value> {
+    let field = |item: &Value, at| item.pointer(at).unwrap_or_else(|| panic!("{item} lacks {at}")).clone();
+    list.as_array().unwrap().iter().map(|item| pointers.iter().map(|at| field(item, at)).collect()).collect()
+}
