@@ -1,7 +1,7 @@
 //! Reading the log's entries. The tree is rebuilt from the entries alone, and the checkpoint's root and every
 //! served tile of hashes are then compared with it.
 
-use tlog::{Checkpoint, Hash, TileId, TilePath, Tree, decode_bundle};
+use tlog::{Checkpoint, Hash, TILE_WIDTH, TileId, TilePath, Tree, decode_bundle};
 use transport::Bytes;
 
 use crate::{Error, Fault, Source};
@@ -22,8 +22,8 @@ pub(crate) async fn extend(
 
     for id in new_tiles().take_while(|id| id.level == 0) {
         let path = TilePath::Entries(id);
-        let bundle = source.get(&format!("log/{path}")).await?;
-        let entries = decode_bundle(&bundle).ok().filter(|entries| entries.len() == usize::from(id.width));
+        let (bundle, width) = fetch(source, id, TilePath::Entries).await?;
+        let entries = decode_bundle(&bundle).ok().filter(|entries| entries.len() == width);
         for (index, entry) in id.range().zip(entries.ok_or_else(|| forged(path))?) {
             match tree.leaf(index) {
                 Some(known) if known == Hash::leaf(entry) => {}
@@ -43,12 +43,25 @@ pub(crate) async fn extend(
         return Err(Fault::ForgedTile.because("the entries served do not hash to the checkpoint").into());
     }
     for id in new_tiles() {
-        let path = TilePath::Hashes(id);
-        if tree.tile(id).as_deref() != Some(&source.get(&format!("log/{path}")).await?) {
-            return Err(forged(path));
+        let (served, width) = fetch(source, id, TilePath::Hashes).await?;
+        if served.len() != width * size_of::<Hash>()
+            || !tree.tile(id).is_some_and(|it| served.starts_with(&it))
+        {
+            return Err(forged(TilePath::Hashes(id)));
         }
     }
     Ok((tree, gained))
+}
+
+/// A tile and its width. A server may delete a partial tile once it has the full one, which begins with the same.
+async fn fetch(source: &Source, id: TileId, path: fn(TileId) -> TilePath) -> Result<(Bytes, usize), Error> {
+    let full = (id.width < TILE_WIDTH).then_some(TileId { width: TILE_WIDTH, ..id });
+    for id in [id].into_iter().chain(full) {
+        if let Some(tile) = source.find(&format!("log/{}", path(id))).await? {
+            return Ok((tile, id.width.into()));
+        }
+    }
+    Err(source.missing(&format!("log/{}", path(id))))
 }
 
 fn forged(path: TilePath) -> Error {

@@ -39,7 +39,7 @@ impl Witnesses {
     pub fn new(policy: &Policy, addresses: &BTreeMap<String, String>) -> Self {
         let reachable = policy.witnesses.iter().filter_map(|key| Some((key, addresses.get(key.name())?)));
         let client = |(key, address): (&_, &String)| {
-            Witness::new(Client::plain(), address, Clone::clone(key), policy.log.clone())
+            Witness::new(Client::plain().heeding_proxy(), address, Clone::clone(key), policy.log.clone())
         };
         Self(reachable.map(client).collect())
     }

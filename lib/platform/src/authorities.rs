@@ -3,17 +3,16 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use rustls::{
-    RootCertStore,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::RootCertStore;
+
+use crate::read_pem;
 
 /// Every authority in a PEM file, which must have at least one.
 pub fn read_authorities(path: &Path) -> Result<RootCertStore> {
     let read = || {
         let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(&fs::read(path)?) {
-            roots.add(certificate?)?;
+        for certificate in read_pem(&fs::read(path)?)? {
+            roots.add(certificate)?;
         }
         ensure!(!roots.is_empty(), "it is not a certificate in PEM");
         Ok(roots)

@@ -4,7 +4,7 @@
 //! when the two match, and until then the server keeps the certificate that it has.
 
 use std::{
-    fs,
+    fs, iter,
     net::IpAddr,
     path::{Path, PathBuf},
     sync::{Arc, RwLock, RwLockReadGuard},
@@ -13,10 +13,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use platform::read_pem;
 use rustls::{
     client::verify_server_name,
     crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName},
     server::{ClientHello, ParsedCertificate, ResolvesServerCert},
     sign::CertifiedKey,
 };
@@ -34,7 +35,7 @@ const RELOAD_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
-    /// In PEM: the server's own certificate, and then any intermediates.
+    /// In PEM: the server's own certificate and any intermediates, in any order.
     pub chain: PathBuf,
     /// In PEM, as PKCS #8, PKCS #1 or SEC 1, with no password.
     pub key: PathBuf,
@@ -176,7 +177,9 @@ impl Loaded {
         let periods = || parsed.iter().map(|certificate| certificate.tbs_certificate().validity());
 
         let key = Zeroizing::new(fs::read(&files.key).with_context(|| format!("cannot read {key_path}"))?);
-        let key = PrivateKeyDer::from_pem_slice(&key)
+        let key = read_pem::<PrivateKeyDer<'_>>(&key)
+            .ok()
+            .and_then(|keys| keys.into_iter().next())
             .with_context(|| format!("{key_path} holds no private key in PEM without a password"))?;
         let certified = CertifiedKey::from_der(chain, key, &default_provider())
             .with_context(|| format!("{key_path} is not a usable key for {chain_path}"))?;
@@ -233,10 +236,21 @@ fn address_in(name: &GeneralName) -> Option<IpAddr> {
     short.or(<[u8; 16]>::try_from(address.as_bytes()).map(IpAddr::from)).ok()
 }
 
+/// The server's own certificate first, and each before the one that signed it.
 fn read_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let chain: Result<_, _> = CertificateDer::pem_slice_iter(&text).collect();
-    chain.with_context(|| format!("{} is not in PEM", path.display()))
+    let chain: Vec<CertificateDer<'_>> =
+        read_pem(&text).with_context(|| format!("{} is not in PEM", path.display()))?;
+    let parsed: Result<Vec<_>, _> = chain.iter().map(|der| x509_cert::Certificate::from_der(der)).collect();
+    let parsed = parsed.with_context(|| format!("{} holds a malformed certificate", path.display()))?;
+    let names: Vec<_> =
+        parsed.iter().map(|it| (it.tbs_certificate().subject(), it.tbs_certificate().issuer())).collect();
+    // The certificate that this one signed, if the file has one.
+    let below =
+        |at: &usize| names.iter().position(|(subject, issuer)| *issuer == names[*at].0 && subject != issuer);
+    let mut order: Vec<_> = (0..chain.len()).collect();
+    order.sort_by_key(|at| iter::successors(Some(*at), below).take(chain.len()).count());
+    Ok(order.into_iter().map(|at| chain[at].clone()).collect())
 }
 
 fn now() -> u64 {
@@ -254,6 +268,37 @@ mod tests {
         let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
         (params.not_before, params.not_after) = (date_time_ymd(from, 1, 1), date_time_ymd(until, 1, 1));
         (params.self_signed(&key).unwrap().pem(), key.serialize_pem())
+    }
+
+    #[test]
+    fn a_chain_that_was_joined_by_hand_is_served_whole_and_in_order() {
+        let named = |name: &str| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            (params, KeyPair::generate().unwrap())
+        };
+        let (root, middle, (leaf, key)) = (named("root"), named("middle"), named("leaf"));
+        let root = rcgen::CertifiedIssuer::self_signed(root.0, root.1).unwrap();
+        let middle = rcgen::CertifiedIssuer::signed_by(middle.0, middle.1, &root).unwrap();
+        let leaf = leaf.signed_by(&key, &middle).unwrap();
+        let in_order = [leaf.der(), middle.der(), root.der()].map(Clone::clone);
+        let (leaf, middle, root) = (leaf.pem(), middle.pem(), root.pem());
+
+        let folder = tempfile::tempdir().unwrap();
+        let files = Certificate { chain: "chain.pem".into(), key: "key.pem".into(), for_addresses: false }
+            .within(folder.path());
+        fs::write(&files.key, format!("\u{feff}{}", key.serialize_pem())).unwrap();
+        for chain in [
+            format!("{}{}{root}", leaf.trim(), middle.trim()),
+            format!("\u{feff}{leaf}\u{feff}{middle}# Société\r\n{root}"),
+            format!("{root}{middle}{leaf}"),
+            format!("{middle}{leaf}{root}"),
+        ] {
+            fs::write(&files.chain, &chain).unwrap();
+            assert_eq!(Loaded::read(&files).unwrap().certified.cert, in_order, "{chain}");
+        }
+        fs::write(&files.chain, format!("{leaf}{}", &middle[..100])).unwrap();
+        assert!(Loaded::read(&files).is_err_and(|error| error.to_string().ends_with("is not in PEM")));
     }
 
     #[test]

@@ -34,6 +34,6 @@ pub use drain::{Drain, InHand};
 pub use lag::expect_burst;
 pub use outcomes::Outcomes;
 pub use server::serve;
-pub use site::{Site, refusal};
+pub use site::{Site, is_read, refusal};
 pub use threads::Threads;
 pub use tls::{Callers, Tls, server_config};

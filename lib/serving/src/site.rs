@@ -1,7 +1,7 @@
 //! What is served, whichever version of HTTP carries it.
 
 use bytes::Bytes;
-use http::{HeaderValue, Request, Response, StatusCode, header::RETRY_AFTER};
+use http::{HeaderValue, Method, Request, Response, StatusCode, header::RETRY_AFTER};
 use transport::Problem;
 
 use crate::RequestBody;
@@ -16,6 +16,11 @@ pub trait Site: Send + Sync + 'static {
     fn answer_at_once(&self, _: &Request<RequestBody>) -> Option<Response<Bytes>> {
         None
     }
+}
+
+/// Whether `method` is `GET` or `HEAD`. A site answers both alike, and the server leaves out the body of the second.
+pub fn is_read(method: &Method) -> bool {
+    matches!(*method, Method::GET | Method::HEAD)
 }
 
 /// The answer that says `problem`, and when to come back if that may help.

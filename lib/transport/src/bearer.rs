@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use zeroize::Zeroizing;
 
 const MIN_LENGTH: usize = 16;
-pub(crate) const SCHEME: &str = "Bearer ";
+const SCHEME: &str = "Bearer ";
 
 /// A bearer secret. It is serialised as its text, and `Debug` shows nothing of it.
 #[derive(Clone)]
@@ -44,6 +44,12 @@ impl BearerToken {
         value.set_sensitive(true);
         value
     }
+}
+
+/// The token in this value of `Authorization`. The scheme may be in any case, with any number of spaces after it (RFC 9110).
+pub fn shown_bearer(authorization: &HeaderValue) -> Option<&str> {
+    let (scheme, token) = authorization.to_str().ok()?.split_at_checked(SCHEME.len())?;
+    scheme.eq_ignore_ascii_case(SCHEME).then(|| token.trim_start_matches(' '))
 }
 
 impl FromStr for BearerToken {

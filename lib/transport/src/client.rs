@@ -33,6 +33,7 @@ pub struct Client {
     /// Sent with every call.
     headers: HeaderMap,
     response_limit: usize,
+    heeds_proxy: bool,
     pool: Arc<Mutex<Pool>>,
 }
 
@@ -75,6 +76,7 @@ impl Client {
             tls: None,
             headers: HeaderMap::new(),
             response_limit: DEFAULT_RESPONSE_LIMIT,
+            heeds_proxy: false,
             pool: Arc::default(),
         }
     }
@@ -99,6 +101,12 @@ impl Client {
     /// Refuses answers longer than `bytes`, in place of the default 64 MiB.
     pub fn with_response_limit(self, bytes: usize) -> Self {
         Self { response_limit: bytes, ..self }
+    }
+
+    /// Goes through the proxy that `HTTPS_PROXY` or its like names, if any, and never round it. This is for other
+    /// parties' programs: a deployment's servers dial one another directly.
+    pub fn heeding_proxy(self) -> Self {
+        Self { heeds_proxy: true, pool: Arc::default(), ..self }
     }
 
     /// Calls `host:port`. The timeout covers everything from connecting to the answer's last byte.
@@ -142,7 +150,7 @@ impl Client {
             }
         }
         // Boxed, so that the many calls that make no handshake do not carry room for one.
-        let link = Box::pin(Link::open(address, self.tls.as_ref())).await;
+        let link = Box::pin(Link::open(address, self.tls.as_ref(), self.heeds_proxy)).await;
         let link = link
             .map_err(|error| CallError::Unreachable { address: address.to_owned(), cause: root(&error) })?;
         self.exchange(address, link, request).await.map_err(|failure| self.explain(address, failure))

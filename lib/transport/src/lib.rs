@@ -17,12 +17,13 @@ mod listen;
 mod memory;
 mod moves;
 mod problem;
+mod proxy;
 mod replicas;
 mod roles;
 mod server;
 
 pub use activity::{Activity, Turn, Watched};
-pub use bearer::{BearerToken, NotABearerToken};
+pub use bearer::{BearerToken, NotABearerToken, shown_bearer};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
 pub use client::{CallError, Client, Response};

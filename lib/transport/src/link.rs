@@ -14,7 +14,7 @@ use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 
-use crate::{PeerCertificate, Response, body::collect, connect};
+use crate::{PeerCertificate, Response, body::collect, connect, proxy};
 
 pub(crate) struct Link {
     sender: SendRequest<Full<Bytes>>,
@@ -33,7 +33,10 @@ pub(crate) enum Failure {
 }
 
 impl Link {
-    pub async fn open(address: &str, tls: Option<&TlsConnector>) -> io::Result<Self> {
+    pub async fn open(address: &str, tls: Option<&TlsConnector>, heeds_proxy: bool) -> io::Result<Self> {
+        if heeds_proxy && let Some(proxy) = proxy::for_address(address, tls.is_some())? {
+            return Self::secured(proxy::tunnel(&proxy, address).await?, address, tls).await;
+        }
         let socket = connect(address).await?;
         // Dialling a closed local port can, rarely, pick that very port to dial from. Keeping such a
         // socket would stop the port's server from starting.
@@ -41,6 +44,14 @@ impl Link {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         socket.set_nodelay(true)?;
+        Self::secured(socket, address, tls).await
+    }
+
+    async fn secured(
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        address: &str,
+        tls: Option<&TlsConnector>,
+    ) -> io::Result<Self> {
         let Some(tls) = tls else { return Self::over(socket, None).await };
         let stream = tls.connect(server_name(address)?, socket).await?;
         let peer = PeerCertificate::of(stream.get_ref().1);

@@ -19,7 +19,7 @@ use http::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BearerToken, NotABearerToken, Problem, bearer::SCHEME};
+use crate::{BearerToken, NotABearerToken, Problem, shown_bearer};
 
 /// Whoever holds a token. All the machines of one role are one party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,13 +119,12 @@ impl Callers {
 
     fn identify(&self, headers: &HeaderMap) -> Result<Party, Problem> {
         let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
-        let (_, shown) = headers
+        let shown = headers
             .get(AUTHORIZATION)
-            .and_then(|value| value.as_bytes().split_at_checked(SCHEME.len()))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME.as_bytes()))
+            .and_then(shown_bearer)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
         // Hashes are compared, so the time taken says nothing of use about a token.
-        self.0.get(&fingerprint(shown)).copied().ok_or_else(|| {
+        self.0.get(&fingerprint(shown.as_bytes())).copied().ok_or_else(|| {
             refuse("wrong_token", "this server does not know that token; is it another deployment's?")
         })
     }

@@ -18,7 +18,7 @@ use protocol::{
     Catalog, GroupId, Header, MAX_ENTRY_BYTES, MAX_UPLOAD_BYTES, Upload,
     service::{BUNDLE_PATH, Outcome},
 };
-use serving::{RequestBody, Site, refusal};
+use serving::{RequestBody, Site, is_read, refusal};
 use tokio::{runtime::Handle, task::JoinSet};
 use transport::{Claim, Problem, read_body};
 
@@ -65,7 +65,7 @@ impl Site for Phones {
             )
         } else if method == Method::POST && path == ohttp_codec::PATH {
             drain.last_if_begun(Box::pin(self.gateway.answer(self, request)).await.unwrap_or_else(refusal))
-        } else if method == Method::GET && path == ohttp_codec::PATH {
+        } else if is_read(method) && path == ohttp_codec::PATH {
             gateway::key_config(self).unwrap_or_else(refusal)
         } else {
             let claim = request.body().claim();
@@ -74,8 +74,7 @@ impl Site for Phones {
     }
 
     fn answer_at_once(&self, request: &Request<RequestBody>) -> Option<Response> {
-        let since =
-            request.uri().path().strip_prefix("/v1/view/").filter(|_| request.method() == Method::GET)?;
+        let since = request.uri().path().strip_prefix("/v1/view/").filter(|_| is_read(request.method()))?;
         let Some(_in_hand) = self.vitals.drain.admit() else { return Some(refusal(stopping())) };
         Some(self.welcome(request.body()).and_then(|()| self.view(since)).unwrap_or_else(refusal))
     }

@@ -6,11 +6,7 @@ use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use http::{HeaderMap, HeaderValue, Request, StatusCode, header::AUTHORIZATION};
 use platform::Seed;
-use rustls::{
-    ClientConfig, RootCertStore,
-    crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use transport::{BearerToken, Bytes, Client, Problem};
 
@@ -100,7 +96,7 @@ impl Doorman {
 }
 
 fn signed_account(seed: &Seed, shown: &HeaderValue) -> Option<Bytes> {
-    let (account, signature) = shown.to_str().ok()?.strip_prefix("Bearer ")?.split_once('.')?;
+    let (account, signature) = transport::shown_bearer(shown)?.split_once('.')?;
     let account = hex::decode(account).ok()?;
     hmac::verify(&signing_key(seed), &account, &hex::decode(signature).ok()?).ok().map(|()| account.into())
 }
@@ -120,7 +116,8 @@ async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Opti
 
 fn https(ca_pem: &str) -> Result<Client> {
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(ca_pem.as_bytes())?)?;
+    platform::read_pem(ca_pem.as_bytes())?.into_iter().try_for_each(|authority| roots.add(authority))?;
+    anyhow::ensure!(!roots.is_empty(), "the account service's authority is not a certificate in PEM");
     let tls = ClientConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()?;
     Ok(Client::tls(tls.with_root_certificates(roots).with_no_client_auth().into()))

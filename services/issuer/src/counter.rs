@@ -140,7 +140,7 @@ impl Site for Counter {
                     respond("application/private-token-response", "no-store", signature)
                 })
             }
-            (&Method::GET, None) if uri.path() == DIRECTORY_PATH => self.directory(),
+            (&Method::GET | &Method::HEAD, None) if uri.path() == DIRECTORY_PATH => self.directory(),
             _ => {
                 Err(Problem::not_found("no_such_path", "nothing is served at this path; see docs/tokens.md"))
             }

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, StatusCode, Version, header::CONNECTION};
 use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
-use serving::{Backlog, Drain, Outcomes, RequestBody, Site, refusal};
+use serving::{Backlog, Drain, Outcomes, RequestBody, Site, is_read, refusal};
 use transport::{Health, Metrics, Problem, read_body};
 
 use crate::{
@@ -55,7 +55,7 @@ impl Site for Phones {
     }
 
     fn answer_at_once(&self, request: &Request<RequestBody>) -> Option<Response> {
-        (request.method() == Method::GET).then(|| self.read(request).unwrap_or_else(refusal))
+        is_read(request.method()).then(|| self.read(request).unwrap_or_else(refusal))
     }
 }
 

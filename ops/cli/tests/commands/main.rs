@@ -6,6 +6,7 @@ mod apps;
 mod auditing;
 mod bad_input;
 mod bench;
+mod caches;
 mod changing;
 mod clocks;
 mod company;

@@ -107,12 +107,12 @@ impl Site {
         pids.filter(is_ours).filter_map(Pid::from_raw).collect()
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(TALLY);
         let word = |word: &str| word.strip_prefix('@').map_or(word.into(), repository);
         command.args(line.split(' ').map(word)).current_dir(&self.folder);
         command.env("TMPDIR", self.folder.path());
-        command.env_remove("TALLY_DIR").env_remove("TALLY_TOKEN");
+        command.env_remove("TALLY_DIR").env_remove("TALLY_TOKEN").env("NO_PROXY", "*");
         command
     }
 }

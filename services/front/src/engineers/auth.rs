@@ -164,6 +164,5 @@ fn refuse(code: &str, detail: &str) -> Problem {
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token)
+    headers.get(AUTHORIZATION).and_then(transport::shown_bearer)
 }

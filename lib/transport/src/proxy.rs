@@ -1,0 +1,48 @@
+//! Reaching a server through the HTTP proxy that the environment names.
+
+use std::io;
+
+use bytes::Bytes;
+use http::{
+    Request, Uri,
+    header::{HOST, PROXY_AUTHORIZATION},
+};
+use http_body_util::Empty;
+use hyper::{client::conn::http1::handshake, upgrade::Upgraded};
+use hyper_util::{
+    client::proxy::matcher::{Intercept, Matcher},
+    rt::TokioIo,
+};
+use tokio::net::TcpStream;
+
+/// The proxy for `address`, by `HTTPS_PROXY`, `HTTP_PROXY`, `ALL_PROXY` and `NO_PROXY`.
+pub(crate) fn for_address(address: &str, is_tls: bool) -> io::Result<Option<Intercept>> {
+    let uri =
+        Uri::builder().scheme(if is_tls { "https" } else { "http" }).authority(address).path_and_query("/");
+    Ok(Matcher::from_env().intercept(&uri.build().map_err(io::Error::other)?))
+}
+
+/// A connection to `address`, by `CONNECT`. The proxy looks the name up.
+pub(crate) async fn tunnel(proxy: &Intercept, address: &str) -> io::Result<TokioIo<Upgraded>> {
+    let uri = proxy.uri();
+    let failed = |why: &dyn std::fmt::Display| io::Error::other(format!("the proxy {uri}: {why}"));
+    let host = uri.host().filter(|_| uri.scheme_str() == Some("http"));
+    let host = host.ok_or_else(|| failed(&"only a proxy whose URL begins with http:// can be used"))?;
+    let socket = TcpStream::connect(format!("{host}:{}", uri.port_u16().unwrap_or(80))).await;
+    let socket = TokioIo::new(socket.map_err(|why| failed(&why))?);
+    let (mut sender, driver) = handshake(socket).await.map_err(|why| failed(&why))?;
+    let mut request = Request::connect(address).header(HOST, address);
+    if let Some(credentials) = proxy.basic_auth() {
+        request = request.header(PROXY_AUTHORIZATION, credentials);
+    }
+    let request = request.body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
+    let ask = async {
+        let answer = sender.send_request(request).await.map_err(|why| failed(&why))?;
+        if !answer.status().is_success() {
+            return Err(failed(&format_args!("it answers {}", answer.status())));
+        }
+        hyper::upgrade::on(answer).await.map_err(|why| failed(&why))
+    };
+    let drive = async { driver.with_upgrades().await.map_err(|why| failed(&why)) };
+    tokio::try_join!(ask, drive).map(|(tunnel, ())| TokioIo::new(tunnel))
+}
