@@ -103,8 +103,8 @@ impl Client {
         Self { response_limit: bytes, ..self }
     }
 
-    /// Goes through the proxy that `HTTPS_PROXY` or its like names, if any, and never round it. This is for other
-    /// parties' programs: a deployment's servers dial one another directly.
+    /// Goes through the proxy that `HTTPS_PROXY` or its like names, if any, and never round it. This is for calls to or
+    /// by other parties: a deployment's servers dial one another directly.
     pub fn heeding_proxy(self) -> Self {
         Self { heeds_proxy: true, pool: Arc::default(), ..self }
     }

@@ -51,7 +51,10 @@ impl StockWitness {
                 !host.is_empty() && authority.as_str() == written && uri.query().is_none(),
                 "its `url` must have a host, and besides that only a port and a path"
             );
-            Ok(Endpoint::new(client, &format!("{host}:{}{}", port.unwrap_or(usual_port), uri.path())))
+            Ok(Endpoint::new(
+                client.heeding_proxy(),
+                &format!("{host}:{}{}", port.unwrap_or(usual_port), uri.path()),
+            ))
         };
         endpoint().with_context(|| format!("cannot call the witness {} at {:?}", self.key.name(), self.url))
     }
