@@ -7,7 +7,8 @@ use protocol::{CheckedJob, Slot};
 use question::{CHECK_INS, Expr, Question};
 
 use crate::{
-    Config, Excess, Schema, Subject, Tariff, Values, pace::counting_time, reading::Verified, state::State,
+    Config, Excess, Schema, Subject, Tariff, Values, pace::counting_time, reading::Verified, rows::Cursor,
+    state::State,
 };
 
 /// The work of one upload.
@@ -36,6 +37,7 @@ pub(crate) struct Answered<'a> {
     pub section: usize,
     pub job: &'a CheckedJob,
     pub question: &'a Question,
+    pub cursor: Cursor,
     /// A test job without noise has none.
     pub tariff: Option<Tariff>,
 }
@@ -76,6 +78,7 @@ impl<'a> Agenda<'a> {
                     section,
                     job,
                     question,
+                    cursor: Cursor::of(question, job, config),
                     tariff: tariff.transpose()?,
                 });
                 Ok(question)

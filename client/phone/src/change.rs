@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Columns, Config, Event, WARNINGS, WarningId, state::State};
+use crate::{Action, Columns, Config, Event, WarningId, state::State};
 
 /// What [`Phone::apply`](crate::Phone::apply) takes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -11,7 +11,7 @@ pub enum Change {
     Describe(Columns),
     /// Adds an event as it is. It must have the phone's columns already.
     Record(WarningId, Event),
-    /// Sets what the user did about a warning. It has no effect once that warning has been sealed or dropped.
+    /// Sets what the user did about a warning. It has no effect once the phone no longer holds that warning.
     Act(WarningId, Action),
 }
 
@@ -25,13 +25,8 @@ impl Change {
     pub(crate) fn apply_to(self, state: &mut State) {
         match self {
             Self::Describe(columns) => state.columns = columns,
-            Self::Record(id, event) => state.events.push((id, event)),
-            Self::Act(warning, action) => {
-                let named = state.events.iter_mut().rfind(|(id, it)| *id == warning && it.table == WARNINGS);
-                if let Some((_, event)) = named {
-                    event.set_action(action);
-                }
-            }
+            Self::Record(id, event) => state.rows.push(id, event),
+            Self::Act(warning, action) => state.rows.act(warning, action),
         }
     }
 }

@@ -4,9 +4,11 @@
 //!          nothing pending                    all proven
 //! start ───────────────────▶ view ──▶ fetch ─────────────▶ seal ──▶ send ──▶ receipt
 //!   │                         ▲ │
-//!   │ pending       no receipt│ └──▶ stop, unless the view shows that the pending upload's slot is closed
-//!   └────────────▶ resend ────┘
+//!   │ pending       no receipt│ └──▶ stop, unless the view shows that the pending upload can get no verdict
+//!   └────────────▶ resend ────┘ or an earlier day's
 //! ```
+//!
+//! An upload that gets no receipt is sent again at once, since the system may put off the app's next turn for a day.
 //!
 //! A refresh stops once all is proven. A fetch of tokens goes straight to the issuer, unless the phone has to
 //! refresh first to learn the key.
@@ -17,14 +19,17 @@ use ohttp_codec::Exchange;
 use protocol::{Day, Offer, Slot, Verdict, View, decode};
 
 use crate::{
-    Clock, Config, File, Phone, Refusal, Request, Response, Storage,
+    Clock, Config, Fate, File, Phone, Refusal, Request, Response, Storage, StorageError,
     reading::{Reading, Want},
-    relayed,
+    relayed::{self, Wrapped},
     request::bounded,
 };
 
 /// A slot stays open for at least an hour after its view was fresh. This leaves most of that for sending the upload.
 const MAX_TIME_TO_SEAL: Duration = Duration::from_mins(10);
+
+/// The pause before each retry within a check-in. Together they outlast an election, and fit in a background task on iOS.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3)];
 
 /// What a phone wants next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +44,7 @@ pub enum Step {
 /// How a check-in, a refresh or a fetch of tokens succeeded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// An upload got its receipt. If it was left over from an earlier day, today's takes another check-in.
+    /// An upload got its receipt. [`Phone::fates`] says what became of any earlier one.
     Answered {
         /// What the receipt says.
         verdict: Verdict,
@@ -65,8 +70,19 @@ enum Stage {
     View { goal: Goal, now: u64 },
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
     Issue { runs: Vec<Day> },
-    Send(Option<Exchange>),
-    Resend { exchange: Option<Exchange>, began: Began },
+    Send { exchange: Option<Exchange>, attempt: Attempt },
+}
+
+/// One sending of the pending upload.
+#[derive(Clone, Copy)]
+struct Attempt {
+    began: Began,
+    /// Whether an earlier check-in sealed it.
+    is_left_over: bool,
+    /// How many came before it in this check-in.
+    retries: usize,
+    /// Whether it is certain that none before it left the phone.
+    is_first_to_leave: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -102,32 +118,38 @@ impl<S: Storage> Phone<S> {
     /// that is far from it is refused, events take their ages from it, and the meter goes by it as well as
     /// by witnessed time. To retry after a [`Refusal`], call this again.
     pub fn check_in(&mut self, now: u64) -> Result<Step, Refusal> {
-        self.waiting = None;
+        (self.waiting, self.fates) = (None, Vec::new());
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
         let began = Began { now, wall_time: self.config.clock().map(Clock::wall_time) };
+        if self.state.pending.as_ref().is_some_and(|pending| pending.has_missed_its_slot(now)) {
+            self.give_up_upload()?;
+        }
         // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
         let resend =
-            self.state.pending.as_ref().and_then(|pending| relayed::wrap(&self.config, pending).ok());
-        let Some((request, exchange)) = resend else {
+            self.state.pending.as_ref().and_then(|pending| {
+                Some((relayed::wrap(&self.config, pending).ok()?, !pending.may_have_left))
+            });
+        let Some((wrapped, is_first_to_leave)) = resend else {
             return Ok(self.ask_for_view(Goal::Upload(began), now));
         };
         // An upload found at a restart may come from a write that never finished, which a power cut could yet
-        // undo, freeing the day. So it is written again before it leaves.
-        self.commit(|_| ())?;
-        Ok(self.ask(vec![request], Stage::Resend { exchange, began }))
+        // undo, freeing the day. So it is always written again before it leaves.
+        self.note_may_have_left(true)?;
+        Ok(self.send(wrapped, Attempt { began, is_left_over: true, retries: 0, is_first_to_leave }))
     }
 
     /// Begins to read the ledger without uploading, to learn of new models. It works after an opt-out too.
     pub fn refresh(&mut self, now: u64) -> Result<Step, Refusal> {
+        self.fates.clear();
         Ok(self.ask_for_view(Goal::Refresh, now))
     }
 
     /// Begins to fetch the tokens that are due. Call it daily, at a random time that has nothing to do with the
     /// check-in's. On most days none is due, and it makes no request.
     pub fn fetch_tokens(&mut self, now: u64) -> Result<Step, Refusal> {
-        self.waiting = None;
+        (self.waiting, self.fates) = (None, Vec::new());
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
@@ -154,22 +176,32 @@ impl<S: Storage> Phone<S> {
                 self.read_on(reading, goal)
             }
             Stage::Issue { runs } => self.take_tokens(runs.into_iter().zip(responses)).map(Step::Done),
-            Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())).map(Step::Done),
-            // Its key may be gone for good, and only a view can show that the time has come to give up.
-            Stage::Resend { exchange, began } => match self.take_receipt(relayed::unwrap(exchange, next())) {
-                Err(Refusal::Unanswered | Refusal::ForgedReceipt) => {
-                    Ok(self.ask_for_view(Goal::Upload(began), began.now))
+            Stage::Send { exchange, attempt } => match self.take_receipt(relayed::unwrap(exchange, next())) {
+                Ok((slot, verdict)) => Ok(self.after_receipt(slot, verdict, attempt)),
+                Err(why @ (Refusal::Unanswered | Refusal::ForgedReceipt)) => {
+                    self.after_failure(why, Attempt { is_first_to_leave: false, ..attempt })
                 }
-                answered => answered.map(Step::Done),
+                Err(other) => Err(other),
             },
         }
+    }
+
+    /// In place of [`resume`](Self::resume), if the app is **certain** that no byte of the requests left the phone, as when it
+    /// could not connect. An upload of which that is always true needs no verdict for its events to be carried.
+    pub fn resume_unsent(&mut self) -> Result<Step, Refusal> {
+        let waiting = self.waiting.as_ref().ok_or(Refusal::OutOfStep)?;
+        let Stage::Send { attempt, .. } = waiting.stage else {
+            return self.resume(vec![None; waiting.requests.len()]);
+        };
+        self.waiting = None;
+        self.after_failure(Refusal::Unanswered, attempt)
     }
 
     /// What a gateway said inside `sealed`, if that answers the encapsulated upload that is out. The phone needs no
     /// such call; it is for an app that wants the status or the `Retry-After`.
     pub fn look_inside(&self, sealed: &[u8]) -> Option<ohttp_codec::Response> {
         match &self.waiting.as_ref()?.stage {
-            Stage::Send(exchange) | Stage::Resend { exchange, .. } => exchange.as_ref()?.open(sealed),
+            Stage::Send { exchange, .. } => exchange.as_ref()?.open(sealed),
             _ => None,
         }
     }
@@ -211,7 +243,13 @@ impl<S: Storage> Phone<S> {
     ) -> Result<Outcome, Refusal> {
         loop {
             match step {
-                Step::Send(requests) => step = self.resume(requests.iter().map(&mut https).collect())?,
+                Step::Send(requests) => {
+                    let pause = requests.iter().map(|request| request.pause).find(|pause| !pause.is_zero());
+                    if let Some((clock, pause)) = self.config.clock().zip(pause) {
+                        clock.sleep_until(clock.now() + pause);
+                    }
+                    step = self.resume(requests.iter().map(&mut https).collect())?;
+                }
                 Step::Done(outcome) => return Ok(outcome),
             }
         }
@@ -220,6 +258,41 @@ impl<S: Storage> Phone<S> {
     fn ask(&mut self, requests: Vec<Request>, stage: Stage) -> Step {
         self.waiting = Some(Box::new(Waiting { requests: requests.clone(), stage }));
         Step::Send(requests)
+    }
+
+    fn send(&mut self, (request, exchange): Wrapped, attempt: Attempt) -> Step {
+        self.ask(vec![request], Stage::Send { exchange, attempt })
+    }
+
+    fn after_receipt(
+        &mut self,
+        slot: Slot,
+        verdict: Verdict,
+        Attempt { began, is_left_over, .. }: Attempt,
+    ) -> Step {
+        if is_left_over && self.config.is_persistent() && slot.day() < Slot::at(began.now).day() {
+            return self.ask_for_view(Goal::Upload(began), began.now);
+        }
+        Step::Done(Outcome::Answered { verdict, slot })
+    }
+
+    fn after_failure(&mut self, why: Refusal, attempt: Attempt) -> Result<Step, Refusal> {
+        let pending = self.state.pending.as_ref().ok_or(Refusal::OutOfStep)?;
+        if let Some(&pause) = PAUSES.get(attempt.retries).filter(|_| self.config.is_persistent()) {
+            let (request, exchange) = relayed::wrap(&self.config, pending)?;
+            let attempt = Attempt { retries: attempt.retries + 1, ..attempt };
+            return Ok(self.send((Request { pause, ..request }, exchange), attempt));
+        }
+        if attempt.is_first_to_leave {
+            self.note_may_have_left(false)?;
+        }
+        // Its key may be gone for good, and only a view can show that the time has come to give up.
+        let Attempt { began, is_left_over, .. } = attempt;
+        if is_left_over { Ok(self.ask_for_view(Goal::Upload(began), began.now)) } else { Err(why) }
+    }
+
+    fn note_may_have_left(&mut self, may: bool) -> Result<(), StorageError> {
+        self.commit(|state| state.pending.iter_mut().for_each(|pending| pending.may_have_left = may))
     }
 
     fn ask_for_view(&mut self, goal: Goal, now: u64) -> Step {
@@ -244,7 +317,7 @@ impl<S: Storage> Phone<S> {
         let head = self.advance(&view, now)?;
         if is_upload {
             // Only now, when it has just been sent once more in vain.
-            self.discard_if_closed(&view, &head)?;
+            self.discard_if_hopeless(&view, &head)?;
         }
         if blocked(self) {
             return Err(Refusal::Unanswered);
@@ -288,8 +361,14 @@ impl<S: Storage> Phone<S> {
             Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
             Goal::Tokens => self.ask_issuer(verified.slot.time()),
             Goal::Upload(began) => {
-                let (request, exchange) = self.seal(&verified, began)?;
-                Ok(self.ask(vec![request], Stage::Send(exchange)))
+                let attempt = Attempt { began, is_left_over: false, retries: 0, is_first_to_leave: true };
+                match (self.seal(&verified, began), &self.fates[..]) {
+                    // By the ledger's clock, the upload that has just been answered was today's after all.
+                    (Err(Refusal::DayUsed), &[(slot, Fate::Answered(verdict)), ..]) => {
+                        Ok(Step::Done(Outcome::Answered { verdict, slot }))
+                    }
+                    (wrapped, _) => Ok(self.send(wrapped?, attempt)),
+                }
             }
         }
     }

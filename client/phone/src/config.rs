@@ -13,6 +13,7 @@ pub struct Config {
     parts: Arc<Parts>,
     encapsulates: bool,
     discloses: bool,
+    is_persistent: bool,
     /// Only a simulated phone can know that.
     is_first_installation: bool,
     schema: Option<Arc<Schema>>,
@@ -50,9 +51,15 @@ impl Config {
     }
 
     /// For a simulated phone, which never waits and pads no file. **The times of its requests give its warnings away.**
-    /// It is a [`first_installation`](Self::first_installation) too.
+    /// It is a [`first_installation`](Self::first_installation) too, and is not [`persistent`](Self::persistent).
     pub fn unhidden(self) -> Self {
-        Self { clock: None, ..self.first_installation() }
+        Self { clock: None, is_persistent: false, ..self.first_installation() }
+    }
+
+    /// For a simulated phone that makes the most of each check-in, as every real one does, since its next turn may be a day
+    /// away. It sends an unanswered upload twice more, and after an earlier day's receipt it goes on to today's upload.
+    pub fn persistent(self) -> Self {
+        Self { is_persistent: true, ..self }
     }
 
     /// For a simulated phone that has never had the app before, and so may answer jobs that are already running.
@@ -105,6 +112,11 @@ impl Config {
         &self.parts.limits
     }
 
+    /// Whether the library fills in a column of this built-in name. A schema may have taken it for one of the app's own.
+    pub(crate) fn fills_in(&self, column: &str) -> bool {
+        self.schema().is_none_or(|schema| schema.fills_in(column))
+    }
+
     pub(crate) fn digest(&self) -> &Hash {
         &self.parts.digest
     }
@@ -115,6 +127,10 @@ impl Config {
 
     pub(crate) fn encapsulates(&self) -> bool {
         self.encapsulates
+    }
+
+    pub(crate) fn is_persistent(&self) -> bool {
+        self.is_persistent
     }
 
     pub(crate) fn is_first_installation(&self) -> bool {
@@ -135,6 +151,7 @@ impl Config {
             parts,
             encapsulates: false,
             discloses,
+            is_persistent: true,
             is_first_installation: false,
             schema: None,
             clock: Some(Arc::new(SystemClock(Instant::now()))),

@@ -59,6 +59,10 @@ pub enum Action {
     Reported,
 }
 
+/// Every [`Action`] that the user has taken on one warning, a bit each.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Actions(u8);
+
 /// Names a recorded event, so that a warning's action can follow later. It never leaves the phone.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WarningId(pub u64);
@@ -144,7 +148,12 @@ impl Event {
         }
     }
 
-    pub(crate) fn set_action(&mut self, action: Action) {
+    fn action(&self) -> Option<Action> {
+        let Value::Name(name) = self.columns.get(Action::COLUMN)? else { return None };
+        Action::ALL.into_iter().find(|action| action.name() == name)
+    }
+
+    fn set_action(&mut self, action: Action) {
         // Not by `with`: the action is kept even if the app's own columns have used up their room.
         self.columns.remove(|column| column == Action::COLUMN);
         self.columns.0.push((Action::COLUMN.into(), Value::Name(action.name().into())));
@@ -182,6 +191,10 @@ impl Warning {
 impl Action {
     /// The column in which jobs find it.
     pub const COLUMN: &str = "action";
+    /// The columns that hold 1 if the user ever took this action, whatever else they did, and otherwise 0.
+    pub const EVER: [(&str, Self); 2] = [("was_blocked", Self::Blocked), ("was_reported", Self::Reported)];
+    /// All the columns that follow from actions.
+    pub const COLUMNS: [&str; 3] = [Self::COLUMN, Self::EVER[0].0, Self::EVER[1].0];
     /// Every action.
     pub const ALL: [Self; 4] = [Self::Trusted, Self::Blocked, Self::Reported, Self::None];
 
@@ -193,6 +206,36 @@ impl Action {
             Self::Blocked => "blocked",
             Self::Reported => "reported",
         }
+    }
+}
+
+impl Actions {
+    /// The bit which says that no upload need wait for more.
+    const FINAL: u8 = 1 << 7;
+
+    /// Those that `event` was recorded with.
+    pub fn of(event: &Event) -> Self {
+        Self(event.action().map_or(0, |action| 1 << action as u8))
+    }
+
+    /// Adds `action`, and sets the column of `event`. That holds the latest, but a report outranks a block that follows it.
+    pub fn add(&mut self, action: Action, event: &mut Event) {
+        self.0 |= 1 << action as u8;
+        if (event.action(), action) != (Some(Action::Reported), Action::Blocked) {
+            event.set_action(action);
+        }
+    }
+
+    pub fn has(self, action: Action) -> bool {
+        self.0 & 1 << action as u8 != 0
+    }
+
+    pub fn make_final(&mut self) {
+        self.0 |= Self::FINAL;
+    }
+
+    pub fn is_final(self) -> bool {
+        self.0 & Self::FINAL != 0
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, NoteError, Policy, SignatureCheck, Signed, proven_old_root};
 
-use crate::{File, Storage, StorageError};
+use crate::{File, Storage, StorageError, storage::unless_damaged};
 
 const MAX_KEPT: usize = 4;
 /// No tree has a longer consistency proof.
@@ -66,8 +66,8 @@ impl Evidence {
 
 /// A damaged file holds no evidence, and must not keep new evidence from being stored.
 pub(crate) fn load(storage: &mut impl Storage) -> Result<Vec<(Finding, Evidence)>, StorageError> {
-    let bytes = File::Evidence.read(storage)?;
-    Ok(bytes.and_then(|bytes| File::Evidence.unframe(&bytes).ok()).unwrap_or_default())
+    let bytes = File::Evidence.read(storage)?.unwrap_or_default();
+    Ok(unless_damaged(File::Evidence.unframe(&bytes))?.unwrap_or_default())
 }
 
 fn store(storage: &mut impl Storage, kept: &[(Finding, Evidence)]) -> Result<(), StorageError> {

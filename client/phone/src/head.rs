@@ -29,6 +29,7 @@ impl Head {
             {
                 Ok(Some(head)) => return Ok(Some(head)),
                 Ok(None) => {}
+                Err(error @ StorageError::UnknownFormat(_)) => return Err(error),
                 Err(error) => found = found.and(Err(error)),
             }
         }

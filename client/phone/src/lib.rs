@@ -1,7 +1,8 @@
 //! The phone's side of Tally. No I/O: the app supplies the network, the [`Storage`] and the clock.
 //!
 //! A [`Phone`] records [`Warning`]s. Once a day it checks in: it verifies the ledger and an aggregator's
-//! attestation, seals one upload for all jobs, and sends those same bytes until it gets a receipt.
+//! attestation, seals one upload for all jobs, and sends those same bytes until it gets a receipt. If that says that
+//! the upload did not count, the next day's carries its events.
 //!
 //! ```
 //! use phone::{Columns, Config, MemoryStorage, Outcome, Phone, Refusal, Request, Step, Warning};
@@ -45,6 +46,7 @@ mod limits;
 mod list;
 mod meter;
 mod metering;
+mod migration;
 mod model;
 mod pace;
 mod padding;
@@ -54,9 +56,11 @@ mod reading;
 mod refusal;
 mod relayed;
 mod request;
+mod rows;
 mod schema;
 mod state;
 mod storage;
+mod tables;
 mod tokens;
 mod upload;
 mod validation;
@@ -82,8 +86,10 @@ pub use question::{CHECK_INS, Expr, Question, Value, WARNINGS};
 pub use reading::MAX_OFFER_BYTES;
 pub use refusal::{Advice, Refusal};
 pub use request::{Destination, MAX_LIST_BYTES, MAX_VIEW_BYTES, Request, Response};
+pub use rows::HOURS_TO_ACT;
 pub use schema::{Column, Frequency, Schema, SchemaError, Subject, Table, UPLOADS, Values};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
+pub use upload::Fate;
 pub use validation::ColumnError;
 
 fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {

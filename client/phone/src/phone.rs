@@ -11,15 +11,17 @@ use protocol::{Day, Slot};
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Change, Columns, Config, Event, Evidence, File, MemoryStorage, PaddedDisclosure, Storage,
-    StorageError, Warning, WarningId,
+    Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
+    Storage, StorageError, Warning, WarningId,
     change_log::FreeBlocks,
     check_in::Waiting,
     evidence,
     head::Head,
     known::{Known, Sources},
     pace::{CHANGES_TIME, STATE_TIME, WIPE_TIME},
+    rows::Cursor,
     state::State,
+    storage::unless_damaged,
 };
 
 /// One phone. It may be dropped, or its process killed, at any moment.
@@ -32,12 +34,15 @@ pub struct Phone<S> {
     pub(crate) head: Option<Arc<Head>>,
     pub(crate) known: Arc<Known>,
     pub(crate) waiting: Option<Box<Waiting>>,
+    pub(crate) fates: Vec<(Slot, Fate)>,
 }
 
 impl<S: Storage> Phone<S> {
-    /// Carries on from `storage`, which is empty on a new phone. Any one file may be damaged or missing.
+    /// Carries on from `storage`, which is empty on a new phone. Any one file may be damaged or missing. Files of a
+    /// format that this version does not know are refused, and nothing is written.
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
-        let state = File::State.read(&mut storage)?.and_then(|file| State::from_file(&file, &config).ok());
+        let state = File::State.read(&mut storage)?.unwrap_or_default();
+        let state = unless_damaged(State::from_file(&state, &config))?;
         let head = Head::open(&mut storage, &config)?;
         let (mut state, free_blocks) =
             state.unwrap_or_else(|| (State::after_loss(head.as_deref()), FreeBlocks::default()));
@@ -49,9 +54,13 @@ impl<S: Storage> Phone<S> {
         }
         // Entries can be fetched again, and are worth nothing without the checkpoint that they were proven in.
         let entries = File::Entries.read(&mut storage).ok().flatten().filter(|_| head.is_some());
-        let known = entries.and_then(|file| Known::load(file, &config).ok()).unwrap_or_default();
+        let known = match entries.map(|file| Known::load(file, &config)) {
+            Some(Err(Refusal::Storage(unknown @ StorageError::UnknownFormat(_)))) => return Err(unknown),
+            known => known.and_then(Result::ok).unwrap_or_default(),
+        };
         let has_opted_out = File::OptOut.read(&mut storage)?.is_some_and(|file| file.is_empty());
-        let mut phone = Self { config, storage, state, free_blocks, head, known, waiting: None };
+        let mut phone =
+            Self { config, storage, state, free_blocks, head, known, waiting: None, fates: Vec::new() };
         if has_opted_out && !phone.state.opted_out {
             // It takes effect even if it cannot be written, and the next opening tries again.
             phone.opt_out().ok();
@@ -76,7 +85,8 @@ impl<S: Storage> Phone<S> {
     fn leave_earlier_deployment(&mut self) -> Result<(), StorageError> {
         (self.head, self.known) = (None, Arc::default());
         File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;
-        self.commit(|state| (state.pending, state.tokens) = Default::default())
+        self.give_up_upload()?;
+        self.commit(|state| state.tokens.clear())
     }
 
     /// Sets the columns that describe the phone, such as its region. Jobs that count check-ins see them, and
@@ -147,9 +157,14 @@ impl<S: Storage> Phone<S> {
         self.commit_within(CHANGES_TIME, |_| Ok(()), |state| state.apply(changes.to_vec(), &config))
     }
 
-    /// The events that wait for the next upload, oldest first.
+    /// The events that some job has yet to count, oldest first. They wait for a later upload.
     pub fn events(&self) -> impl Iterator<Item = &Event> {
-        self.state.events.iter().map(|(_, event)| event)
+        self.state.rows.waiting()
+    }
+
+    /// The events in the pending upload, oldest first, as the jobs that read no action see them.
+    pub fn sealed_events(&self) -> impl Iterator<Item = &Event> {
+        self.state.rows.sealed(Cursor::Prompt)
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
@@ -173,13 +188,12 @@ impl<S: Storage> Phone<S> {
             self.state.names_domains = was_on || unmarked.is_ok();
             return unmarked;
         }
+        let dropped = self.state.pending.take_if(|_| was_on);
         config.in_fixed_time(STATE_TIME, |_| {
             self.state.names_domains = false;
             self.state.keep_to_consent(&config);
+            dropped.iter().for_each(|pending| self.state.end_upload(pending.fate_if_given_up()));
         });
-        if was_on {
-            self.state.pending = None;
-        }
         // Commit point, which needs no room.
         let marked = File::NoDomains.write(&mut self.storage, Bytes::new());
         self.commit(|_| ()).and(marked)
@@ -190,14 +204,16 @@ impl<S: Storage> Phone<S> {
         self.state.names_domains
     }
 
-    /// Sets what the user did about a warning. Returns false if that is too late, because the warning has been
-    /// sealed with its earlier action, or dropped.
+    /// Adds to what the user did about a warning. Returns false if that is too late, because the warning has been sealed with
+    /// its earlier action, or dropped. A warning that has a time is not sealed so until [`HOURS_TO_ACT`](crate::HOURS_TO_ACT) have passed.
     pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
-        if !self.state.events.iter().any(|(id, it)| *id == warning && it.table == crate::WARNINGS) {
-            return Ok(false);
-        }
         self.apply(vec![Change::Act(warning, action)])?;
-        Ok(true)
+        Ok(self.state.rows.awaits_action(warning))
+    }
+
+    /// For tests: has the next upload count the warnings so far for every job, without waiting for what the user does.
+    pub fn settle_warnings(&mut self) -> Result<(), StorageError> {
+        self.commit(|state| state.rows.settle())
     }
 
     /// Stops recording and uploading, and wipes all but the checkpoint, its time, the hour of installation and the last day used. Those
@@ -347,6 +363,7 @@ impl Clone for Phone<MemoryStorage> {
             head: self.head.clone(),
             known: self.known.clone(),
             waiting: None,
+            fates: self.fates.clone(),
         }
     }
 }

@@ -7,8 +7,11 @@ use ohttp_codec::{Exchange, KeyConfig};
 
 use crate::{Config, Refusal, Request, Response, upload::Pending};
 
-/// The request that sends `pending`, encapsulated afresh if the phone is set up so, and what opens the answer.
-pub(crate) fn wrap(config: &Config, pending: &Pending) -> Result<(Request, Option<Exchange>), Refusal> {
+/// A request that sends an upload, and what opens the answer.
+pub(crate) type Wrapped = (Request, Option<Exchange>);
+
+/// Encapsulates `pending` afresh, if the phone is set up so.
+pub(crate) fn wrap(config: &Config, pending: &Pending) -> Result<Wrapped, Refusal> {
     let bare = Request::upload(pending.upload.clone());
     if !config.encapsulates() {
         return Ok((bare, None));

@@ -1,5 +1,7 @@
 //! The HTTPS requests that a phone asks the app to make.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, Receipt, TOKENS_PATH};
 use tlog::Hash;
@@ -31,6 +33,8 @@ pub struct Request {
     pub body: Option<Bytes>,
     /// The app may give up on a response that is longer.
     pub max_response_bytes: usize,
+    /// How long the app waits before it sends it. Only a retry waits, and only for seconds.
+    pub pause: Duration,
 }
 
 /// The body of a 200 response. `None` for any other status, an error or a timeout: only what is signed can
@@ -65,12 +69,12 @@ impl Request {
 
     pub(crate) fn token(run: Day, request: Bytes) -> Self {
         let path = format!("{TOKENS_PATH}/{}", run.0);
-        Self { to: Destination::Issuer, path, body: Some(request), max_response_bytes: RSA_BYTES }
+        Self { to: Destination::Issuer, body: Some(request), ..Self::get(path, RSA_BYTES) }
     }
 
     /// A read from a front.
     pub fn get(path: String, max_response_bytes: usize) -> Self {
-        Self { to: Destination::Front, path, body: None, max_response_bytes }
+        Self { to: Destination::Front, path, body: None, max_response_bytes, pause: Duration::ZERO }
     }
 
     pub(crate) fn encapsulated(upload: Bytes) -> Self {

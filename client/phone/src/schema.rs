@@ -58,6 +58,8 @@ pub struct Column {
     /// A guess, for plans alone, at how common its first values are; the rest are taken not to occur.
     /// If empty, plans go by the fleet's skew.
     pub expect: Vec<f64>,
+    #[serde(skip)]
+    is_built_in: bool,
 }
 
 /// What a column describes.
@@ -188,6 +190,11 @@ impl Schema {
         Ok(additions)
     }
 
+    /// Whether `column` is one that the library fills in.
+    pub(crate) fn fills_in(&self, column: &str) -> bool {
+        self.columns.iter().any(|it| it.name == column && it.is_built_in)
+    }
+
     /// Whether `column` holds domains.
     pub fn holds_domains(&self, column: &str) -> bool {
         self.columns.iter().any(|it| it.name == column && it.values == Values::Domains)
@@ -220,6 +227,7 @@ impl FromStr for Schema {
         }
         let mut columns = declared.into_iter().map(|it| it.check(&tables)).collect::<Result<Vec<_>, _>>()?;
         columns.extend(built_in(&tables));
+        columns.extend(of_actions(&columns));
         let mut taken = HashSet::from([UPLOADS]);
         match columns.iter().find(|column| !taken.insert(&column.name)) {
             Some(twin) => Err(SchemaError::Column(twin.name.clone(), "is declared twice, or is built in")),
@@ -252,6 +260,7 @@ fn built_in(tables: &[Table]) -> impl Iterator<Item = Column> {
         values: Values::Range { from: 0, to: MAX_HOURS_AGO.into() },
         optional: false,
         expect,
+        is_built_in: true,
     };
     let seen = |table: &Table| Column {
         name: seen_column(&table.name),
@@ -260,8 +269,28 @@ fn built_in(tables: &[Table]) -> impl Iterator<Item = Column> {
         values: Values::Range { from: 0, to: MAX_WARNINGS as i64 },
         optional: false,
         expect: Vec::new(),
+        is_built_in: true,
     };
     [hours_ago].into_iter().chain(tables.iter().map(seen))
+}
+
+/// The columns of [`Action::EVER`], if `declared` has actions. A column that it declares under such a name stays the app's own.
+fn of_actions(declared: &[Column]) -> Vec<Column> {
+    let named = |name: &str| declared.iter().find(|column| column.name == name);
+    let Some(actions) = named(Action::COLUMN) else { return Vec::new() };
+    let column = |(name, action): (&str, Action)| {
+        let place = actions.values.number(&Value::Name(action.name().into())).unwrap_or_default();
+        let weight = actions.expect.get(place as usize).copied().unwrap_or_default();
+        let others = (actions.expect.iter().sum::<f64>() - weight).max(0.0);
+        Column {
+            name: name.into(),
+            about: format!("1 if the user {} it, whatever else they did, and otherwise 0", action.name()),
+            values: Values::Range { from: 0, to: 1 },
+            expect: if actions.expect.is_empty() { Vec::new() } else { vec![others, weight] },
+            ..actions.clone()
+        }
+    };
+    Action::EVER.into_iter().filter(|(name, _)| named(name).is_none()).map(column).collect()
 }
 
 impl Column {
@@ -280,12 +309,13 @@ impl Column {
             }
             (values, before) => values == before,
         };
-        has_its_tables && has_its_values && (self.optional || !earlier.optional)
+        let has_its_source = self.is_built_in == earlier.is_built_in;
+        has_its_tables && has_its_values && has_its_source && (self.optional || !earlier.optional)
     }
 
     /// Whether the library fills it in, so that the app cannot give it.
     pub fn is_built_in(&self) -> bool {
-        matches!(self.of, Subject::CheckIn(_)) || [HOURS_AGO, Action::COLUMN].contains(&self.name.as_str())
+        self.is_built_in
     }
 }
 
@@ -344,7 +374,7 @@ impl Declared {
         if !expect.is_empty() && (!sound || expect.len() as u64 > values.size()) {
             return refuse("needs an `expect` of weights that are not negative, at most one for each value");
         }
-        Ok(Column { name, about, of, values, optional, expect })
+        Ok(Column { is_built_in: name == Action::COLUMN, name, about, of, values, optional, expect })
     }
 }
 

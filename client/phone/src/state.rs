@@ -1,19 +1,19 @@
 //! The private part of a phone's storage. It is one file, so that warnings turn into an upload and use up the
 //! day and its token in one atomic step.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use bytes::Bytes;
 use protocol::{Day, Slot};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
-    Change, Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, Meter, StorageError, WarningId,
+    Change, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
     change_log::FreeBlocks,
     head::Head,
+    migration::{Pending1, State1},
     pace::STATE_TIME,
-    padding::{encoded_len, pad, unpad},
+    padding::{pad, unpad},
+    rows::Rows,
     tokens::Tokens,
     upload::Pending,
 };
@@ -33,8 +33,7 @@ pub(crate) struct State {
     #[serde(skip)]
     pub pending: Option<Pending>,
     pub columns: Columns,
-    /// Oldest first.
-    pub events: Vec<(WarningId, Event)>,
+    pub rows: Rows,
     /// Whether the app has turned on the naming of domains.
     pub names_domains: bool,
     pub tokens: Tokens,
@@ -59,12 +58,32 @@ impl State {
         let damaged = || StorageError::Damaged(File::State);
         let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
         let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
-        let (padded, pending) = File::State.unframe::<(Bytes, Option<Pending>)>(frame)?;
-        let padded = Zeroizing::new(Vec::from(padded));
-        config.in_fixed_time(STATE_TIME, |_| {
-            let mut state = Self { pending, ..unpad(&padded).ok_or_else(damaged)? };
+        let log = |state: &mut Self| {
             let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
             state.apply(changes, config);
+            free
+        };
+        match File::State.open_frame(frame)? {
+            (1, body) => Self::decode::<State1, Pending1>(body, config, log),
+            (_, body) => Self::decode::<Self, Pending>(body, config, log),
+        }
+    }
+
+    fn decode<S, P>(
+        body: &[u8],
+        config: &Config,
+        replay: impl FnOnce(&mut Self) -> FreeBlocks,
+    ) -> Result<(Self, FreeBlocks), StorageError>
+    where
+        S: Serialize + DeserializeOwned + Into<Self>,
+        P: Serialize + DeserializeOwned + Into<Pending>,
+    {
+        let (padded, pending) = File::State.decode::<(Bytes, Option<P>)>(body)?;
+        let padded = Zeroizing::new(Vec::from(padded));
+        config.in_fixed_time(STATE_TIME, |_| {
+            let state = unpad::<S>(&padded).ok_or(StorageError::UnknownFormat(File::State))?;
+            let mut state = Self { pending: pending.map(P::into), ..state.into() };
+            let free = replay(&mut state);
             Ok((state, free))
         })
     }
@@ -91,34 +110,19 @@ impl State {
     pub fn apply(&mut self, changes: Vec<Change>, config: &Config) {
         changes.into_iter().for_each(|change| change.apply_to(self));
         self.keep_to_consent(config);
-        self.make_way();
+        self.rows.make_way();
     }
 
-    /// Drops events until the rest are within their bounds. The oldest of the largest table go first, so that a flood of
-    /// one kind of event cannot push out a rare kind.
-    fn make_way(&mut self) {
-        let mut tables = BTreeMap::<&str, (usize, VecDeque<(usize, usize)>)>::new();
-        for (place, event) in self.events.iter().enumerate() {
-            let ((bytes, rows), size) = (tables.entry(&event.1.table).or_default(), encoded_len(event));
-            rows.push_back((place, size));
-            *bytes += size;
-        }
-        let mut is_kept = vec![true; self.events.len()];
-        loop {
-            let is_too_large = tables.values().map(|(bytes, _)| bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
-            let too_full = tables.values_mut().filter(|(_, rows)| is_too_large || rows.len() > MAX_WARNINGS);
-            let Some((bytes, rows)) = too_full.max_by_key(|(bytes, _)| *bytes) else { break };
-            let (place, size) = rows.pop_front().expect("a table that is too full has a row");
-            (is_kept[place], *bytes) = (false, *bytes - size);
-        }
-        let mut is_kept = is_kept.into_iter();
-        self.events.retain(|_| is_kept.next() == Some(true));
+    /// Destroys the pending upload, and erases its rows or keeps them for the next.
+    pub fn end_upload(&mut self, fate: Fate) {
+        self.pending = None;
+        if fate.carries() { self.rows.carry_sealed() } else { self.rows.erase_sealed() }
     }
 
     /// Wipes every domain, unless the app has turned them on.
     pub fn keep_to_consent(&mut self, config: &Config) {
         if !self.names_domains {
-            self.events.iter_mut().for_each(|(_, event)| event.wipe_domains(config));
+            self.rows.events_mut().for_each(|event| event.wipe_domains(config));
         }
     }
 }

@@ -7,8 +7,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use tlog::Hash;
 use zeroize::Zeroizing;
 
-const FORMAT: u8 = 1;
-
 /// Storage that is private to the app. Only one [`Phone`](crate::Phone) may have it open at a time.
 pub trait Storage {
     /// The bytes last written, or `None` if there never were any.
@@ -62,6 +60,9 @@ pub enum StorageError {
     /// The phone recovers from the loss of any one file. Past that, it will not guess what it has seen.
     #[error("the phone's {} file and its copy are damaged or missing; delete all its files, and ask for the user's consent again", .0.name())]
     Damaged(File),
+    /// The file is whole, so it is not taken for damage, and is left as it is.
+    #[error("the phone's {} file was written by another version of Tally, and has been left as it is; update the app", .0.name())]
+    UnknownFormat(File),
 }
 
 impl StorageError {
@@ -69,6 +70,14 @@ impl StorageError {
     pub fn is_for_lack_of_room(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Failed(_, why) if [StorageFull, QuotaExceeded].contains(&why.kind()))
+    }
+}
+
+/// `None` for a file that is damaged, which a phone recovers from. Any other error stays one.
+pub(crate) fn unless_damaged<T>(read: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match read {
+        Err(StorageError::Damaged(_)) => Ok(None),
+        read => read.map(Some),
     }
 }
 
@@ -103,16 +112,38 @@ impl File {
         storage.overwrite(self, offset, bytes).map_err(|error| StorageError::Failed(self, error))
     }
 
-    /// The file's bytes: a format number, `value` and a checksum.
-    pub(crate) fn frame(self, value: &impl Serialize) -> Bytes {
-        let body = Zeroizing::new(protocol::encode(value));
-        Bytes::from_owner(Zeroizing::new([&[FORMAT][..], &body, &self.checksum(&body).0].concat()))
+    /// The format in which the file is written. The state's stands for the whole folder, so raise it when any file changes.
+    fn format(self) -> u8 {
+        if self == Self::State { 2 } else { 1 }
     }
 
+    /// The file's bytes: a format number, `value` and a checksum. **No format may change this frame**, since it is how an older
+    /// version tells a newer file from a damaged one.
+    pub(crate) fn frame(self, value: &impl Serialize) -> Bytes {
+        let body = Zeroizing::new(protocol::encode(value));
+        Bytes::from_owner(Zeroizing::new([&[self.format()][..], &body, &self.checksum(&body).0].concat()))
+    }
+
+    /// The format and the body of a frame that is whole, and that this version or an earlier one wrote.
+    pub(crate) fn open_frame(self, bytes: &[u8]) -> Result<(u8, &[u8]), StorageError> {
+        let parts = bytes.split_first().and_then(|(format, rest)| Some((*format, rest.split_last_chunk()?)));
+        let whole = parts.filter(|(_, (body, checksum))| self.checksum(body).0 == **checksum);
+        let (format, (body, _)) = whole.ok_or(StorageError::Damaged(self))?;
+        if (1..=self.format()).contains(&format) {
+            Ok((format, body))
+        } else {
+            Err(StorageError::UnknownFormat(self))
+        }
+    }
+
+    /// `body` has passed its checksum, so it is not damaged, whatever it holds.
+    pub(crate) fn decode<T: Serialize + DeserializeOwned>(self, body: &[u8]) -> Result<T, StorageError> {
+        protocol::decode(body).map_err(|_| StorageError::UnknownFormat(self))
+    }
+
+    /// For a file that has had only one format.
     pub(crate) fn unframe<T: Serialize + DeserializeOwned>(self, bytes: &[u8]) -> Result<T, StorageError> {
-        let parts = bytes.strip_prefix(&[FORMAT]).and_then(<[u8]>::split_last_chunk);
-        let whole = parts.filter(|(body, checksum)| self.checksum(body).0 == **checksum);
-        whole.and_then(|(body, _)| protocol::decode(body).ok()).ok_or(StorageError::Damaged(self))
+        self.decode(self.open_frame(bytes)?.1)
     }
 
     fn checksum(self, body: &[u8]) -> Hash {

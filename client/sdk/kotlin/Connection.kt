@@ -15,6 +15,7 @@ import javax.net.ssl.X509TrustManager
 import kotlin.concurrent.thread
 import okhttp3.Call
 import okhttp3.ConnectionPool
+import okhttp3.EventListener
 import okhttp3.MediaType
 import okhttp3.OkHttpClient
 import okhttp3.Protocol
@@ -56,6 +57,9 @@ private class Connection(
 ) : Https {
     private var address = addresses.random()
 
+    /** Whether the present call has had a connection. OkHttp may try more than one. */
+    private var mayHaveLeft = false
+
     private val client by lazy {
         val trust = trustManager(authorities)
         OkHttpClient.Builder()
@@ -63,6 +67,11 @@ private class Connection(
             .protocols(listOf(Protocol.HTTP_1_1))
             .connectionPool(ConnectionPool(1, IDLE_SECONDS, SECONDS))
             .followRedirects(false)
+            .eventListener(object : EventListener() {
+                override fun connectionAcquired(call: Call, connection: okhttp3.Connection) {
+                    mayHaveLeft = true
+                }
+            })
             .readTimeout(TIMEOUT_SECONDS, SECONDS)
             .build()
     }
@@ -73,6 +82,7 @@ private class Connection(
         credential?.let { message.header("Authorization", "Bearer ${it().trim()}") }
         request.body?.let { message.post(RequestBody.create(MediaType.parse(request.contentType), it)) }
         val (call, body) = client.newCall(message.build()) to ByteArrayOutputStream()
+        mayHaveLeft = false
         val watcher = thread(isDaemon = true) { cancelIfTooSlow(call, body) }
         try {
             call.execute().use { answer ->
@@ -88,7 +98,7 @@ private class Connection(
             }
         } catch (error: IOException) {
             address = addresses.random()
-            throw HttpsException.NoResponse(error.toString())
+            throw if (mayHaveLeft) HttpsException.NoResponse("$error") else HttpsException.NotSent("$error")
         } finally {
             watcher.interrupt()
         }

@@ -1,11 +1,10 @@
 //! Driving a phone's exchanges with the front and the issuer.
 
-use std::sync::Arc;
+use std::{sync::Arc, thread};
 
-use phone::{Advice, Destination, Phone, Refusal, Step, StorageError, Verdict};
-use protocol::Slot;
+use phone::{Advice, Destination, Fate, Phone, Refusal, Step, StorageError, Verdict};
 
-use crate::{Https, Tally, folder::Folder, history, schedule::now, session::Session};
+use crate::{Https, HttpsError, Tally, folder::Folder, history, schedule::now, session::Session};
 
 /// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
 /// into the app's own metrics.
@@ -17,6 +16,9 @@ pub struct CheckIn {
     pub code: String,
     /// For logs.
     pub detail: String,
+    /// How many days' uploads this call gave up without knowing that they had counted. If there are any, the code is never `saved`.
+    #[uniffi(default = 0)]
+    pub days_lost: u32,
 }
 
 /// What the app does after a check-in.
@@ -24,8 +26,8 @@ pub struct CheckIn {
 pub enum Outcome {
     /// Schedule tomorrow's.
     Done,
-    /// Call again after a pause. Nothing will be counted twice. An upload that is sealed already must arrive before its
-    /// hour closes, so do not put the call off.
+    /// Call again after a pause. Nothing will be counted twice. An upload that is sealed already can get its verdict only
+    /// until the end of the next UTC day.
     Retry,
     /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
     /// any evidence, and schedule tomorrow's.
@@ -44,7 +46,7 @@ impl Tally {
         let Some(session) = self.session_for_upload() else {
             let detail =
                 "tokens are being fetched; check in later, at a time of the app's own choosing".to_owned();
-            return CheckIn { outcome: Outcome::Retry, code: "busy".to_owned(), detail };
+            return CheckIn { outcome: Outcome::Retry, code: "busy".to_owned(), detail, days_lost: 0 };
         };
         CheckIn::of(self.upload(&session), &session)
     }
@@ -62,18 +64,9 @@ impl Tally {
 impl Tally {
     pub(crate) fn upload(&self, session: &Session) -> Result<phone::Outcome, Refusal> {
         // If this write fails, the rows stay in the queue, for a later upload.
-        let was_pending = self.flush_in_fixed_time().0.pending().is_some();
+        drop(self.flush_in_fixed_time());
         session.has_flushed.set(true);
-        let result = self.exchange(session, None, Phone::check_in);
-        let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result };
-        if was_pending && slot.day() < Slot::at(now()).day() {
-            // That upload was an earlier day's. The ledger's clock decides whether there is room for today's.
-            match self.exchange(session, None, Phone::check_in) {
-                Err(Refusal::DayUsed) => {}
-                todays => return todays,
-            }
-        }
-        result
+        self.exchange(session, None, Phone::check_in)
     }
 
     pub(crate) fn exchange(
@@ -84,26 +77,31 @@ impl Tally {
     ) -> Result<phone::Outcome, Refusal> {
         let has_withdrawn = self.withdrawals.watch();
         self.awaits_issuer.fetch_or(issuer.is_some(), std::sync::atomic::Ordering::Relaxed);
-        let send = |request: &phone::Request| match request.to {
-            _ if request.body.is_some() && has_withdrawn() => None,
-            Destination::Front => session.send(request),
-            Destination::Issuer => session.send_through(issuer?, request),
+        let send = |request: &phone::Request| {
+            thread::sleep(request.pause);
+            let https = if request.to == Destination::Front { Some(session.front()) } else { issuer };
+            let https = https.filter(|_| request.body.is_none() || !has_withdrawn());
+            session.send_through(https.ok_or(HttpsError::NotSent { why: String::new() })?, request)
         };
         if !session.has_flushed.replace(true) {
             // The fixed time of the first step would not hide a write that is under way.
             drop(self.flush_in_fixed_time());
         }
-        let mut step = self.step(|phone| begin(phone, now()))?;
+        let mut step = self.step(session, |phone| begin(phone, now()))?;
         loop {
             match step {
                 Step::Send(requests) => {
-                    let mut responses = Vec::new();
+                    let (mut responses, mut may_have_left) = (Vec::new(), false);
                     for request in &requests {
                         // The phone needs all of a front's answers, but keeps each token that comes.
                         let is_futile = request.to == Destination::Front && responses.last() == Some(&None);
-                        responses.push(if is_futile { None } else { send(request) });
+                        let sent = (!is_futile).then(|| send(request));
+                        may_have_left |= !matches!(sent, None | Some(Err(HttpsError::NotSent { .. })));
+                        responses.push(sent.and_then(Result::ok));
                     }
-                    step = self.step(|phone| phone.resume(responses))?;
+                    step = self.step(session, |phone| {
+                        if may_have_left { phone.resume(responses) } else { phone.resume_unsent() }
+                    })?;
                 }
                 Step::Done(outcome) => return Ok(outcome),
             }
@@ -111,25 +109,35 @@ impl Tally {
     }
 
     /// Takes one step, and brings the history up to date under the same lock, so that no opt-out comes between.
-    fn step(&self, take: impl FnOnce(&mut Phone<Folder>) -> Result<Step, Refusal>) -> Result<Step, Refusal> {
+    fn step(
+        &self,
+        session: &Session,
+        take: impl FnOnce(&mut Phone<Folder>) -> Result<Step, Refusal>,
+    ) -> Result<Step, Refusal> {
         let mut phone = self.phone_in_fixed_time();
-        let step = match take(&mut phone) {
+        let step = take(&mut phone);
+        let seen = session.fates.replace(phone.fates().to_vec());
+        for &(slot, fate) in phone.fates().iter().filter(|it| !seen.contains(it)) {
+            let verdict = match fate {
+                Fate::Answered(verdict) => verdict,
+                Fate::Unsent => Verdict::Refused,
+                Fate::Expired | Fate::Abandoned => continue,
+            };
+            // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
+            history::confirm(&self.folder, slot, verdict).ok();
+        }
+        let step = match step {
             Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
             step => step?,
         };
         let is_upload =
             |request: &phone::Request| request.body.is_some() && request.to != Destination::Issuer;
-        match (&step, phone.disclosure()) {
+        if let (Step::Send(requests), Some(disclosure)) = (&step, phone.disclosure())
+            && requests.iter().any(is_upload)
+        {
             // Commit point. No upload leaves that the history does not hold.
-            (Step::Send(requests), Some(disclosure)) if requests.iter().any(is_upload) => {
-                history::add(&self.folder, disclosure)
-                    .map_err(|why| StorageError::Failed(phone::File::State, why))?;
-            }
-            (Step::Done(phone::Outcome::Answered { verdict, slot }), _) => {
-                // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
-                history::confirm(&self.folder, *slot, *verdict).ok();
-            }
-            _ => {}
+            history::add(&self.folder, disclosure)
+                .map_err(|why| StorageError::Failed(phone::File::State, why))?;
         }
         Ok(step)
     }
@@ -137,16 +145,26 @@ impl Tally {
 
 impl CheckIn {
     pub(crate) fn of(result: Result<phone::Outcome, Refusal>, session: &Session) -> Self {
+        let days_lost = session.fates.borrow().iter().filter(|(_, fate)| fate.is_loss()).count() as u32;
         let (outcome, code, detail) = match result {
-            Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => {
-                (Outcome::Done, "closed", "the upload's hour takes no more uploads".to_owned())
-            }
-            Ok(phone::Outcome::Answered { verdict: Verdict::Refused, .. }) => {
-                (Outcome::Done, "refused", "the upload's token was not accepted".to_owned())
-            }
+            Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => (
+                Outcome::Done,
+                "closed",
+                "the upload's hour has closed, and it may not have counted".to_owned(),
+            ),
+            Ok(phone::Outcome::Answered { verdict: Verdict::Refused, .. }) => (
+                Outcome::Done,
+                "refused",
+                "the upload did not count, so the next day's carries its events".to_owned(),
+            ),
             Ok(phone::Outcome::Stocked { days }) => {
                 (Outcome::Done, "stocked", format!("the phone holds tokens for {days} days"))
             }
+            Ok(_) if days_lost > 0 => (
+                Outcome::Done,
+                "earlier-lost",
+                "today's upload is saved, but an earlier day's may not have counted".to_owned(),
+            ),
             Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
             Err(refusal) => {
                 let outcome = match refusal.advice() {
@@ -157,6 +175,6 @@ impl CheckIn {
                 (outcome, refusal.code(), session.explain(&refusal))
             }
         };
-        Self { outcome, code: code.to_owned(), detail }
+        Self { outcome, code: code.to_owned(), detail, days_lost }
     }
 }

@@ -26,6 +26,9 @@ pub enum TallyError {
     /// Both copies of the checkpoint are lost, and Tally will not guess what it has seen.
     #[error("{0}")]
     Damaged(String),
+    /// Another version of Tally wrote the folder. It is left as it is, so do not delete it: update the app.
+    #[error("{0}")]
+    UnknownFormat(String),
     /// There is no model that the ledger vouches for.
     #[error("{0}")]
     Model(String),
@@ -35,6 +38,7 @@ impl From<StorageError> for TallyError {
     fn from(error: StorageError) -> Self {
         match error {
             StorageError::Failed(..) => Self::Storage(error.to_string()),
+            StorageError::UnknownFormat(_) => Self::UnknownFormat(error.to_string()),
             StorageError::Damaged(_) => Self::Damaged(error.to_string()),
         }
     }

@@ -36,7 +36,7 @@ pub enum Delivery {
     Saved,
     /// Its hour had closed. An earlier copy may have been counted.
     Closed,
-    /// Its token was not accepted, so it was not counted.
+    /// It was not counted: it came too late or never left, or its token was not accepted.
     Refused,
 }
 
@@ -113,9 +113,7 @@ impl Upload {
             Some(Verdict::Closed) => {
                 (Delivery::Closed, "Its last try came too late, so it may not have been counted.")
             }
-            Some(Verdict::Refused) => {
-                (Delivery::Refused, "Its token was not accepted, so it was not counted.")
-            }
+            Some(Verdict::Refused) => (Delivery::Refused, "It was not counted."),
         };
         let mut lines = vec![
             format!("On {}, this phone sent one encrypted report. {fate}", hour(*slot)),

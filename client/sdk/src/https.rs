@@ -36,9 +36,16 @@ pub struct Response {
 /// There was no response.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum HttpsError {
-    /// For whatever reason: Tally treats them all alike.
+    /// For any reason at all. The request may have arrived.
     #[error("{why}")]
     NoResponse {
+        /// For logs.
+        why: String,
+    },
+    /// It is **certain** that no byte of the request left the phone, as when there was no connection. If an upload did leave,
+    /// this can have its events counted twice, so in any doubt throw `NoResponse`.
+    #[error("{why}")]
+    NotSent {
         /// For logs.
         why: String,
     },
@@ -51,16 +58,15 @@ impl From<UnexpectedUniFFICallbackError> for HttpsError {
 }
 
 /// The body of a 200 response, which is all that a phone heeds, or else why there is none.
-pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes, String> {
+pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes, HttpsError> {
     let response = https.send(Request {
         path: request.path.clone(),
         body: request.body.as_deref().map(<[u8]>::to_vec),
         content_type: request.content_type().into(),
         max_response_bytes: request.max_response_bytes as u64,
     });
-    match response {
-        Ok(Response { status: 200, body }) => Ok(body.into()),
-        Ok(Response { status, .. }) => Err(format!("HTTP status {status}")),
-        Err(error) => Err(error.to_string()),
+    match response? {
+        Response { status: 200, body } => Ok(body.into()),
+        Response { status, .. } => Err(HttpsError::NoResponse { why: format!("HTTP status {status}") }),
     }
 }

@@ -38,7 +38,7 @@ pub enum Action {
     Reported,
 }
 
-/// An event that waits for the next upload.
+/// An event that waits for an upload.
 #[derive(uniffi::Record)]
 pub struct Row {
     /// Its own columns, and those of the phone.
@@ -72,7 +72,8 @@ impl Tally {
         self.record(&table, columns);
     }
 
-    /// Sets what the user did about a warning. It has no effect once that warning has been sent or dropped.
+    /// Adds to what the user did about a warning. Jobs that read actions count a warning only once it is three hours old, so
+    /// a check-in may come between. A report outranks a block.
     pub fn record_action(&self, warning: u64, action: Action) {
         self.store.with_queue(|queue| queue.push(Change::Act(WarningId(warning), action.into())));
     }
@@ -90,7 +91,7 @@ impl Tally {
         self.store.with_queue(|queue| queue.errors())
     }
 
-    /// For the app's tests: the rows of `table` that wait for the next upload, oldest first. It throws if there has
+    /// For the app's tests: the rows of `table` that some job has yet to count, oldest first. It throws if there has
     /// been any recording error, so that no test can pass over a row that was refused.
     pub fn test_rows(&self, table: String) -> Result<Vec<Row>, TallyError> {
         self.schema
@@ -108,6 +109,14 @@ impl Tally {
     /// where it would give those jobs a second privacy budget after each reinstall or restore.
     pub fn test_backdate_installation(&self) -> Result<(), TallyError> {
         Ok(self.store.phone().backdate_installation()?)
+    }
+
+    /// For the app's tests: has the next check-in count the warnings so far for every job, without waiting three hours for
+    /// what the user does about them.
+    pub fn test_settle_warnings(&self) -> Result<(), TallyError> {
+        let mut phone = self.store.phone();
+        self.store.flush(&mut phone)?;
+        Ok(phone.settle_warnings()?)
     }
 
     /// For the app's tests: the phone's description. It throws if there has been any recording error.

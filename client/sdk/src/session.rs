@@ -1,15 +1,17 @@
 //! A spell of talking to servers: a check-in, a fetch of tokens, a model's download, or several of them.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     sync::{Arc, MutexGuard, TryLockError, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use phone::{Request, Response};
+use bytes::Bytes;
+use phone::{Fate, Request, Response};
+use protocol::Slot;
 
 use crate::{
-    Https, Tally,
+    Https, HttpsError, Tally,
     https::fetch,
     store::{Pause, lock},
 };
@@ -25,6 +27,8 @@ pub(crate) struct Session<'a> {
     /// Why the last request that failed did so. The phone itself is told only that there was no response.
     last_failure: Cell<Option<String>>,
     deadline: Cell<Instant>,
+    /// What has become of uploads in its latest exchange.
+    pub fates: RefCell<Vec<(Slot, Fate)>>,
     /// Whether a write that was under way when it began has been waited out.
     pub has_flushed: Cell<bool>,
     _pause: Pause<'a>,
@@ -55,6 +59,7 @@ impl Tally {
         Session {
             https,
             last_failure: Cell::new(None),
+            fates: RefCell::default(),
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
             _pause: self.store.pause_writer(),
@@ -65,16 +70,21 @@ impl Tally {
 impl Session<'_> {
     /// Sends `request` to the relay or front.
     pub fn send(&self, request: &Request) -> Response {
-        self.send_through(&**self.https, request)
+        self.send_through(self.front(), request).ok()
     }
 
-    pub fn send_through(&self, https: &dyn Https, request: &Request) -> Response {
+    pub fn front(&self) -> &dyn Https {
+        &**self.https
+    }
+
+    pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
         let is_late = Instant::now() >= self.deadline.get();
-        let fetched = if is_late { Err("the server is too slow".into()) } else { fetch(https, request) };
-        let body = fetched.map_err(|why| self.last_failure.set(Some(why))).ok()?;
+        let too_slow = || HttpsError::NotSent { why: "the server is too slow".into() };
+        let fetched = if is_late { Err(too_slow()) } else { fetch(https, request) };
+        let body = fetched.inspect_err(|why| self.last_failure.set(Some(why.to_string())))?;
         self.deadline
             .update(|it| it + Duration::from_millis(1000 * body.len() as u64 / LEAST_BYTES_PER_SECOND));
-        Some(body)
+        Ok(body)
     }
 
     #[cfg(test)]

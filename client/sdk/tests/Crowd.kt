@@ -53,6 +53,7 @@ fun live(deployment: Deployment, credential: String) {
     events.phone.describe(modelVersion = 2, appVersion = 6, Platform.ANDROID, Language.PT, Region.PT)
     val warnings = List(3) { events.warnings.record(LinkCategory.SHORTENER, Sender.STRANGER, score = 7) }
     events.warnings.recordAction(warnings[0], Action.REPORTED)
+    events.tally.testSettleWarnings()
     val lost = persist({ checkInNow(events.tally, issuer) }) { lossy.hasUploaded }
     check(lost.checkIn?.code == "unanswered" && lost.secondsUntilNextRun <= 900u) { "a lost receipt gave $lost" }
     events.tally.close()

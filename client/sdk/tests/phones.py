@@ -19,7 +19,7 @@ from pathlib import Path
 from unittest import mock
 
 from tally_sdk import Action, Delivery, Deployment, Https, Outcome, Response, Tally, TallyError, Value
-from tally_sdk import connection, deployment_files, https
+from tally_sdk import HttpsError, Request, connection, deployment_files, https
 
 PUBLIC, CROWD = Path(sys.argv[1]), int(sys.argv[2])
 FILES = {name: (PUBLIC / name).read_text() for name in deployment_files()}
@@ -52,11 +52,14 @@ def columns(values):
     return {name: value(it) for name, it in values.items() if it is not None}
 
 
-def warn(tally, region, times):
+def warn(tally, region, times, settles=True):
     # The jobs are running already.
     tally.test_backdate_installation()
     tally.describe(columns(PHONE | {"region": region}))
-    return [tally.record_warning(columns(WARNING)) for _ in range(times)]
+    warnings = [tally.record_warning(columns(WARNING)) for _ in range(times)]
+    if settles:
+        tally.test_settle_warnings()
+    return warnings
 
 
 def persist(attempt, is_done):
@@ -98,7 +101,9 @@ class Phones(unittest.TestCase):
             folder, lossy, honest = tempfile.mkdtemp(), Meddler(lose_receipts), Meddler()
             tally = Tally(folder, DEPLOYMENT, SCHEMA, lossy)
             tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED)
+            tally.test_settle_warnings()
             self.assertEqual(persist(tally.check_in, lambda _: lossy.uploads).code, "unanswered")
+            self.assertEqual(len(lossy.uploads), 3, "it retries at once")
             del tally
             self.assertEqual(check_in(Tally(folder, DEPLOYMENT, SCHEMA, honest)).code, "saved")
             self.assertEqual(set(honest.uploads), set(lossy.uploads))
@@ -138,6 +143,28 @@ class Phones(unittest.TestCase):
         self.assertEqual(jobs, {"modest": (False, [capped]), "greedy": (True, [])})
         for words in [capped, "counted once", upload.builds[0].measurement[:8], "refused to answer", "50 phones"]:
             self.assertIn(words, upload.text)
+
+    def test_a_warning_waits_for_its_action_through_a_check_in(self):
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        [warning] = warn(tally, "BR", 1, settles=False)
+        self.assertEqual(check_in(tally).code, "saved")
+        self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
+        tally.record_action(warning, Action.REPORTED)
+        tally.record_action(warning, Action.BLOCKED)
+        self.assertEqual([row.action for row in tally.test_rows("warnings")], [Action.REPORTED])
+
+    def test_only_a_request_that_had_no_connection_is_said_not_to_have_left(self):
+        request = Request(path="/v1/upload", body=b"x", content_type="text/plain", max_response_bytes=17)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            plain = lambda *_, **__: http.client.HTTPConnection(*address)
+            address = listener.getsockname()
+            threading.Thread(target=lambda: listener.accept()[0].close(), daemon=True).start()
+            with mock.patch("http.client.HTTPSConnection", plain):
+                self.assertRaises(HttpsError.NoResponse, https(DEPLOYMENT).send, request)
+        with socket.socket() as deaf, mock.patch("http.client.HTTPSConnection", plain):
+            deaf.bind(("127.0.0.1", 0))
+            address = deaf.getsockname()
+            self.assertRaises(HttpsError.NotSent, https(DEPLOYMENT).send, request)
 
     def test_a_new_installation_tells_a_running_job_nothing(self):
         tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
@@ -179,6 +206,7 @@ class Phones(unittest.TestCase):
         rows = tally.test_rows("warnings")
         self.assertEqual([row.columns for row in rows], [columns(WARNING)] + [columns(whole | it) for it in lacking])
         self.assertEqual({row.action for row in rows}, {None})
+        tally.test_settle_warnings()
         self.assertEqual(check_in(tally).code, "saved")
         counts = {job.name: job.counts for job in tally.history()[0].jobs}
         self.assertEqual(counts, {"modest": ["model_version 2, region BR: warnings 2, reported 0"], "greedy": []})

@@ -86,6 +86,7 @@ def prepared():
         warn(events)
     # This flushes, and fails if any row was refused.
     print(f"A warned phone has room for {len(events.warnings.test_rows())} of its warnings")
+    events.tally.test_settle_warnings()
     return [quiet, warned]
 
 

@@ -29,7 +29,7 @@ pub struct Handsets {
 pub struct Handset {
     /// The phone is opened from this for each check-in, as after a restart of the app.
     pub storage: MemoryStorage,
-    /// The warnings that it has recorded and not yet sealed.
+    /// The warnings of its last upload, which a later one may carry, and those that it has recorded since.
     pub unsealed: Vec<Vec<u64>>,
     /// Its upload that has no receipt yet.
     pub pending: Option<Arc<Sent>>,

@@ -290,6 +290,9 @@ impl<'a> Visit<'a> {
                 _ => None,
             })
         };
+        // The phone holds the newest, which include those of an upload that did not count.
+        let erased = self.handset.unsealed.len().saturating_sub(self.phone.sealed_events().count());
+        self.handset.unsealed.drain(..erased);
         recorder.record(Event::Sealed(Sealed {
             serial: sent.serial,
             at_ms: recorder.now_ms(),
@@ -316,7 +319,6 @@ impl<'a> Visit<'a> {
                 }
             }
         }
-        self.handset.unsealed = Vec::new();
     }
 
     /// A view counts as accepted if the phone holds its checkpoint afterwards, whatever it made of the offer.

@@ -1,6 +1,7 @@
 //! Made-up phones, drawn one at a time from the guesses in a schema. Simulations and benchmarks answer real jobs with
 //! their rows.
 
+use phone::Action;
 use question::{CHECK_INS, Value};
 use rand::{
     Rng, RngExt,
@@ -52,7 +53,7 @@ impl Crowd {
         let sources = |table: &str, wanted: &dyn Fn(&Subject) -> bool| -> Vec<_> {
             schema
                 .columns(table)
-                .filter(|it| wanted(&it.of))
+                .filter(|it| wanted(&it.of) && !(it.is_built_in() && ever(&it.name).is_some()))
                 .map(|it| Source::of(it, fleet.skew, most))
                 .collect()
         };
@@ -127,6 +128,17 @@ impl<'a> DrawnRow<'a> {
 
 impl question::Row for &DrawnRow<'_> {
     fn get(&self, column: &str) -> Option<&Value> {
-        self.0.iter().find(|(name, _)| *name == column).map(|(_, value)| *value)
+        static FLAGS: [Value; 2] = [Value::Integer(0), Value::Integer(1)];
+        let drawn = |column| self.0.iter().find(|(name, _)| *name == column).map(|(_, value)| *value);
+        // A made-up user takes one action at most.
+        drawn(column).or_else(|| {
+            let (wanted, taken) = (ever(column)?, drawn(Action::COLUMN)?);
+            Some(&FLAGS[usize::from(matches!(taken, Value::Name(name) if name == wanted.name()))])
+        })
     }
+}
+
+/// The action whose taking a built-in column of this name would show.
+fn ever(column: &str) -> Option<Action> {
+    Action::EVER.into_iter().find_map(|(name, action)| (name == column).then_some(action))
 }

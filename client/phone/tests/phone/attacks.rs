@@ -418,8 +418,8 @@ fn a9_without_receipts_the_phone_resends_the_same_bytes_all_day() {
     assert_eq!((posts.len(), BTreeSet::from_iter(&posts).len()), (14, 1));
     assert_eq!(world.read(&posts[0]), [[(0, vec![1])]]);
 
-    // A day after its slot has ended it gives up, and those counts are not sealed again.
-    world.pass(11);
+    // When its key is gone it gives up, and those counts are not sealed again.
+    world.pass(24);
     world.check_in_via(&mut phone, drop_receipts).unwrap_err();
     let cohorts: Vec<_> = world.read(phone.pending().unwrap())[0].iter().map(|cell| cell.0).collect();
     assert_eq!(cohorts, [1, 2, 3, 4]);

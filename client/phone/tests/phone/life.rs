@@ -286,7 +286,7 @@ fn a_phone_that_is_suspended_before_it_seals_keeps_its_warnings() {
 }
 
 #[test]
-fn an_upload_to_a_key_that_is_gone_is_given_up_once_the_log_has_closed_its_slot() {
+fn an_upload_to_a_key_that_is_gone_is_given_up_once_the_log_has_lost_its_slot() {
     use protocol::{Close, Closing, GroupId, Slot, Slots, Upload};
 
     let mut world = World::new([job("a")]);
@@ -318,8 +318,9 @@ fn an_upload_to_a_key_that_is_gone_is_given_up_once_the_log_has_closed_its_slot(
         outcome.is_ok()
     };
     assert!(goes_on(&[(-1, frozen), (0, Closing::Lost), (1, Closing::Unused)], false), "its group was wiped");
-    assert!(goes_on(&[(0, frozen), (1, Closing::Lost)], false), "its group was wiped later");
-    assert!(goes_on(&[(-1, frozen), (0, frozen), (1, frozen)], true), "its group was removed");
+    assert!(goes_on(&[(0, Closing::Unused)], false), "its key was lost beforehand");
+    assert!(!goes_on(&[(0, frozen), (1, Closing::Lost)], false), "its group may still have a verdict");
+    assert!(!goes_on(&[(-1, frozen), (0, frozen), (1, frozen)], true), "so may one that has left the offer");
     assert!(!goes_on(&[(-1, frozen)], true), "its slot is still open");
     assert!(!goes_on(&[(-1, Closing::Lost), (1, Closing::Unused)], false), "its slot is still open");
 

@@ -1,12 +1,15 @@
 //! The phone against a ledger, a front and an aggregator that all live in memory, and lie on demand.
 
+mod actions;
 mod attacks;
+mod carrying;
 mod change_log;
 mod chips;
 mod counting;
 mod crashes;
 mod endorsements;
 mod events;
+mod formats;
 mod hostile_lives;
 mod issuer;
 mod life;

@@ -66,21 +66,28 @@ class _Connection(Https):
         with self._lock:
             if time.monotonic() - self._last_used > _IDLE_SECONDS:
                 self._close()
+            # The first try may have reached the server, even if a second cannot connect.
+            may_have_left = False
             while True:
                 is_reused = self._open is not None
                 try:
+                    if not is_reused:
+                        self._connect()
+                    may_have_left = True
                     return self._exchange(request, headers)
                 except (OSError, http.client.HTTPException) as error:
                     self._close()
                     # A server may close a connection after any answer. Every request of Tally's is safe to repeat.
                     if not is_reused or isinstance(error, TimeoutError):
-                        raise HttpsError.NoResponse(repr(error)) from error
+                        raise (HttpsError.NoResponse if may_have_left else HttpsError.NotSent)(repr(error)) from error
+
+    def _connect(self) -> None:
+        address = random.choice(self._addresses)
+        self._open = http.client.HTTPSConnection(address, timeout=_TIMEOUT_SECONDS, context=self._tls)
+        self._open.connect()
 
     def _exchange(self, request: Request, headers: dict[str, str]) -> Response:
-        if self._open is None:
-            address = random.choice(self._addresses)
-            self._open = http.client.HTTPSConnection(address, timeout=_TIMEOUT_SECONDS, context=self._tls)
-            self._open.connect()
+        assert self._open is not None
         body = bytearray()
         with _deadline(self._open.sock, body):
             self._open.request("GET" if request.body is None else "POST", request.path, request.body, headers)

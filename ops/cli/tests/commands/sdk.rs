@@ -121,10 +121,15 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
 
     // The phone loses power after each task, so only what the SDK has synced carries over to the next.
     let disk = Disk::holding(&site.path("phone")).unwrap();
+    let call = |method: &str| {
+        let script = format!(
+            "import events, tally_sdk\n\
+            events.Events('phone', tally_sdk.read_deployment('tally-local/public')).tally.{method}()"
+        );
+        disk.run(|| run(python_interpreter().current_dir(&site.folder).args(["-c", &script]))).unwrap();
+    };
     // The jobs are running already.
-    let backdate = "import events, tally_sdk\n\
-        events.Events('phone', tally_sdk.read_deployment('tally-local/public')).tally.test_backdate_installation()";
-    disk.run(|| run(python_interpreter().current_dir(&site.folder).args(["-c", backdate]))).unwrap();
+    call("test_backdate_installation");
     let app = |task: &[&str]| {
         let said = disk.run(|| run(python(&site, "examples/sdk/app.py").arg("phone").args(task))).unwrap();
         assert_eq!(disk.unsynced().unwrap(), Vec::<PathBuf>::new(), "after {task:?}");
@@ -139,6 +144,7 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     assert!(app(&["check-in"]).starts_with("no-token"));
     app(&["warn"]);
     until(&["fetch-tokens", site.deployment().credential("zoe").unwrap().reveal()], "stocked").await;
+    call("test_settle_warnings");
     let said = until(&["check-in"], "saved").await;
     assert_eq!(said.matches("sent one encrypted").count(), 1, "{said}");
     assert!(said.contains("model_version 4, region PT: warnings 2, reported 2"), "{said}");

@@ -1,0 +1,191 @@
+//! The events that a phone holds, and how far each has got. None of it has `Debug` output.
+//!
+//! Each job reads by one [`Cursor`], and so counts each row once. A cursor is a flag on every row, and never a time, since
+//! clocks move. Sealing an upload takes the flags of the rows that it counts. Its verdict either erases them, or puts them back
+//! for the next upload. A row goes when it has no flag left.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use protocol::{Job, Slot};
+use question::{Question, WARNINGS};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Action, Config, Event, HOURS_AGO, MAX_WARNINGS, MAX_WARNINGS_BYTES, WarningId, event::Actions,
+    padding::encoded_len,
+};
+
+/// How many whole hours a user has to act on a warning before jobs that read the action count it.
+pub const HOURS_TO_ACT: u32 = 3;
+/// How many later uploads may carry a row, so that a host which refuses them all cannot draw it into every one.
+const MAX_CARRIES: usize = 2;
+/// For how many days after the first upload that held a row they may do so.
+const MAX_DAYS_CARRIED: u32 = 7;
+
+/// When a job sees a row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cursor {
+    /// In the next upload.
+    Prompt,
+    /// Once the user has had time to act on it, whether or not they have. Otherwise quick actions would be overcounted.
+    Settled,
+}
+
+/// A set of cursors. Each has the bit of its place in [`Cursor`], so new ones go last.
+type Cursors = u8;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Rows {
+    /// Oldest first.
+    rows: Vec<Row>,
+    /// The uploads whose rows are held because none is known to have counted, oldest first. The pending one is the last.
+    /// It is public, since it lists empty uploads too.
+    uploads: Vec<Slot>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Row {
+    id: WarningId,
+    pub event: Event,
+    pub actions: Actions,
+    /// The cursors that have yet to pass it.
+    waiting: Cursors,
+    /// Those that passed it in the pending upload.
+    sealed: Cursors,
+    /// The first of [`Rows::uploads`] that held it.
+    first_upload: Option<Slot>,
+}
+
+impl Cursor {
+    pub const ALL: [Self; 2] = [Self::Prompt, Self::Settled];
+
+    /// A job that reads [`HOURS_AGO`] asks about the hours just before an upload, and would find them empty if it waited.
+    pub fn of(question: &Question, job: &Job, config: &Config) -> Self {
+        let columns = question.columns(job);
+        let reads_action = Action::COLUMNS.iter().any(|it| columns.contains(it) && config.fills_in(it));
+        if reads_action && !columns.contains(HOURS_AGO) { Self::Settled } else { Self::Prompt }
+    }
+
+    fn bit(self) -> Cursors {
+        1 << self as u8
+    }
+}
+
+impl Row {
+    /// Whether an upload that is sealed in the hour `now`, by the clock that dated the row, counts it for `cursor`.
+    fn is_due(&self, cursor: Cursor, now: Slot) -> bool {
+        // A row that is dated far ahead is from a clock that has been set back, so its age is unknown.
+        let is_fresh = |hour: Slot| hour.0.abs_diff(now.0) <= HOURS_TO_ACT;
+        let awaits_action =
+            self.event.table == WARNINGS && !self.actions.is_final() && self.event.hour.is_some_and(is_fresh);
+        self.waiting & cursor.bit() != 0 && !(cursor == Cursor::Settled && awaits_action)
+    }
+}
+
+impl Rows {
+    pub fn push(&mut self, id: WarningId, event: Event) {
+        let (actions, waiting) = (Actions::of(&event), Cursor::ALL.iter().map(|it| it.bit()).sum());
+        self.rows.push(Row { id, event, actions, waiting, sealed: 0, first_upload: None });
+    }
+
+    /// Notes what the user did about a warning, if that is still held.
+    pub fn act(&mut self, warning: WarningId, action: Action) {
+        if let Some(row) = self.rows.iter_mut().rfind(|row| row.id == warning && row.event.table == WARNINGS)
+        {
+            row.actions.add(action, &mut row.event);
+        }
+    }
+
+    /// Whether some later upload has yet to count what the user did about `warning`.
+    pub fn awaits_action(&self, warning: WarningId) -> bool {
+        let is_open = |row: &Row| row.event.table == WARNINGS && row.waiting & Cursor::Settled.bit() != 0;
+        self.rows.iter().any(|row| row.id == warning && is_open(row))
+    }
+
+    /// Ends the wait for actions on every warning so far.
+    pub fn settle(&mut self) {
+        self.rows.iter_mut().for_each(|row| row.actions.make_final());
+    }
+
+    /// The events that some cursor has yet to pass.
+    pub fn waiting(&self) -> impl Iterator<Item = &Event> {
+        self.rows.iter().filter(|row| row.waiting != 0).map(|row| &row.event)
+    }
+
+    /// The events that the pending upload counts for `cursor`.
+    pub fn sealed(&self, cursor: Cursor) -> impl Iterator<Item = &Event> {
+        self.rows.iter().filter(move |row| row.sealed & cursor.bit() != 0).map(|row| &row.event)
+    }
+
+    /// The rows that [`seal`](Self::seal) will take for `cursor`.
+    pub fn due(&self, cursor: Cursor, now: Slot) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(move |row| row.is_due(cursor, now))
+    }
+
+    pub fn events_mut(&mut self) -> impl Iterator<Item = &mut Event> {
+        self.rows.iter_mut().map(|row| &mut row.event)
+    }
+
+    pub fn uploads(&self) -> &[Slot] {
+        &self.uploads
+    }
+
+    /// Moves the cursors, for an upload in `slot` that is sealed in the hour `now` by the phone's clock.
+    pub fn seal(&mut self, slot: Slot, now: Slot) {
+        for row in &mut self.rows {
+            row.sealed = Cursor::ALL.iter().filter(|it| row.is_due(**it, now)).map(|it| it.bit()).sum();
+            row.waiting &= !row.sealed;
+            row.first_upload = row.first_upload.or((row.sealed != 0).then_some(slot));
+        }
+        self.uploads.push(slot);
+    }
+
+    /// The pending upload has counted, or may have. So its rows must never be counted again.
+    pub fn erase_sealed(&mut self) {
+        self.rows.retain(|row| row.waiting != 0);
+        self.rows.iter_mut().for_each(|row| (row.sealed, row.first_upload) = (0, None));
+        self.uploads.clear();
+    }
+
+    /// The pending upload has not counted, and never will. So the cursors move back.
+    pub fn carry_sealed(&mut self) {
+        self.rows.iter_mut().for_each(|row| (row.waiting, row.sealed) = (row.waiting | row.sealed, 0));
+        self.abandon(self.uploads.len().saturating_sub(MAX_CARRIES));
+    }
+
+    /// How many of the uploads are too old for one in `slot` to carry their rows.
+    pub fn overdue(&self, slot: Slot) -> usize {
+        self.uploads
+            .iter()
+            .take_while(|it| it.day().0.saturating_add(MAX_DAYS_CARRIED) < slot.day().0)
+            .count()
+    }
+
+    /// Erases the rows that were first in one of the `oldest` uploads.
+    pub fn abandon(&mut self, oldest: usize) {
+        let abandoned = &self.uploads[..oldest];
+        self.rows.retain(|row| row.first_upload.is_none_or(|slot| !abandoned.contains(&slot)));
+        self.uploads.drain(..oldest);
+    }
+
+    /// Drops events until the rest are within their bounds. The oldest of the largest table go first, so that a flood of
+    /// one kind of event cannot push out a rare kind.
+    pub fn make_way(&mut self) {
+        let mut tables = BTreeMap::<&str, (usize, VecDeque<(usize, usize)>)>::new();
+        for (place, Row { id, event, .. }) in self.rows.iter().enumerate() {
+            let ((bytes, rows), size) = (tables.entry(&event.table).or_default(), encoded_len(&(id, event)));
+            rows.push_back((place, size));
+            *bytes += size;
+        }
+        let mut is_kept = vec![true; self.rows.len()];
+        loop {
+            let is_too_large = tables.values().map(|(bytes, _)| bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
+            let too_full = tables.values_mut().filter(|(_, rows)| is_too_large || rows.len() > MAX_WARNINGS);
+            let Some((bytes, rows)) = too_full.max_by_key(|(bytes, _)| *bytes) else { break };
+            let (place, size) = rows.pop_front().expect("a table that is too full has a row");
+            (is_kept[place], *bytes) = (false, *bytes - size);
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.rows.retain(|_| is_kept.next() == Some(true));
+    }
+}

@@ -1,0 +1,111 @@
+//! What the user does about a warning counts once, wherever a check-in falls.
+
+use phone::{Action, Change, Columns, Event, Expr, MemoryStorage, Phone, Question, Schema, WARNINGS};
+use protocol::Job;
+
+use crate::world::{HOUR, World, job, job_with, warning};
+
+fn counting(name: &str, filter: Expr) -> Job {
+    job_with(name, |job| job.question = Question::of(WARNINGS).filtered(filter).text())
+}
+
+fn with_action(action: &str) -> Job {
+    counting(action, Expr::column("action").is_one_of(&[action]))
+}
+
+/// How many warnings each job was told of.
+fn counts(world: &mut World, phone: &mut Phone<MemoryStorage>) -> Vec<u64> {
+    world.collect(phone).iter().map(|cells| cells.iter().map(|(_, counts)| counts[0]).sum()).collect()
+}
+
+#[test]
+fn an_action_within_three_hours_counts_once_wherever_the_check_in_falls() {
+    for minutes in (0..=300).step_by(20) {
+        let mut world = World::new([job("all"), with_action("none"), with_action("reported")]);
+        let (mut phone, shown) = (world.phone(), world.time + HOUR - 1);
+        let warning = phone.record(Event::from(warning(1)).at(shown)).unwrap();
+        let acts_first = minutes > 180;
+        if acts_first {
+            assert!(phone.record_action(warning, Action::Reported).unwrap());
+        }
+        world.time = shown + 60 * minutes;
+        assert_eq!(counts(&mut world, &mut phone), [1, 0, u64::from(acts_first)], "after {minutes} minutes");
+        let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+        assert_eq!(phone.record_action(warning, Action::Reported).unwrap(), !acts_first);
+        world.pass(24);
+        assert_eq!(counts(&mut world, &mut phone), [0, 0, u64::from(!acts_first)], "after {minutes} minutes");
+        assert_eq!(phone.events().count(), 0);
+    }
+}
+
+#[test]
+fn a_warning_waits_though_it_has_an_action_but_not_for_a_job_about_the_last_hours() {
+    let is_recent = Expr::column("hours_ago").between(None, Some(1));
+    let recent =
+        counting("recent", Expr::And(vec![is_recent, Expr::column("action").is_one_of(&["blocked"])]));
+    let mut world = World::new([with_action("blocked"), recent]);
+    let mut phone = world.phone();
+    let warning = phone.record(Event::from(warning(1)).at(world.time)).unwrap();
+    phone.record_action(warning, Action::Blocked).unwrap();
+    assert_eq!(counts(&mut world, &mut phone), [0, 1]);
+    world.pass(24);
+    assert_eq!(counts(&mut world, &mut phone), [1, 0]);
+}
+
+#[test]
+fn a_clock_that_is_set_back_neither_holds_a_warning_nor_counts_it_again() {
+    let mut world = World::new([job("all"), with_action("none")]);
+    let mut phone = world.phone();
+    phone.record(Event::from(warning(1)).at(world.time + 365 * 24 * HOUR)).unwrap();
+    assert_eq!(counts(&mut world, &mut phone), [1, 1]);
+    world.pass(24);
+    assert_eq!(counts(&mut world, &mut phone), [0, 0]);
+}
+
+#[test]
+fn a_refused_upload_moves_back_only_the_cursors_that_it_moved() {
+    let mut world = World::new([job("all"), with_action("none")]);
+    let mut phone = world.phone();
+    phone.record(Event::from(warning(1)).at(world.time)).unwrap();
+    assert_eq!(counts(&mut world, &mut phone), [1, 0]);
+    world.pass(24);
+    world.verdict = protocol::Verdict::Refused;
+    world.check_in(&mut phone).unwrap();
+    world.pass(24);
+    world.verdict = protocol::Verdict::Saved;
+    assert_eq!(counts(&mut world, &mut phone), [0, 1]);
+}
+
+#[test]
+fn a_report_outranks_a_block_and_each_can_be_counted_by_itself() {
+    use Action::{Blocked, Reported, Trusted};
+    let ever = |column| counting(column, Expr::column(column));
+    let jobs = [with_action("reported"), with_action("blocked"), ever("was_reported"), ever("was_blocked")];
+    for (actions, expected) in [
+        (vec![Reported, Blocked], [1, 0, 1, 1]),
+        (vec![Blocked, Reported], [1, 0, 1, 1]),
+        (vec![Blocked], [0, 1, 0, 1]),
+        (vec![Reported, Trusted], [0, 0, 1, 0]),
+        (vec![], [0; 4]),
+    ] {
+        let mut world = World::new(jobs.clone());
+        let mut phone = world.phone();
+        let warning = phone.record(warning(1)).unwrap();
+        phone.apply(actions.into_iter().map(|action| Change::Act(warning, action)).collect()).unwrap();
+        assert_eq!(counts(&mut world, &mut phone), expected);
+    }
+}
+
+#[test]
+fn a_schema_that_has_its_own_column_of_such_a_name_keeps_it() {
+    let own = |name| format!("\n[[column]]\nname = '{name}'\nof = 'warnings'\nfrom = 0\nto = 99\n");
+    let schema: Schema = [Schema::EXAMPLE, &own("n"), &own("was_blocked")].concat().parse().unwrap();
+    let built_in = schema.columns(WARNINGS).filter(|it| it.is_built_in()).map(|it| it.name.as_str());
+    assert!(built_in.eq(["action", "hours_ago", "was_reported"]));
+
+    let mut world = World::new([counting("own", Expr::column("was_blocked").between(Some(7), None))]);
+    let mut phone = Phone::open(world.config().with_schema(schema), MemoryStorage::default()).unwrap();
+    let columns = Columns::default().integer("n", 1).integer("was_blocked", 7);
+    phone.record(Event::new(WARNINGS, columns).at(world.time)).unwrap();
+    assert_eq!(counts(&mut world, &mut phone), [1]);
+}
