@@ -72,7 +72,7 @@ pub fn damage_seeds() -> Vec<Vec<u8>> {
     crate::numbered(damages.map(|damage| write_script(&[damage])))
 }
 
-fn damaged(file: &[u8], damages: &[u8]) -> Vec<u8> {
+pub fn damaged(file: &[u8], damages: &[u8]) -> Vec<u8> {
     let mut file = file.to_vec();
     for damage in script(damages).take(MAX_DAMAGES) {
         let size = file.len();

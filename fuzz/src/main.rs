@@ -12,6 +12,7 @@ mod hardware;
 mod log;
 mod operator;
 mod phones;
+mod registers;
 mod state_machine;
 mod tokens;
 mod uploads;
@@ -53,6 +54,9 @@ const TARGETS: &[Target] = &[
     ("wal", disks::damage_seeds, disks::wal),
     ("checkpoint-files", disks::damage_seeds, disks::checkpoint_files),
     ("replica-records", replica::fuzzing::record_seeds, replica::fuzzing::decode_record),
+    ("register-requests", registers::request_seeds, registers::requests),
+    ("register-answers", registers::answer_seeds, registers::answers),
+    ("register-file", registers::file_seeds, registers::file),
     ("state-machine", state_machine::seeds, state_machine::run),
 ];
 

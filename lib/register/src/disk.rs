@@ -30,7 +30,7 @@ const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 44;
 const FRAME_HEADER_BYTES: usize = 32;
 
-/// A keeper's file, open for appending. After any error it must be replaced by a new [`Draft`].
+/// A keeper's file, open for appending. After any error it must be [created](Self::create) anew.
 pub struct Disk {
     file: File,
     salt: [u8; 8],
@@ -60,15 +60,15 @@ pub enum OpenError {
     /// The file was left as it is.
     #[error("the keeper's registers are in format {0}, and this program knows only {VERSION}: upgrade it")]
     Newer(u32),
-    /// The folder cannot be read or written.
+    /// The folder cannot be read.
     #[error("cannot use the keeper's registers: {0}")]
     Io(#[from] io::Error),
 }
 
 impl Disk {
-    /// Reads the file in `folder`, which only this process may be using, and writes it anew. So all that it returns is
-    /// synced, even if an earlier process wrote that and its sync failed.
-    pub fn open(folder: &Path) -> Result<(Self, Stored, Condition), OpenError> {
+    /// Reads the file in `folder`, which only this process may be using. An earlier process may have written some of that and
+    /// failed to sync it, so nobody may be told of it until it has been [written anew](Self::create).
+    pub fn read(folder: &Path) -> Result<(Stored, Condition), OpenError> {
         platform::create_folder(folder)?;
         let (stored, condition) = match fs::read(folder.join(FILE)) {
             Ok(bytes) => Self::parse(&bytes)?,
@@ -76,11 +76,15 @@ impl Disk {
             Err(error) if error.raw_os_error() == Some(libc::EIO) => (Stored::default(), Condition::Damaged),
             Err(error) => return Err(error.into()),
         };
-        let draft = Draft::write(folder, &stored.snapshot())?;
         if condition == Condition::Damaged {
             fs::rename(folder.join(FILE), folder.join(DAMAGED))?;
         }
-        Ok((draft.install(&[])?, stored, condition))
+        Ok((stored, condition))
+    }
+
+    /// Replaces the file with one that holds `snapshot`, synced.
+    pub fn create(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
+        Draft::write(folder, snapshot)?.install(&[])
     }
 
     /// The state that a file's bytes hold.

@@ -54,7 +54,7 @@ struct Shared {
     senders: Vec<(Sender, LinkKey)>,
     memory: Mutex<Memory>,
     has_changes: Notify,
-    /// How many of the changes that were made are on the disk.
+    /// How many of the changes that were made are on the disk. What was read at the start counts as the first.
     synced: watch::Sender<u64>,
     disk_problem: watch::Sender<Option<String>>,
 }
@@ -67,6 +67,7 @@ struct Memory {
 
 impl Server {
     /// Opens the file, which blocks. The future writes it, and catches up from the peers. Nothing is answered unless it runs.
+    /// A disk that cannot be written, now or later, only makes answers wait.
     pub fn open(setup: Setup) -> Result<(Self, impl Future<Output = Infallible> + Send)> {
         let Setup { folder, seed, seats, owners, client } = setup;
         let (own, keys) = (PublicKey::of(seed.bytes()), Keys::public(owners.clone()));
@@ -75,7 +76,8 @@ impl Server {
             .position(|seat| seat.key == own)
             .context("this keeper's key is in none of the seats")?;
         let peers = Keepers::new(&client, &seats, keys.clone(), seed.bytes())?;
-        let (disk, stored, condition) = Disk::open(&folder).with_context(|| folder.display().to_string())?;
+        let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
+        let disk = Disk::create(&folder, &stored.snapshot());
         if condition == Condition::Damaged {
             tracing::warn!(
                 "the registers in {} are damaged, and will be copied from the other keepers",
@@ -91,9 +93,9 @@ impl Server {
                 .map(link)
                 .collect::<Option<_>>()
                 .context("an owner's key is not a sound Ed25519 key")?,
-            memory: Mutex::new(Memory { keeper, unwritten: Vec::new(), changes_made: 0 }),
+            memory: Mutex::new(Memory { keeper, unwritten: Vec::new(), changes_made: 1 }),
             has_changes: Notify::new(),
-            synced: watch::Sender::new(0),
+            synced: watch::Sender::new(disk.is_ok().into()),
             disk_problem: watch::Sender::new(None),
         }));
         let running = server.clone();
@@ -155,8 +157,7 @@ impl Server {
     }
 
     /// A failed sync may have lost any write before it. Memory still has them all, so the file is then written anew.
-    async fn keep_writing(&self, folder: PathBuf, disk: Disk) -> Infallible {
-        let mut disk = Ok(disk);
+    async fn keep_writing(&self, folder: PathBuf, mut disk: io::Result<Disk>) -> Infallible {
         loop {
             let error = match disk {
                 Ok(disk) => self.append_and_compact(&folder, disk).await,
@@ -170,7 +171,7 @@ impl Server {
             }
             tokio::time::sleep(RETRY_DISK_AFTER).await;
             let ((_, snapshot, changes_made), folder) = (self.take_unwritten(true), folder.clone());
-            disk = blocking(move || Draft::write(&folder, &snapshot)?.install(&[])).await;
+            disk = blocking(move || Disk::create(&folder, &snapshot)).await;
             if disk.is_ok() {
                 self.0.disk_problem.send_replace(None);
                 self.0.synced.send_replace(changes_made);

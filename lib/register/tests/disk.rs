@@ -30,6 +30,12 @@ fn history() -> Vec<Change> {
     changes
 }
 
+/// As a keeper does when it starts.
+fn open(folder: &Path) -> Result<(Disk, Stored, Condition), OpenError> {
+    let (stored, condition) = Disk::read(folder)?;
+    Ok((Disk::create(folder, &stored.snapshot())?, stored, condition))
+}
+
 fn after(changes: &[Change]) -> Stored {
     let mut stored = Stored::default();
     assert!(changes.iter().all(|change| stored.apply(change.clone())));
@@ -38,7 +44,7 @@ fn after(changes: &[Change]) -> Stored {
 
 /// The file's bytes, and where its last frame begins.
 fn written(folder: &Path) -> (Vec<u8>, usize) {
-    let (mut disk, ..) = Disk::open(folder).unwrap();
+    let (mut disk, ..) = open(folder).unwrap();
     let starts = history().into_iter().map(|change| (disk.length(), disk.append(&[change]).unwrap()).0);
     let last = starts.collect::<Vec<_>>().pop().unwrap();
     (fs::read(folder.join("registers")).unwrap(), last as usize)
@@ -51,7 +57,7 @@ fn a_power_cut_at_any_sync_loses_no_confirmed_change_and_is_never_called_damage(
     let platter = power_cut::Disk::holding(&folder).unwrap();
     platter.take_crash_points();
     let work = || {
-        let (mut disk, mut points) = (Disk::open(&folder).unwrap().0, Vec::new());
+        let (mut disk, mut points) = (open(&folder).unwrap().0, Vec::new());
         for (done, change) in history.chunks(1).enumerate() {
             match done {
                 3 => {
@@ -61,7 +67,7 @@ fn a_power_cut_at_any_sync_loses_no_confirmed_change_and_is_never_called_damage(
                         .unwrap()
                 }
                 5 => {
-                    disk = Disk::open(&folder).unwrap().0;
+                    disk = open(&folder).unwrap().0;
                     disk.append(change).unwrap();
                 }
                 _ => disk.append(change).unwrap(),
@@ -74,7 +80,7 @@ fn a_power_cut_at_any_sync_loses_no_confirmed_change_and_is_never_called_damage(
     let (points, mut torn) = (platter.run(work).unwrap(), 0);
     for (confirmed, image) in points {
         platter.restore(&image).unwrap();
-        let (_, stored, condition) = platter.run(|| Disk::open(&folder)).unwrap().unwrap();
+        let (_, stored, condition) = platter.run(|| open(&folder)).unwrap().unwrap();
         assert!(
             [confirmed, confirmed + 1].iter().any(|count| stored == after(&history[..*count])),
             "{confirmed}"
@@ -82,7 +88,7 @@ fn a_power_cut_at_any_sync_loses_no_confirmed_change_and_is_never_called_damage(
         assert_ne!(condition, Condition::Damaged);
         torn += usize::from(condition == Condition::Torn);
         platter.lose_unsynced(Survivors::Nothing).unwrap();
-        assert_eq!(Disk::open(&folder).unwrap().1, stored, "what was read once is not lost again");
+        assert_eq!(open(&folder).unwrap().1, stored, "what was read once is not lost again");
     }
     assert!(torn > 0);
 }
@@ -107,7 +113,7 @@ fn a_damaged_file_is_set_aside_and_what_came_before_the_damage_is_kept() {
     bytes[last - 1] ^= 1;
     fs::write(folder.path().join("registers"), &bytes).unwrap();
     for expected in [Condition::Damaged, Condition::Whole] {
-        let (_, stored, condition) = Disk::open(folder.path()).unwrap();
+        let (_, stored, condition) = open(folder.path()).unwrap();
         assert_eq!((stored, condition), (after(&history()[1..5]), expected));
     }
     assert_eq!(fs::read(folder.path().join("registers.damaged")).unwrap(), bytes);
@@ -117,11 +123,11 @@ fn a_damaged_file_is_set_aside_and_what_came_before_the_damage_is_kept() {
 fn a_file_that_cannot_be_read_is_damage_too() {
     let folder = tempfile::tempdir().unwrap();
     written(folder.path());
-    let open = || {
+    let unreadable = || {
         power_cut::fail_reads_of_this_thread(&folder.path().join("registers"), 100).unwrap();
-        Disk::open(folder.path()).unwrap().2
+        open(folder.path()).unwrap().2
     };
-    assert_eq!(std::thread::scope(|scope| scope.spawn(open).join().unwrap()), Condition::Damaged);
+    assert_eq!(std::thread::scope(|scope| scope.spawn(unreadable).join().unwrap()), Condition::Damaged);
 }
 
 #[test]
@@ -132,7 +138,7 @@ fn a_newer_format_is_refused_and_left_as_it_is() {
     let sum = Hash::of(&bytes[..28]);
     bytes[28..44].copy_from_slice(&sum.0[..16]);
     fs::write(folder.path().join("registers"), &bytes).unwrap();
-    assert!(matches!(Disk::open(folder.path()), Err(OpenError::Newer(2))));
+    assert!(matches!(open(folder.path()), Err(OpenError::Newer(2))));
     assert_eq!(fs::read(folder.path().join("registers")).unwrap(), bytes);
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }

@@ -11,12 +11,14 @@
 //! | `GET /entries/{from}` | The same | A page of those entries, for a log that has lost them |
 //! | `POST /watermark` | A certified signature | Keeps how far a group of aggregators has got, and answers with what it then holds |
 //! | `/v1/registers…` | The issuer's token | Keeps a copy of the issuer's register |
+//! | `POST /register` | The log's key, or a peer's | Any request of the `register` crate, which has its client. No role calls it yet |
 //!
 //! The messages and the client are in `witness-client`.
 
 mod copy;
 mod issuer_lines;
 mod log_routes;
+mod registers;
 mod server;
 mod watermarks;
 
@@ -32,5 +34,6 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens a keeper's files, which blocks, and returns its routes. It is a [`witness_client::MountKeeper`].
 pub fn routes(setup: KeeperSetup) -> Result<Router> {
-    Ok(log_routes::router(&setup)?.merge(watermarks::router(&setup)?).merge(issuer_lines::router(&setup)))
+    let routes = log_routes::router(&setup)?.merge(watermarks::router(&setup)?);
+    Ok(routes.merge(issuer_lines::router(&setup)).merge(registers::router(&setup)?))
 }

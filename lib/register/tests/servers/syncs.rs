@@ -112,3 +112,19 @@ fn compaction_shrinks_the_file_and_keeps_the_votes_that_came_meanwhile() {
     assert!(voted > 1);
     assert_eq!(lengths.iter().sum::<u64>(), voted);
 }
+
+#[test]
+fn a_keeper_starts_on_a_disk_that_cannot_sync_and_tells_nobody_what_it_read_until_that_is_mended() {
+    let cluster = Cluster::bound();
+    let (folder, platter) = (cluster.folder(0), power_cut::Disk::holding(&cluster.folder(0)).unwrap());
+    fs::create_dir(&folder).unwrap();
+    platter.set_syncs(Syncs::Fail);
+    let work = async {
+        let (server, running) = Server::open(setup(0, cluster.seats.clone(), &folder)).unwrap();
+        tokio::spawn(running);
+        assert!(timeout(Duration::from_millis(100), server.answer(Request::Join(1))).await.is_err());
+        platter.set_syncs(Syncs::Work);
+        assert!(matches!(soon(server.answer(Request::Join(1))).await.outcome, Outcome::Summary(_)));
+    };
+    platter.run(|| tokio::runtime::Runtime::new().unwrap().block_on(work)).unwrap();
+}

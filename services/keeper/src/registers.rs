@@ -1,0 +1,34 @@
+//! Mounts the [`register`] crate's keeper.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::{Extension, Router};
+use register::{Owner, Seat, Seats, Server, Setup};
+use tokio::task::JoinSet;
+use transport::Client;
+use witness_client::KeeperSetup;
+
+/// There is no route unless there are four or six keepers. The only owner is the ledger, whose key is the log's.
+pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
+    if Seats::of(setup.seats.len()).is_none() {
+        return Ok(Router::new());
+    }
+    let seat = |seat: &witness_client::Seat| Seat { key: (&seat.key).into(), address: seat.address.clone() };
+    let (server, work) = Server::open(Setup {
+        folder: setup.folder.clone(),
+        seed: setup.seed.clone(),
+        seats: setup.seats.iter().map(seat).collect(),
+        owners: [(Owner::Ledger, (&setup.log).into())].into(),
+        client: Client::plain(),
+    })?;
+    let (mut tasks, mut problem, shown) = (JoinSet::new(), server.disk_problem(), setup.problems.clone());
+    tasks.spawn(async { match work.await {} });
+    tasks.spawn(async move {
+        while problem.changed().await.is_ok() {
+            _ = shown.note("registers", problem.borrow().as_ref().map_or(Ok(()), Err));
+        }
+    });
+    // The tasks end when the routes are dropped.
+    Ok(server.routes().layer(Extension(Arc::new(tasks))))
+}
