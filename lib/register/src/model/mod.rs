@@ -60,7 +60,8 @@ fn a_writer_races_a_sealer_and_a_restart() {
 
 #[test]
 fn a_writer_races_a_successor_and_a_sealer() {
-    passes(search(Bounds { roles: &[Writer(1), Successor(1), Sealer], ..SEGMENT }));
+    // In this order, the writer's end is the greater of two that are equally long.
+    passes(search(Bounds { roles: &[Successor(1), Writer(1), Sealer], ..SEGMENT }));
 }
 
 #[test]

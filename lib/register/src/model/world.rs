@@ -173,6 +173,7 @@ impl Model {
                 next.bad |= u8::from(disk != OnDisk::Own) << seat;
                 next.returning.retain(|(node, ..)| *node != seat);
                 next.nodes[seat] = self.restart(world, seat, disk);
+                self.absolve(&mut next, seat);
             }
             Step::BackUp(seat) => next.backups[seat] = world.nodes[seat],
             Step::FalseJoin(seat) => self.false_join(&mut next, seat),
@@ -354,6 +355,11 @@ impl Model {
 
     fn receive(&mut self, world: &mut World, node: usize, call: Id, answer: Option<Id>) {
         world.nodes[node] = self.table.receive(world.nodes[node], call, answer);
+        self.absolve(world, node);
+    }
+
+    /// A keeper that says it has caught up is held to that.
+    fn absolve(&self, world: &mut World, node: usize) {
         if self.node(world, node).status() == Some(Status::Ready) && Some(node) != self.liar() {
             world.bad &= !(1 << node);
         }

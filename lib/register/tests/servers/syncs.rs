@@ -95,15 +95,16 @@ fn after_a_failed_sync_answers_wait_until_the_file_has_been_written_anew() {
 fn compaction_shrinks_the_file_and_keeps_the_votes_that_came_meanwhile() {
     let names = Vec::from_iter((0..=255).map(segment));
     let mut voted = 0;
-    let lengths = cut_after(&names, async |server, _, cluster| {
+    let lengths = cut_after(&names, async |server, platter, cluster| {
         let size = || fs::metadata(cluster.folder(0).join("registers")).unwrap().len();
         for length in 1..=4 {
             server.answer(vote(Name::Head, length, Some(vec![length as u8; 4 << 20]))).await;
         }
+        // The draft then waits for its sync while votes come in.
+        platter.set_syncs(Syncs::Slow(Duration::from_millis(200)));
         while size() > 5 << 20 {
             server.answer(vote(segment(voted as u8), voted / 256 + 1, None)).await;
             voted += 1;
-            sleep(Duration::from_millis(1)).await;
         }
         assert!(
             matches!(server.answer(Request::Read(Name::Head)).await.outcome, Outcome::Holds(it) if it.vote.is_some())
