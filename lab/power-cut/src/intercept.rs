@@ -20,6 +20,7 @@ use libc::{seccomp_data, seccomp_notif, seccomp_notif_resp, sock_filter, sock_fp
 pub enum Reply {
     Success,
     Failure,
+    NoSpace,
     Never,
     /// The kernel makes the call after all.
     AsUsual,
@@ -45,6 +46,18 @@ pub fn fail_reads_of_this_thread(file: &Path, offset: u64) -> io::Result<()> {
         } else {
             Reply::AsUsual
         }
+    })
+}
+
+/// From now on, in this thread and all that it starts, a write to a file in `folder` gives `ENOSPC` whenever `is_full` says so.
+pub fn fill_disk_of_this_thread(
+    folder: &Path,
+    is_full: impl Fn() -> bool + Send + 'static,
+) -> io::Result<()> {
+    let folder = folder.canonicalize()?;
+    calls_of_this_thread(&[libc::SYS_write, libc::SYS_pwrite64], move |descriptor, _| {
+        let is_inside = descriptor.read_link().is_ok_and(|it| it.starts_with(&folder));
+        if is_inside && is_full() { Reply::NoSpace } else { Reply::AsUsual }
     })
 }
 
@@ -144,6 +157,7 @@ fn reply(listener: &OwnedFd, request: &seccomp_notif, reply: Reply) {
     let (error, flags) = match reply {
         Reply::Success => (0, 0),
         Reply::Failure => (-libc::EIO, 0),
+        Reply::NoSpace => (-libc::ENOSPC, 0),
         Reply::AsUsual => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
         Reply::Never => return,
     };

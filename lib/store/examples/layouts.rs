@@ -33,8 +33,6 @@ const LAYOUTS: &[Layout] = &[
     ("a log over an old file", |folder, bytes| Ok(log(old_file(folder, bytes, OFlags::empty())?))),
     ("the same with O_DIRECT", |folder, bytes| Ok(log(old_file(folder, bytes, OFlags::DIRECT)?))),
     ("a growing log with O_DIRECT", |folder, _| Ok(log(old_file(folder, 0, OFlags::DIRECT)?))),
-    ("redb", b_tree),
-    ("fjall", lsm_tree),
 ];
 
 fn main() -> Result<()> {
@@ -117,22 +115,4 @@ fn old_file(folder: &Path, bytes: usize, flags: OFlags) -> Result<File> {
     (0..ROUNDS * PUTS_IN_A_ROUND).try_for_each(|_| file.write_all(&vec![1; bytes]))?;
     file.sync_all()?;
     Ok(OpenOptions::new().write(true).custom_flags(flags.bits().cast_signed()).open(folder.join("log"))?)
-}
-
-fn b_tree(folder: &Path, _: usize) -> Result<Put> {
-    let database = redb::Database::create(folder.join("database"))?;
-    Ok(Box::new(move |number, batch| {
-        let transaction = database.begin_write()?;
-        transaction.open_table(redb::TableDefinition::<u64, &[u8]>::new("batches"))?.insert(number, batch)?;
-        Ok(transaction.commit()?)
-    }))
-}
-
-fn lsm_tree(folder: &Path, _: usize) -> Result<Put> {
-    let database = fjall::Database::builder(folder).open()?;
-    let batches = database.keyspace("batches", fjall::KeyspaceCreateOptions::default)?;
-    Ok(Box::new(move |number, batch| {
-        batches.insert(number.to_be_bytes(), batch)?;
-        Ok(database.persist(fjall::PersistMode::SyncData)?)
-    }))
 }

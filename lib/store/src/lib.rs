@@ -1,1 +1,165 @@
-//! Store.
+//! Keeps immutable bytes on a disk: batches by [name](BatchName), and all else, the *blobs*, by hash.
+//!
+//! - A put returns once the bytes would survive a power cut. After an error they may still be stored: send them again.
+//! - A get gives what was put, or nothing, or an error. What it finds damaged is absent from then on, until it is put again.
+//! - A list names only what would survive a power cut.
+//!
+//! A store knows nothing of fences, writers or the ledger, and cannot tell that its disk is an old copy. [`routes`]
+//! serves one, and a [`Remote`] calls it. `docs/segments.md` gives the files and the routes.
+
+mod blobs;
+mod error;
+mod files;
+mod log;
+mod queue;
+pub mod record;
+mod remote;
+mod routes;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use platform::DataFolder;
+use protocol::Hash;
+use segment::{BatchName, Listing, MAX_BATCH_BYTES, Purpose, SegmentId};
+use tokio::{sync::Semaphore, task::spawn_blocking};
+
+use crate::{blobs::Blobs, files::Folder, log::Log, queue::Queue};
+pub use crate::{
+    error::Error,
+    remote::{Remote, RemoteError},
+    routes::routes,
+};
+
+/// The largest blob. It has room for the largest release with its attestation.
+pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + (1 << 20);
+/// How many bytes of batches may wait for the disk.
+const MAX_WAITING_BYTES: usize = 4 * MAX_BATCH_BYTES;
+/// How many threads a slow disk may hold up, besides one for each segment that is being written.
+const MAX_THREADS: usize = 16;
+
+/// One machine's store. Clones are the same store. Every call is safe to cancel and to repeat.
+#[derive(Clone)]
+pub struct Store(Arc<Inner>);
+
+struct Inner {
+    batches: Arc<Folder>,
+    segments: Mutex<BTreeMap<SegmentId, Arc<Queue>>>,
+    blobs: Blobs,
+    reserve_bytes: u64,
+    room: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+}
+
+impl Store {
+    /// Opens the store that fills `folder`. It blocks, but reads only the names of files.
+    ///
+    /// New batches are refused once they would leave less than `reserve_bytes` free. That must be enough for the
+    /// checkpoints of the slots that wait to be counted, since their batches can only be deleted afterwards.
+    pub fn open(folder: DataFolder, reserve_bytes: u64) -> anyhow::Result<Self> {
+        let folder = Arc::new(folder);
+        let open = || {
+            let batches = Arc::new(Folder::open(&folder, "batches")?);
+            let queue = |(segment, log)| (segment, Arc::new(Queue::new(log, reserve_bytes)));
+            anyhow::Ok(Self(Arc::new(Inner {
+                segments: Mutex::new(Log::find_all(&batches)?.into_iter().map(queue).collect()),
+                batches,
+                blobs: Blobs::open(Folder::open(&folder, "blobs")?)?,
+                reserve_bytes,
+                room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
+                threads: Arc::new(Semaphore::new(MAX_THREADS)),
+            })))
+        };
+        open().with_context(|| format!("cannot open the store in {}", folder.path().display()))
+    }
+
+    /// Stores a batch. The puts that are waiting for one segment share a sync.
+    pub async fn put_batch(&self, name: BatchName, bytes: Bytes, purpose: Purpose) -> Result<(), Error> {
+        Error::demand_at_most(MAX_BATCH_BYTES, &bytes)?;
+        let size = record::size_on_disk(bytes.len()) as u32;
+        let room = self.0.room.clone().try_acquire_many_owned(size).map_err(|_| Error::Busy)?;
+        let Inner { batches, segments, reserve_bytes, .. } = &*self.0;
+        let new = || Arc::new(Queue::new(Log::new(batches.clone(), name.segment), *reserve_bytes));
+        let queue = lock(segments).entry(name.segment).or_insert_with(new).clone();
+        queue.put(name, bytes, purpose, room).await
+    }
+
+    /// A batch, if it is here.
+    pub async fn get_batch(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
+        self.with_log(name.segment, move |log| log.get(name)).await
+    }
+
+    /// Which of a segment's batches are here.
+    pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
+        self.with_log(segment, Log::list).await
+    }
+
+    /// The segments that take up space here.
+    pub fn list_segments(&self) -> Vec<SegmentId> {
+        lock(&self.0.segments).iter().filter(|(_, it)| it.log().has_files()).map(|(id, _)| *id).collect()
+    }
+
+    /// Deletes all of a segment's batches. It works on a full disk.
+    pub async fn delete_segment(&self, segment: SegmentId) -> Result<(), Error> {
+        self.with_log(segment, Log::delete).await?;
+        // One that is in use stays, since a put may be about to give it a file.
+        lock(&self.0.segments).retain(|_, it| Arc::strong_count(it) > 1 || it.log().has_files());
+        Ok(())
+    }
+
+    /// Stores a blob, and returns its name.
+    pub async fn put_blob(&self, bytes: Bytes) -> Result<Hash, Error> {
+        self.put_blob_as(None, bytes).await
+    }
+
+    /// A blob, if it is here.
+    pub async fn get_blob(&self, hash: Hash) -> Result<Option<Bytes>, Error> {
+        self.on_thread(move |store| store.blobs.get(hash)).await
+    }
+
+    /// The blobs that are here, in order.
+    pub fn list_blobs(&self) -> Vec<Hash> {
+        self.0.blobs.list()
+    }
+
+    /// Deletes a blob. It works on a full disk.
+    pub async fn delete_blob(&self, hash: Hash) -> Result<(), Error> {
+        self.on_thread(move |store| store.blobs.delete(hash)).await
+    }
+
+    async fn put_blob_as(&self, name: Option<Hash>, bytes: Bytes) -> Result<Hash, Error> {
+        Error::demand_at_most(MAX_BLOB_BYTES, &bytes)?;
+        self.on_thread(move |store| store.blobs.put(name, &bytes)).await
+    }
+
+    /// A segment that was never put gives the default.
+    async fn with_log<T: Default + Send + 'static>(
+        &self,
+        segment: SegmentId,
+        work: impl FnOnce(&Log) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let Some(queue) = lock(&self.0.segments).get(&segment).cloned() else { return Ok(T::default()) };
+        self.on_thread(move |_| work(queue.log())).await
+    }
+
+    async fn on_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Inner) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let turn = self.0.threads.clone().acquire_owned().await.map_err(|_| Error::stopped())?;
+        let store = self.0.clone();
+        let work = move || {
+            let _turn = turn;
+            work(&store)
+        };
+        spawn_blocking(work).await.map_err(|_| Error::stopped())?
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,234 @@
+//! One segment's batches, in files that are only appended to.
+//!
+//! A process never writes to a file of an earlier process, nor to one in which a write has failed. It reads a
+//! segment's files when the segment is first used, so a start takes no longer for all that is stored.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
+use segment::{Ballot, BatchName, Listing, SegmentId};
+
+use crate::{
+    Error,
+    files::{Folder, from_hex, to_hex, unless_missing},
+    lock,
+    record::{self, BLOCK},
+};
+
+/// A sync costs half as much if the file's length and blocks stay as they are. So a small write that lengthens the
+/// file adds this many zeros for the next ones to overwrite. See journal/the-store.md.
+const ZEROS_AHEAD: usize = 256 << 10;
+/// For larger writes the zeros save little, and would halve the disk's bandwidth.
+const SMALL_WRITE: usize = ZEROS_AHEAD / 8;
+
+pub(crate) struct Log {
+    folder: Arc<Folder>,
+    segment: SegmentId,
+    /// Held through every change to the files, and taken before `index`.
+    tail: Mutex<Option<Tail>>,
+    /// Never held while the disk works.
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    files: BTreeSet<u32>,
+    /// Whether `places` covers the files of earlier processes.
+    is_loaded: bool,
+    /// Only of durable records.
+    places: BTreeMap<(Ballot, u64), Place>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Place {
+    file: u32,
+    offset: u64,
+}
+
+/// The file that takes new records.
+struct Tail {
+    file: File,
+    next: Place,
+    length: u64,
+}
+
+impl Log {
+    pub fn new(folder: Arc<Folder>, segment: SegmentId) -> Self {
+        Self { folder, segment, tail: Mutex::default(), index: Mutex::default() }
+    }
+
+    pub fn find_all(folder: &Arc<Folder>) -> anyhow::Result<BTreeMap<SegmentId, Self>> {
+        let parse = |stem: &String| {
+            let (segment, number) = stem.split_once('-')?;
+            Some((from_hex(segment)?, number.parse().ok()?))
+        };
+        let mut logs = BTreeMap::new();
+        for (segment, number) in folder.stems()?.iter().filter_map(parse) {
+            let log = logs.entry(segment).or_insert_with(|| Self::new(folder.clone(), segment));
+            lock(&log.index).files.insert(number);
+        }
+        Ok(logs)
+    }
+
+    pub fn has_files(&self) -> bool {
+        !lock(&self.index).files.is_empty()
+    }
+
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        self.folder.free_bytes()
+    }
+
+    /// Makes `batches` durable with one write and one sync. Their names must differ.
+    pub fn append(&self, batches: &[(BatchName, Bytes)]) -> Result<(), Error> {
+        let mut held = self.loaded_tail()?;
+        let mut tail = held.take().map_or_else(|| self.new_tail(), Ok)?;
+        let first = tail.next;
+        let places = tail.append(batches).inspect_err(|_| {
+            if first.offset == 0 {
+                self.discard(first.file);
+            }
+        })?;
+        *held = Some(tail);
+        lock(&self.index).places.extend(batches.iter().map(|(name, _)| key(name)).zip(places));
+        Ok(())
+    }
+
+    pub fn get(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
+        let Some(place) = self.loaded_index()?.places.get(&key(&name)).copied() else { return Ok(None) };
+        let path = self.folder.path_of(self.stem(place.file));
+        let file = unless_missing(File::open(&path))?;
+        match file.map(|file| read_record(&file, place.offset)).transpose()?.flatten() {
+            Some((found, bytes)) if found == name => Ok(Some(bytes)),
+            _ => {
+                // It may only have been deleted meanwhile.
+                let _tail = lock(&self.tail);
+                let places = &mut lock(&self.index).places;
+                if places.get(&key(&name)) == Some(&place) {
+                    tracing::warn!("{} is damaged at byte {}", path.display(), place.offset);
+                    places.remove(&key(&name));
+                }
+                Err(Error::Damaged)
+            }
+        }
+    }
+
+    pub fn list(&self) -> Result<Listing, Error> {
+        Ok(self.loaded_index()?.places.keys().copied().collect())
+    }
+
+    pub fn delete(&self) -> Result<(), Error> {
+        let mut tail = lock(&self.tail);
+        *tail = None;
+        let files = lock(&self.index).files.clone();
+        for number in files {
+            self.folder.remove(self.stem(number))?;
+            let mut index = lock(&self.index);
+            index.files.remove(&number);
+            index.places.retain(|_, place| place.file != number);
+        }
+        Ok(self.folder.sync()?)
+    }
+
+    /// Reads the files of earlier processes, if that is still to do.
+    pub fn load(&self) -> Result<(), Error> {
+        self.loaded_index().map(drop)
+    }
+
+    fn loaded_index(&self) -> Result<MutexGuard<'_, Index>, Error> {
+        if !lock(&self.index).is_loaded {
+            drop(self.loaded_tail()?);
+        }
+        Ok(lock(&self.index))
+    }
+
+    fn loaded_tail(&self) -> Result<MutexGuard<'_, Option<Tail>>, Error> {
+        let tail = lock(&self.tail);
+        if !lock(&self.index).is_loaded {
+            let (files, mut places) = (lock(&self.index).files.clone(), BTreeMap::new());
+            // Oldest first, since a later record of one name was written to mend the earlier.
+            files.iter().try_for_each(|number| self.scan(*number, &mut places))?;
+            *lock(&self.index) = Index { files, is_loaded: true, places };
+        }
+        Ok(tail)
+    }
+
+    fn scan(&self, number: u32, places: &mut BTreeMap<(Ballot, u64), Place>) -> io::Result<()> {
+        let path = self.folder.path_of(self.stem(number));
+        let Some(file) = unless_missing(File::open(&path))? else { return Ok(()) };
+        // The cache may hold writes that were never synced, or whose sync failed. Only what the disk has may be listed.
+        file.sync_data()?;
+        fadvise(&file, 0, None, Advice::DontNeed)?;
+        let (length, mut offset) = (file.metadata()?.len(), 0);
+        while offset < length {
+            let found = read_record(&file, offset).unwrap_or_else(|error| {
+                tracing::warn!("cannot read {} at byte {offset}: {error}", path.display());
+                None
+            });
+            let Some((name, bytes)) = found.filter(|(name, _)| name.segment == self.segment) else {
+                offset += BLOCK as u64;
+                continue;
+            };
+            places.insert(key(&name), Place { file: number, offset });
+            offset += record::size_on_disk(bytes.len()) as u64;
+        }
+        Ok(())
+    }
+
+    fn new_tail(&self) -> io::Result<Tail> {
+        let number = lock(&self.index).files.last().map_or(0, |last| last + 1);
+        let file = File::create_new(self.folder.path_of(self.stem(number)))?;
+        lock(&self.index).files.insert(number);
+        self.folder.sync().inspect_err(|_| self.discard(number))?;
+        Ok(Tail { file, next: Place { file: number, offset: 0 }, length: 0 })
+    }
+
+    /// Removes a file in which nothing was acknowledged, or a failing disk would gain one at every put.
+    fn discard(&self, number: u32) {
+        if self.folder.remove(self.stem(number)).is_ok() {
+            lock(&self.index).files.remove(&number);
+        }
+    }
+
+    fn stem(&self, number: u32) -> String {
+        format!("{}-{number}", to_hex(&self.segment))
+    }
+}
+
+impl Tail {
+    fn append(&mut self, batches: &[(BatchName, Bytes)]) -> io::Result<Vec<Place>> {
+        let size: usize = batches.iter().map(|(_, bytes)| record::size_on_disk(bytes.len())).sum();
+        let (mut buffer, mut places) = (Vec::with_capacity(size), Vec::new());
+        for (name, bytes) in batches {
+            let offset = self.next.offset + buffer.len() as u64;
+            record::write(&mut buffer, offset, *name, bytes);
+            places.push(Place { offset, ..self.next });
+        }
+        let end = self.next.offset + size as u64;
+        if end > self.length && size <= SMALL_WRITE {
+            buffer.resize(size + ZEROS_AHEAD, 0);
+        }
+        self.file.write_all_at(&buffer, self.next.offset)?;
+        self.file.sync_data()?;
+        self.length = self.length.max(self.next.offset + buffer.len() as u64);
+        self.next.offset = end;
+        Ok(places)
+    }
+}
+
+fn read_record(file: &File, offset: u64) -> io::Result<Option<(BatchName, Bytes)>> {
+    record::read(offset, |buffer, at| match file.read_exact_at(buffer, at) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+        outcome => outcome.map(|()| true),
+    })
+}
+
+fn key(name: &BatchName) -> (Ballot, u64) {
+    (name.ballot, name.index)
+}

@@ -1,0 +1,121 @@
+//! Calling another machine's store.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::{Hash, decode};
+use segment::{BatchName, Listing, NodeId, Purpose, SegmentId};
+use serde::{Serialize, de::DeserializeOwned};
+use transport::{CallError, Client, Method, Problem};
+
+use crate::{
+    MAX_BLOB_BYTES,
+    files::to_hex,
+    routes::{ABSENT, root},
+};
+
+/// One node's [`Store`](crate::Store), with the same calls. Only that very store can make a get say `None`.
+#[derive(Clone)]
+pub struct Remote {
+    client: Client,
+    address: String,
+    root: String,
+    timeout: Duration,
+}
+
+/// A call did not succeed. A put or a delete may have had its effect all the same.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RemoteError {
+    /// There was no answer.
+    #[error(transparent)]
+    Unanswered(#[from] CallError),
+    /// The store, or whatever is at its address, said no.
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// It answered with something else than was asked for.
+    #[error("the store's answer is not what was asked for")]
+    Garbled,
+}
+
+impl Remote {
+    /// `client` carries the caller's token, and `timeout` bounds each call.
+    pub fn new(client: Client, node: NodeId, address: impl Into<String>, timeout: Duration) -> Self {
+        let client = client.with_response_limit(MAX_BLOB_BYTES);
+        Self { client, address: address.into(), root: root(node), timeout }
+    }
+
+    /// Returns once the batch is durable there.
+    pub async fn put_batch(
+        &self,
+        name: BatchName,
+        bytes: Bytes,
+        purpose: Purpose,
+    ) -> Result<(), RemoteError> {
+        let kind = if purpose == Purpose::Write { "batches" } else { "copies" };
+        self.call(Method::PUT, &named(kind, &name), bytes).await.map(drop)
+    }
+
+    /// A batch, which the caller must still check against its segment's chain.
+    pub async fn get_batch(&self, name: BatchName) -> Result<Option<Bytes>, RemoteError> {
+        self.get(&named("batches", &name)).await
+    }
+
+    /// Which of a segment's batches it has.
+    pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, RemoteError> {
+        self.list(&named("segments", &segment)).await
+    }
+
+    /// The segments that take up space there.
+    pub async fn list_segments(&self) -> Result<Vec<SegmentId>, RemoteError> {
+        self.list("segments").await
+    }
+
+    /// Deletes all of a segment's batches.
+    pub async fn delete_segment(&self, segment: SegmentId) -> Result<(), RemoteError> {
+        self.call(Method::DELETE, &named("segments", &segment), Bytes::new()).await.map(drop)
+    }
+
+    /// Returns the blob's name once it is durable there.
+    pub async fn put_blob(&self, bytes: Bytes) -> Result<Hash, RemoteError> {
+        let hash = Hash::of(&bytes);
+        self.call(Method::PUT, &named("blobs", &hash), bytes).await.map(|_| hash)
+    }
+
+    /// A blob, checked against its hash.
+    pub async fn get_blob(&self, hash: Hash) -> Result<Option<Bytes>, RemoteError> {
+        match self.get(&named("blobs", &hash)).await? {
+            Some(bytes) if Hash::of(&bytes) != hash => Err(RemoteError::Garbled),
+            found => Ok(found),
+        }
+    }
+
+    /// The blobs that it has.
+    pub async fn list_blobs(&self) -> Result<Vec<Hash>, RemoteError> {
+        self.list("blobs").await
+    }
+
+    /// Deletes a blob.
+    pub async fn delete_blob(&self, hash: Hash) -> Result<(), RemoteError> {
+        self.call(Method::DELETE, &named("blobs", &hash), Bytes::new()).await.map(drop)
+    }
+
+    async fn get(&self, path: &str) -> Result<Option<Bytes>, RemoteError> {
+        match self.call(Method::GET, path, Bytes::new()).await {
+            Err(RemoteError::Refused(problem)) if problem.code == ABSENT => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    async fn list<T: Serialize + DeserializeOwned>(&self, path: &str) -> Result<T, RemoteError> {
+        decode(&self.call(Method::GET, path, Bytes::new()).await?).map_err(|_| RemoteError::Garbled)
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, RemoteError> {
+        let path = format!("{}/{path}", self.root);
+        Ok(self.client.call(method, &self.address, &path, body, self.timeout).await?.ok()?.body)
+    }
+}
+
+fn named(kind: &str, name: &impl Serialize) -> String {
+    format!("{kind}/{}", to_hex(name))
+}
