@@ -26,6 +26,14 @@ impl Listing {
         self.0.iter().map(|run| (run.ballot, run.first..=run.last))
     }
 
+    pub(crate) fn remove(&mut self, ballot: Ballot, index: u64) {
+        let Some(place) = self.find(ballot, index) else { return };
+        let run = self.0[place];
+        let before = (run.first < index).then(|| Run { last: index - 1, ..run });
+        let after = (index < run.last).then(|| Run { first: index + 1, ..run });
+        self.0.splice(place..=place, before.into_iter().chain(after));
+    }
+
     fn find(&self, ballot: Ballot, index: u64) -> Option<usize> {
         let place = self.0.partition_point(|run| (run.ballot, run.last) < (ballot, index));
         self.0.get(place).filter(|run| run.ballot == ballot && run.first <= index).map(|_| place)
@@ -78,6 +86,15 @@ mod tests {
         assert_eq!(Vec::from_iter(listing.runs()), runs);
         assert_eq!(Vec::from_iter((0..7).filter(|index| listing.contains(A, *index))), [0, 1, 3, 4]);
         assert_eq!(decode(&encode(&listing)), Ok(listing));
+    }
+
+    #[test]
+    fn a_removal_splits_its_run() {
+        for removed in 0..5 {
+            let mut listing = Listing::from_iter((1..4).map(|index| (A, index)));
+            listing.remove(A, removed);
+            assert_eq!(listing, (1..4).filter(|index| *index != removed).map(|index| (A, index)).collect());
+        }
     }
 
     #[test]

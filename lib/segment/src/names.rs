@@ -4,7 +4,8 @@ use protocol::Slot;
 use register::{Ballot, Name, Vote};
 use serde::{Deserialize, Serialize};
 
-/// Names a machine's writer and its store. It outlasts restarts and empty disks.
+/// Names a machine's writer and its store. It outlasts restarts and empty disks, but is never used again once its
+/// machine has been declared lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 

@@ -65,6 +65,11 @@ impl Open {
         Batch::first(self.segment, Ballot::first(self.writer)).tip()
     }
 
+    /// It panics unless the record is well formed.
+    pub(crate) fn seats(&self) -> Seats {
+        Seats::of(self.keepers.len()).expect("no other Open has an effect")
+    }
+
     /// Whether it names a quorum of keepers, and enough stores, each of them once.
     pub fn is_well_formed(&self) -> bool {
         let keepers = self.keepers.iter().flatten().count();

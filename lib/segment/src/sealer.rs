@@ -1,0 +1,253 @@
+//! Ending a segment at or beyond every batch that was ever acknowledged.
+//!
+//! It fences the keepers, and takes their highest vote. A named process that answers remembers its votes whatever has
+//! become of its disk. So the stores matter only if a whole quorum of the named processes has ended or did not answer.
+//! Then it lists **every** named store, since any one may be the only good one, and follows their chain beyond the vote.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use register::{Answer, Ballot, Caller, Found, Keys, Machine as _, Outcome, Stamp, TakeOver, Vote};
+
+use crate::{
+    Batch, BatchError, BatchName, Call, Listing, Machine, NodeId, Open, Purpose, Record, Reply, Request,
+    Segment,
+    call::{Attempt, Part, end_attempt, next_due},
+    copies::Copies,
+};
+
+/// Any number may run at once, and the first seal in the log wins. Drop it once the witnessed ledger has one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Sealer {
+    open: Open,
+    keys: Keys,
+    committed: Option<Vote>,
+    stage: Stage,
+    /// The best so far. Enough stores have synced all of its chain.
+    tip: Option<Vote>,
+    /// The seats whose named processes have not answered the fence.
+    unheard: Vec<(usize, Attempt)>,
+    /// The named stores that are not excused, and what each has listed since the fence.
+    stores: BTreeMap<NodeId, Option<Listing>>,
+    /// From this ballot up, the stores have no unbroken chain.
+    ceiling: Ballot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    Fencing(Box<TakeOver>),
+    Listing(Vec<(NodeId, Attempt)>),
+    Fetching(BatchName, Vec<(NodeId, Attempt)>),
+    Copying(Copies),
+    Logging(Attempt),
+}
+
+impl Sealer {
+    /// A writer passes what it has `committed` itself. That cannot say where to seal, since a successor may have gone
+    /// further, but a seal short of it is a loss. `stamps` are any that keepers have shown, by seat.
+    pub fn new(segment: &Segment, committed: Option<Vote>, keys: Keys, stamps: &[Option<Stamp>]) -> Self {
+        let open = segment.open().clone();
+        let fence = Caller::new(open.seats(), keys.clone(), open.segment.register()).knowing(stamps).fence();
+        let stores = open.stores.iter().map(|store| (*store, None)).collect();
+        Self {
+            open,
+            keys,
+            unheard: Vec::new(),
+            committed,
+            stage: Stage::Fencing(fence.into()),
+            tip: None,
+            stores,
+            ceiling: Ballot::FENCE,
+        }
+    }
+
+    /// Stops waiting for a store, which may have had the only good copy. **Only a person may decide that.**
+    pub fn excuse(&mut self, store: NodeId) {
+        if self.stores.remove(&store).is_some()
+            && !matches!(self.stage, Stage::Fencing(_) | Stage::Logging(_))
+        {
+            self.plan();
+        }
+    }
+
+    /// The stores that it cannot go on without.
+    pub fn awaited_stores(&self) -> impl Iterator<Item = NodeId> {
+        let is_listing = matches!(self.stage, Stage::Listing(_));
+        self.stores
+            .iter()
+            .filter(move |(_, listing)| is_listing && listing.is_none())
+            .map(|(store, _)| *store)
+    }
+
+    fn on_fenced(&mut self, found: &Found) {
+        let is_unheard = |seat: &usize| self.open.keepers[*seat].is_some_and(|it| Some(it) != found.answered[*seat]);
+        self.unheard = (0..self.open.keepers.len()).filter(is_unheard).map(|seat| (seat, Attempt::Due)).collect();
+        self.tip = found.vote;
+        if !self.finish_if_keepers_suffice() {
+            self.plan();
+        }
+    }
+
+    /// A named process that was only slow can still spare us the wait for a store that is gone.
+    fn on_late_promise(&mut self, seat: usize, answer: Option<Answer>) {
+        match answer {
+            Some(Answer { stamp, .. }) if Some(stamp.process) != self.open.keepers[seat] => {
+                end_attempt(&mut self.unheard, seat, true);
+            }
+            Some(Answer { outcome: Outcome::Holds(state), .. })
+                if self.keys.check_state(self.open.segment.register(), &state) =>
+            {
+                self.unheard.retain(|it| it.0 != seat);
+                self.tip = self.tip.max(state.voted());
+                self.finish_if_keepers_suffice();
+            }
+            _ => end_attempt(&mut self.unheard, seat, false),
+        }
+    }
+
+    fn finish_if_keepers_suffice(&mut self) -> bool {
+        let suffice = self.unheard.len() < self.open.seats().quorum();
+        if suffice {
+            self.tip = self.tip.or(Some(self.open.first_tip()));
+            self.finish();
+        }
+        suffice
+    }
+
+    fn plan(&mut self) {
+        let due = |store: NodeId| (store, Attempt::Due);
+        let unlisted = Vec::from_iter(self.stores.iter().filter(|it| it.1.is_none()).map(|it| due(*it.0)));
+        if !unlisted.is_empty() {
+            self.stage = Stage::Listing(unlisted);
+        } else if let Some((ballot, index)) = self.next_to_fetch() {
+            let name = BatchName { segment: self.open.segment, ballot, index };
+            self.stage = Stage::Fetching(name, self.holders(ballot, index).map(due).collect());
+        } else {
+            self.finish();
+        }
+    }
+
+    /// Only the highest ballot's batches matter, since the end that its writer took over was stored before it was voted for.
+    /// Of those, the first shows where they begin, some may need copying, and the last gives the end.
+    fn next_to_fetch(&self) -> Option<(Ballot, u64)> {
+        let runs = self.stores.values().flatten().flat_map(Listing::runs).filter(|it| it.0 < self.ceiling);
+        let (ballot, lowest) =
+            runs.map(|(ballot, run)| (ballot, *run.start())).max_by_key(|it| (it.0, !it.1))?;
+        let Some(tip) = self.tip.filter(|tip| tip.ballot >= ballot) else { return Some((ballot, lowest)) };
+        let copies = |index: &u64| self.holders(tip.ballot, *index).count();
+        let unbroken = (tip.end.length..).take_while(|index| copies(index) > 0);
+        let index = unbroken
+            .clone()
+            .find(|index| copies(index) < self.copies_needed())
+            .or_else(|| unbroken.last())?;
+        Some((tip.ballot, index))
+    }
+
+    fn on_got(&mut self, store: NodeId, name: BatchName, bytes: Option<Bytes>) {
+        let batch = match bytes.map(Batch::decode) {
+            Some(Ok(batch)) if batch.name() == name => batch,
+            // A newer release's sealer has to do this.
+            Some(Err(BatchError::Newer(_))) => return,
+            _ => {
+                self.stores
+                    .get_mut(&store)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|it| it.remove(name.ballot, name.index));
+                return self.plan();
+            }
+        };
+        let is_under = |tip: Option<Vote>| tip.is_some_and(|tip| tip.ballot == name.ballot);
+        if is_under(batch.previous()) && !is_under(self.tip) {
+            self.ceiling = name.ballot;
+            return self.plan();
+        }
+        let mut copies = Copies::new(&batch, Purpose::Copy, self.stores.keys().copied());
+        self.holders(name.ballot, name.index).for_each(|store| copies.on_put(store, name, true));
+        self.stage = Stage::Copying(copies);
+        self.pass_copied_batch();
+    }
+
+    fn pass_copied_batch(&mut self) {
+        if let Stage::Copying(copies) = &self.stage
+            && copies.holders().count() >= self.copies_needed()
+        {
+            self.tip = Some(copies.tip);
+            self.plan();
+        }
+    }
+
+    fn finish(&mut self) {
+        self.tip = self.tip.filter(|tip| Some(*tip) >= self.committed);
+        self.stores.clear();
+        self.unheard.clear();
+        self.stage = Stage::Logging(Attempt::Due);
+    }
+
+    fn holders(&self, ballot: Ballot, index: u64) -> impl Iterator<Item = NodeId> {
+        let holds =
+            move |listing: &Option<Listing>| listing.as_ref().is_some_and(|it| it.contains(ballot, index));
+        self.stores.iter().filter(move |it| holds(it.1)).map(|it| *it.0)
+    }
+
+    fn copies_needed(&self) -> usize {
+        self.stores.len().min(self.open.copies.into())
+    }
+}
+
+impl Machine for Sealer {
+    fn next_call(&mut self) -> Option<Call> {
+        let (segment, from) = (self.open.segment, Part::Sealer(self.open.segment));
+        let (request, is_retry) = match &mut self.stage {
+            Stage::Fencing(fence) => return from.next_to_keeper(&mut **fence),
+            Stage::Copying(copies) => return copies.next_call(from, |_| true),
+            Stage::Listing(attempts) => match next_due(attempts) {
+                Some((store, is_retry)) => (Request::List(store, segment), is_retry),
+                None => {
+                    let ((seat, is_retry), name) = (next_due(&mut self.unheard)?, segment.register());
+                    let fence = register::Request::Promise(name, self.keys.sign_ballot(name, Ballot::FENCE));
+                    (Request::Ask(seat, fence.into()), is_retry)
+                }
+            },
+            Stage::Fetching(name, attempts) => {
+                next_due(attempts).map(|it| (Request::Get(it.0, *name), it.1))?
+            }
+            Stage::Logging(attempt) => (Request::Log(Record::Seal(segment, self.tip)), attempt.send()?),
+        };
+        Some(from.call(request, is_retry))
+    }
+
+    fn on_reply(&mut self, call: Call, reply: Option<Reply>) {
+        match (call.request, &mut self.stage, reply) {
+            (Request::Keeper(call), Stage::Fencing(fence), reply) => {
+                fence.on_answer(*call, reply.and_then(Reply::of_keeper));
+                if let Some(found) = fence.won().cloned() {
+                    self.on_fenced(&found);
+                }
+            }
+            (Request::Ask(seat, _), Stage::Listing(_), reply) => {
+                self.on_late_promise(seat, reply.and_then(Reply::of_keeper));
+            }
+            (Request::List(store, _), Stage::Listing(_), Some(Reply::Listed(listing))) => {
+                self.stores.entry(store).and_modify(|listed| *listed = Some(listing));
+                if self.stores.values().all(Option::is_some) {
+                    self.plan();
+                }
+            }
+            (Request::List(store, _), Stage::Listing(attempts), _) => end_attempt(attempts, store, false),
+            (Request::Get(store, name), Stage::Fetching(wanted, attempts), reply) if name == *wanted => {
+                end_attempt(attempts, store, false);
+                if let Some(Reply::Got(bytes)) = reply {
+                    self.on_got(store, name, bytes);
+                }
+            }
+            (Request::Put(store, name, ..), Stage::Copying(copies), reply) => {
+                copies.on_put(store, name, reply.is_some());
+                self.pass_copied_batch();
+            }
+            // Only a witnessed checkpoint shows that the ledger will keep it.
+            (Request::Log(_), Stage::Logging(attempt), _) => attempt.end(false),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Which segments this node seals, and when.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use register::{Keys, Stamp, Vote};
+
+use crate::{Call, Machine, NodeId, Reply, Sealer, Segment, SegmentId, Segments};
+
+#[derive(Default)]
+pub(super) struct Sealing {
+    /// This node's own, which it no longer writes, and what this process committed in each.
+    owed: BTreeMap<SegmentId, Option<Vote>>,
+    seen_since: BTreeMap<SegmentId, Duration>,
+    below_floor_since: BTreeMap<SegmentId, Duration>,
+    sealers: BTreeMap<SegmentId, Sealer>,
+    excused: BTreeSet<NodeId>,
+}
+
+impl Sealing {
+    pub fn owe(&mut self, segment: SegmentId, committed: Option<Vote>) {
+        self.owed.insert(segment, committed);
+    }
+
+    /// Forgets the segments that are sealed, and gives those for which a sealer should begin.
+    pub fn due<'a>(
+        &mut self,
+        now: Duration,
+        ledger: &'a Segments,
+        node: NodeId,
+        silence: Duration,
+        is_silent: impl Fn(NodeId) -> bool,
+    ) -> Vec<&'a Segment> {
+        let unsealed = BTreeSet::from_iter(ledger.unsealed().map(Segment::id));
+        self.owed.retain(|id, _| unsealed.contains(id));
+        self.seen_since.retain(|id, _| unsealed.contains(id));
+        self.below_floor_since.retain(|id, _| unsealed.contains(id));
+        self.sealers.retain(|id, _| unsealed.contains(id));
+        let is_due = |segment: &&Segment| {
+            let (id, open) = (segment.id(), segment.open());
+            let is_named = open.stores.contains(&node);
+            // This alone makes sure that every slot finishes: whoever wrote the segment, and whatever it still answers to.
+            let is_overdue = id.first_slot < ledger.floor()
+                && now - *self.below_floor_since.entry(id).or_insert(now)
+                    >= silence * if is_named { 1 } else { 2 };
+            // The sooner a dead node's segment is sealed, the likelier that the keepers' processes can still vouch for it.
+            // A live node that is cut off from us, or has a bad disk, has by now opened one that does not name us both.
+            let is_abandoned = now - *self.seen_since.entry(id).or_insert(now) >= silence
+                && is_named
+                && open.stores.contains(&open.node)
+                && is_silent(open.node);
+            (self.owed.contains_key(&id) || is_overdue || is_abandoned) && !self.sealers.contains_key(&id)
+        };
+        ledger.unsealed().filter(is_due).collect()
+    }
+
+    pub fn begin(&mut self, segment: &Segment, keys: Keys, stamps: &[Option<Stamp>]) {
+        let mut sealer = Sealer::new(segment, self.owed.get(&segment.id()).copied().flatten(), keys, stamps);
+        self.excused.iter().for_each(|store| sealer.excuse(*store));
+        self.sealers.insert(segment.id(), sealer);
+    }
+
+    pub fn excuse(&mut self, store: NodeId) {
+        self.excused.insert(store);
+        self.sealers.values_mut().for_each(|sealer| sealer.excuse(store));
+    }
+
+    pub fn awaited_stores(&self) -> impl Iterator<Item = (SegmentId, NodeId)> {
+        self.sealers.iter().flat_map(|(id, sealer)| sealer.awaited_stores().map(|store| (*id, store)))
+    }
+
+    pub fn next_call(&mut self) -> Option<Call> {
+        self.sealers.values_mut().find_map(Sealer::next_call)
+    }
+
+    pub fn on_reply(&mut self, segment: SegmentId, call: Call, reply: Option<Reply>) {
+        if let Some(sealer) = self.sealers.get_mut(&segment) {
+            sealer.on_reply(call, reply);
+        }
+    }
+}

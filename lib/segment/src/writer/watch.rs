@@ -1,0 +1,110 @@
+//! Which stores and keepers answer, so that a segment comes to name those and no others.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use register::{Ballot, Seats, Stamp};
+
+use crate::{
+    BatchName, Call, NodeId, Open, Placement, Purpose, Reply, Request, SegmentId, Timing, call::Part,
+};
+
+pub(super) struct Watch {
+    /// The one that is being written.
+    segment: Option<SegmentId>,
+    next_probes: Duration,
+    due: Vec<Request>,
+    unanswered: Vec<Request>,
+    /// By seat, if the last probe since that segment opened was answered.
+    stamps: Vec<Option<Stamp>>,
+    /// The stores that took their last probe since then.
+    answering: BTreeSet<NodeId>,
+    ignoring_probes_since: BTreeMap<NodeId, Duration>,
+    /// A full disk confirms a probe that it already has, and still takes no batches.
+    failing_since: BTreeMap<NodeId, Duration>,
+}
+
+impl Watch {
+    pub fn new(seats: Seats) -> Self {
+        Self {
+            segment: None,
+            next_probes: Duration::ZERO,
+            due: Vec::new(),
+            unanswered: Vec::new(),
+            stamps: vec![None; seats.count()],
+            answering: BTreeSet::new(),
+            ignoring_probes_since: BTreeMap::new(),
+            failing_since: BTreeMap::new(),
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration, placement: &Placement, open: Option<&Open>, timing: &Timing) {
+        if self.segment != open.map(|open| open.segment) {
+            self.segment = open.map(|open| open.segment);
+            self.stamps.fill(None);
+            self.answering.clear();
+            self.failing_since.clear();
+            self.ignoring_probes_since.retain(|store, _| open.is_some_and(|it| !it.stores.contains(store)));
+        }
+        let Some(segment) = self.segment.filter(|_| now >= self.next_probes) else { return };
+        self.next_probes = now + timing.patience;
+        // Nobody writes under this ballot, so sealers pass over it. To probe with the first batch would refill a store
+        // that has forgotten the segment, and hide that.
+        let name = BatchName { segment, ballot: Ballot::FENCE, index: 0 };
+        let puts =
+            placement.stores.iter().map(|store| Request::Put(*store, name, Bytes::new(), Purpose::Write));
+        let probes = puts.chain((0..self.stamps.len()).map(Request::hello));
+        self.due = probes.filter(|probe| !self.unanswered.contains(probe)).collect();
+    }
+
+    pub fn next_call(&mut self) -> Option<Call> {
+        let probe = self.due.pop()?;
+        self.unanswered.push(probe.clone());
+        Some(Part::Watch.call(probe, false))
+    }
+
+    /// Learns from a probe, or from an appender's call.
+    pub fn note(&mut self, now: Duration, call: &Call, reply: &Option<Reply>) {
+        let is_probe = call.from == Part::Watch;
+        self.unanswered.retain(|probe| !is_probe || *probe != call.request);
+        match call.request {
+            Request::Ask(seat, _) => self.stamps[seat] = reply.clone().and_then(Reply::greeting),
+            Request::Put(store, name, ..) if Some(name.segment) == self.segment => {
+                let since = if is_probe { &mut self.ignoring_probes_since } else { &mut self.failing_since };
+                if reply.is_some() {
+                    since.remove(&store);
+                    self.answering.insert(store);
+                } else {
+                    since.entry(store).or_insert(now);
+                    self.answering.remove(&store);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn stamps(&self) -> &[Option<Stamp>] {
+        &self.stamps
+    }
+
+    pub fn has_ignored_probes(&self, store: NodeId, now: Duration, period: Duration) -> bool {
+        self.ignoring_probes_since.get(&store).is_some_and(|since| now >= *since + period)
+    }
+
+    /// Whether a process or store answers that `open` does not name, or a named store has not for `period`.
+    pub fn would_name_others(&self, open: &Open, now: Duration, period: Duration) -> bool {
+        let is_failing = |store| self.failing_since.get(&store).is_some_and(|since| now >= *since + period);
+        self.stamps
+            .iter()
+            .zip(&open.keepers)
+            .any(|(stamp, named)| stamp.is_some_and(|it| Some(it.process) != *named))
+            || self.answering.iter().any(|store| !open.stores.contains(store))
+            || open
+                .stores
+                .iter()
+                .any(|store| is_failing(*store) || self.has_ignored_probes(*store, now, period))
+    }
+}
