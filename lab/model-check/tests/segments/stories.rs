@@ -1,0 +1,344 @@
+//! For each rule, the shortest order of steps in which a segment would go wrong without it.
+
+use protocol::Slot;
+use register::{Keeper, Refusal, Stored};
+use segment::{Appender, Call, Machine, NodeId, ProcessId, Record, Request, Seal, Sealer, Vote};
+
+use crate::parts::{
+    Server::{self, Keeper as K, Store as S},
+    *,
+};
+
+const STORES: &[Server] = &[S(0), S(1), S(2)];
+const KEEPERS: &[Server] = &[K(0), K(1), K(2), K(3)];
+const ALL: &[Server] = &[S(0), S(1), S(2), K(0), K(1), K(2), K(3)];
+
+#[test]
+fn nothing_is_voted_for_until_most_stores_have_it_and_all_before_it() {
+    let (mut stage, mut writer) = Stage::with_batches(2);
+    stage.run(&mut writer, &[S(0), K(0), K(1), K(2), K(3)]);
+    writer.calls.retain(|call| !matches!(call.request, Request::Put(_, name, ..) if name.index == 1));
+    stage.run(&mut writer, ALL);
+    assert!(stage.opened.keepers.iter().all(|keeper| vote_of(keeper).is_none()));
+    assert_eq!((writer.machine.committed(), length(stage.seal(ALL))), (None, Some(1)));
+}
+
+#[test]
+fn a_stored_batch_has_no_receipts_if_the_fence_comes_before_its_commit() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    stage.run(&mut writer, STORES);
+    assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
+    stage.run(&mut writer, &[K(3)]);
+    stage.run(&mut writer, ALL);
+    assert_eq!(writer.machine.committed(), None);
+    assert!(matches!(writer.machine.refusal(), Some(Refusal::Outbid(_))));
+}
+
+#[test]
+fn a_keeper_that_has_restarted_does_not_count_for_the_writer() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    stage.run(&mut writer, &[S(0), S(1), K(0), K(1)]);
+    stage.wipe(&[K(0)]);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[K(0), K(2), K(3)]);
+    assert_eq!(length(sealer.seal()), Some(1));
+    stage.wipe(&[K(2)]);
+    stage.run(&mut writer, &[K(0), K(1), K(2)]);
+    assert_eq!(writer.machine.committed(), None);
+}
+
+#[test]
+fn a_fence_needs_three_keepers() {
+    let (mut stage, _) = Stage::with_batches(0);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[S(0), S(1), S(2), K(0), K(3)]);
+    assert!(sealer.calls.iter().all(|call| matches!(server_of(&call.request), K(1 | 2))));
+}
+
+#[test]
+fn a_writer_stays_fenced_after_the_keepers_delete_its_register() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    let seal = stage.seal(KEEPERS);
+    let ledger = &mut stage.opened.ledger;
+    assert!(ledger.apply(&Record::Seal(SEGMENT, seal), Slot(1)) && ledger.apply(&Record::Floor(Slot(1)), Slot(1)));
+    for keeper in &mut stage.opened.keepers {
+        keeper.handle(register::Request::Finish(KEYS.sign_horizon(ledger.horizon())));
+    }
+    stage.run(&mut writer, ALL);
+    assert!(matches!((writer.machine.committed(), writer.machine.refusal()), (None, Some(Refusal::Finished(_)))));
+}
+
+#[test]
+fn the_votes_of_restarted_keepers_count_when_the_stores_have_forgotten() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    stage.wipe(&[S(0), S(1)]);
+    stage.restart(&[0, 1]);
+    assert_eq!(stage.seal(&[S(0), S(1), S(2), K(0), K(1), K(3)]), committed);
+}
+
+#[test]
+fn the_one_good_store_is_waited_for_and_its_batch_is_copied_before_the_seal() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    stage.wipe(&[S(0), K(0), K(1)]);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[S(0), S(2), K(0), K(1), K(3)]);
+    assert_eq!(Vec::from_iter(sealer.machine.awaited_stores()), [NodeId(1)]);
+    stage.run(&mut sealer, &[S(1)]);
+    assert!(sealer.calls.iter().all(|call| server_of(&call.request) != Server::Ledger));
+    stage.run(&mut sealer, &[S(2)]);
+    assert_eq!(sealer.seal(), committed);
+    assert!(stage.opened.stores[2].0.contains_key(&SEGMENT.last_batch(committed.unwrap())));
+}
+
+#[test]
+fn a_dead_store_is_awaited_until_a_person_or_a_slow_keeper_makes_it_needless() {
+    for is_excused in [true, false] {
+        let (mut stage, committed) = Stage::with_a_committed_batch();
+        stage.wipe(&[K(0), K(1)]);
+        let mut sealer = stage.sealer();
+        stage.run(&mut sealer, &[S(1), S(2), K(0), K(1), K(3)]);
+        assert_eq!(Vec::from_iter(sealer.machine.awaited_stores()), [NodeId(0)]);
+        if is_excused {
+            sealer.machine.excuse(NodeId(0));
+        }
+        stage.run(&mut sealer, if is_excused { &[S(1), S(2)] } else { &[K(2)] });
+        assert_eq!(sealer.seal(), committed);
+    }
+}
+
+#[test]
+fn stores_are_listed_only_after_the_fence() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[S(0), S(1), S(2), K(0)]);
+    stage.run(&mut writer, &[S(0), S(1), K(1), K(2), K(3)]);
+    stage.wipe(&[K(1), K(2)]);
+    stage.run(&mut sealer, &[S(0), S(1), S(2), K(0), K(1), K(2)]);
+    assert_eq!((length(sealer.seal()), length(writer.machine.committed())), (Some(2), Some(2)));
+}
+
+#[test]
+fn a_tail_that_its_only_store_loses_after_listing_it_is_not_sealed() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    stage.run(&mut writer, &[S(0)]);
+    stage.restart(&[0, 1, 2, 3]);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[K(0), K(1), K(2), S(0)]);
+    stage.wipe(&[S(0)]);
+    stage.run(&mut sealer, STORES);
+    assert_eq!(length(sealer.seal()), Some(1));
+}
+
+#[test]
+fn a_successor_goes_on_from_the_keepers_end_and_its_shorter_chain_wins() {
+    for keepers_forget in [false, true] {
+        let (mut stage, mut writer) = Stage::with_batches(3);
+        stage.run(&mut writer, &[S(0), S(1), K(0)]);
+        let successor = stage.succeed(&[S(1), S(2), K(1), K(2), K(3)]);
+        assert_eq!(length(successor), Some(2));
+        stage.wipe(if keepers_forget { &KEEPERS[1..] } else { &[] });
+        assert_eq!(stage.seal(ALL), successor);
+    }
+}
+
+#[test]
+fn a_successors_chain_that_lacks_its_start_is_passed_over() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    let mut successor = stage.writer(2);
+    stage.run(&mut successor, KEEPERS);
+    successor.append(2);
+    successor.calls.retain(|call| !matches!(call.request, Request::Put(_, name, ..) if name.index == 2));
+    stage.run(&mut successor, STORES);
+    stage.wipe(KEEPERS);
+    assert_eq!(stage.seal(ALL), committed);
+}
+
+#[test]
+fn a_successor_counts_no_promise_of_a_restarted_keeper() {
+    let (mut stage, _) = Stage::with_a_committed_batch();
+    stage.wipe(&[K(0), K(1)]);
+    let mut successor = stage.writer(2);
+    stage.run(&mut successor, &[K(0), K(1), K(3)]);
+    assert_eq!(successor.machine.refusal(), Some(Refusal::NamedEnded));
+}
+
+#[test]
+fn a_writer_seals_beyond_what_it_remembers_if_its_successor_went_further() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    let successor = stage.succeed(ALL);
+    let mut sealer = stage.sealer_who_committed(committed);
+    stage.run(&mut sealer, ALL);
+    assert_eq!((sealer.seal(), length(successor)), (successor, Some(3)));
+}
+
+/// The limit of the promise, and the three ways in which such a loss is still noticed.
+#[test]
+fn two_keepers_and_most_stores_that_forget_together_can_shorten_a_seal() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    let reached = &[S(0), S(1), S(2), K(0), K(1), K(3)];
+    stage.wipe(&[S(0), S(1), K(0), K(1)]);
+    let short = stage.seal(reached);
+    assert_eq!(length(short), Some(1));
+
+    assert!(stage.is_lost_after(&[Record::Mark(SEGMENT, committed.unwrap()), Record::Seal(SEGMENT, short)]));
+    let mut writer = stage.sealer_who_committed(committed);
+    stage.run(&mut writer, reached);
+    assert!(stage.is_lost_after(&[Record::Seal(SEGMENT, writer.seal())]));
+    stage.wipe(STORES);
+    let nothing = stage.seal(reached);
+    assert!(stage.is_lost_after(&[Record::Seal(SEGMENT, nothing)]));
+}
+
+#[test]
+fn a_longer_seal_that_lacks_a_successors_marked_batch_is_lost() {
+    let (mut stage, mut writer) = Stage::with_batches(2);
+    stage.run(&mut writer, &[S(0)]);
+    let successor = stage.succeed(&[S(1), S(2), K(0), K(1), K(2)]);
+    stage.wipe(&[S(1), S(2), K(0), K(1)]);
+    let seal = stage.seal(&[S(0), S(1), S(2), K(0), K(1), K(3)]);
+    assert_eq!((length(seal), length(successor)), (Some(3), Some(2)));
+    assert!(stage.is_lost_after(&[Record::Mark(SEGMENT, successor.unwrap()), Record::Seal(SEGMENT, seal)]));
+}
+
+#[test]
+fn a_successor_calls_nothing_committed_that_it_only_found_at_a_keeper() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    stage.run(&mut writer, &[S(0), S(1), K(0)]);
+    let mut successor = stage.writer(2);
+    stage.run(&mut successor, &[K(0), K(1), K(2)]);
+    assert!(successor.machine.is_ready());
+    assert_eq!((successor.machine.committed(), length(stage.seal(&KEEPERS[1..]))), (None, Some(1)));
+}
+
+#[test]
+fn a_hung_store_holds_up_nothing_and_is_sent_only_so_much() {
+    let (mut stage, mut writer) = Stage::with_batches(0);
+    for _ in 0..100 {
+        writer.append(1);
+        stage.run(&mut writer, &ALL[1..]);
+    }
+    assert_eq!((length(writer.machine.committed()), writer.calls.len()), (Some(101), 64));
+}
+
+struct Stage {
+    opened: Opened,
+}
+
+/// A machine, and its calls that have not been delivered.
+struct Driven<M> {
+    machine: M,
+    calls: Vec<Call>,
+}
+
+fn length(tip: Option<Vote>) -> Option<u64> {
+    tip.map(|tip| tip.end.length)
+}
+
+fn vote_of(keeper: &Keeper) -> Option<Vote> {
+    keeper.stored().state(SEGMENT.register()).voted()
+}
+
+impl Stage {
+    /// A segment whose writer has appended so many, and sent nothing yet.
+    fn with_batches(count: u64) -> (Self, Driven<Appender>) {
+        let stage = Self { opened: Opened::new(3, &[], &mut Library::default()) };
+        let mut writer = stage.writer(FIRST_WRITER.0);
+        writer.append(count);
+        (stage, writer)
+    }
+
+    /// On the first two stores and the first three keepers.
+    fn with_a_committed_batch() -> (Self, Option<Vote>) {
+        let (mut stage, mut writer) = Self::with_batches(1);
+        stage.run(&mut writer, &[S(0), S(1), K(0), K(1), K(2)]);
+        assert_eq!(length(writer.machine.committed()), Some(2));
+        (stage, writer.machine.committed())
+    }
+
+    fn writer(&self, process: u64) -> Driven<Appender> {
+        let Opened { ledger, stamps, .. } = &self.opened;
+        let machine = Appender::new(ledger.get(SEGMENT).unwrap(), ProcessId(process), KEYS.clone(), stamps);
+        Driven { machine, calls: Vec::new() }
+    }
+
+    /// Another process takes over, and commits one batch.
+    fn succeed(&mut self, reached: &[Server]) -> Option<Vote> {
+        let mut successor = self.writer(2);
+        self.run(&mut successor, reached);
+        successor.append(1);
+        self.run(&mut successor, reached);
+        successor.machine.committed()
+    }
+
+    fn sealer(&self) -> Driven<Sealer> {
+        self.sealer_who_committed(None)
+    }
+
+    fn sealer_who_committed(&self, committed: Option<Vote>) -> Driven<Sealer> {
+        let machine = Sealer::new(self.opened.ledger.get(SEGMENT).unwrap(), committed, KEYS.clone(), &[]);
+        Driven { machine, calls: Vec::new() }
+    }
+
+    fn seal(&mut self, reached: &[Server]) -> Option<Vote> {
+        let mut sealer = self.sealer();
+        self.run(&mut sealer, reached);
+        sealer.seal()
+    }
+
+    /// Delivers a machine's calls to the servers that are `reached`, in order, until it has no more for them.
+    fn run(&mut self, driven: &mut Driven<impl Machine>, reached: &[Server]) {
+        for _ in 0..1000 {
+            driven.calls.extend(calls(&mut driven.machine));
+            let next = driven.calls.iter().position(|call| reached.contains(&server_of(&call.request)));
+            let Some(call) = next.map(|place| driven.calls.remove(place)) else { return };
+            let reply = match server_of(&call.request) {
+                S(store) => self.opened.stores[store].serve(&call.request),
+                K(seat) => ask_keeper(&mut self.opened.keepers[seat], &call.request),
+                Server::Ledger => panic!("a story logs by hand"),
+            };
+            driven.machine.on_reply(call, Some(reply));
+        }
+        panic!("it calls for ever");
+    }
+
+    fn wipe(&mut self, servers: &[Server]) {
+        for server in servers {
+            match *server {
+                S(store) => self.opened.stores[store].0.clear(),
+                K(seat) => self.opened.keepers[seat] = restarted(&self.opened.keepers[seat], Stored::default()),
+                Server::Ledger => panic!("the ledger forgets nothing"),
+            }
+        }
+    }
+
+    fn restart(&mut self, seats: &[usize]) {
+        for seat in seats {
+            let keeper = &mut self.opened.keepers[*seat];
+            *keeper = restarted(keeper, keeper.stored().clone());
+        }
+    }
+
+    fn is_lost_after(&self, records: &[Record]) -> bool {
+        let mut ledger = self.opened.ledger.clone();
+        records.iter().for_each(|record| _ = ledger.apply(record, Slot(0)));
+        matches!(ledger.get(SEGMENT).unwrap().seal(), Some(Seal::Lost(_)))
+    }
+}
+
+impl Driven<Appender> {
+    fn append(&mut self, count: u64) {
+        (0..count).for_each(|number| _ = self.machine.append(upload(Slot(0), number)).unwrap());
+        self.calls.extend(calls(&mut self.machine));
+    }
+}
+
+impl Driven<Sealer> {
+    /// What it asks the ledger to log.
+    fn seal(&self) -> Option<Vote> {
+        let seal = self.calls.iter().find_map(|call| match call.request {
+            Request::Log(Record::Seal(_, tip)) => Some(tip),
+            _ => None,
+        });
+        seal.expect("it has chosen a seal")
+    }
+}
