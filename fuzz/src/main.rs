@@ -13,6 +13,7 @@ mod log;
 mod operator;
 mod phones;
 mod registers;
+mod segments;
 mod state_machine;
 mod tokens;
 mod uploads;
@@ -57,6 +58,10 @@ const TARGETS: &[Target] = &[
     ("register-requests", registers::request_seeds, registers::requests),
     ("register-answers", registers::answer_seeds, registers::answers),
     ("register-file", registers::file_seeds, registers::file),
+    ("segment-batches", segments::batch_seeds, segments::batches),
+    ("segment-rounds", segments::round_seeds, segments::rounds),
+    ("store-listings", segments::listing_seeds, segments::listings),
+    ("store-files", disks::damage_seeds, segments::files),
     ("state-machine", state_machine::seeds, state_machine::run),
 ];
 

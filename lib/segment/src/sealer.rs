@@ -80,8 +80,10 @@ impl Sealer {
     }
 
     fn on_fenced(&mut self, found: &Found) {
-        let is_unheard = |seat: &usize| self.open.keepers[*seat].is_some_and(|it| Some(it) != found.answered[*seat]);
-        self.unheard = (0..self.open.keepers.len()).filter(is_unheard).map(|seat| (seat, Attempt::Due)).collect();
+        let is_unheard =
+            |seat: &usize| self.open.keepers[*seat].is_some_and(|it| Some(it) != found.answered[*seat]);
+        self.unheard =
+            (0..self.open.keepers.len()).filter(is_unheard).map(|seat| (seat, Attempt::Due)).collect();
         self.tip = found.vote;
         if !self.finish_if_keepers_suffice() {
             self.plan();

@@ -1,7 +1,10 @@
 //! What the ledger's records add up to.
 
 use protocol::{Hash, Slot, Slots};
-use segment::{Ballot, Contents, End, NodeId, Open, ProcessId, Record, Round, RoundError, Seal, SegmentId, Segments, Vote};
+use segment::{
+    Ballot, Contents, End, NodeId, Open, ProcessId, Record, Round, RoundError, Seal, SegmentId, Segments,
+    Vote,
+};
 
 const PRESENT: Slot = Slot(8);
 
@@ -24,7 +27,10 @@ fn log<const N: usize>(ledger: &mut Segments, records: [Record; N]) -> [bool; N]
         let mut direct = ledger.clone();
         let has_effect = direct.apply(&record, PRESENT);
         assert_eq!(has_effect, direct != *ledger);
-        Round { present: PRESENT, records: vec![record] }.entries().iter().for_each(|it| ledger.push(it).unwrap());
+        Round { present: PRESENT, records: vec![record] }
+            .entries()
+            .iter()
+            .for_each(|it| ledger.push(it).unwrap());
         assert_eq!(direct, *ledger);
         has_effect
     })
@@ -37,7 +43,10 @@ fn chains<const N: usize>(chains: [(SegmentId, Vote); N]) -> Option<Contents> {
 #[test]
 fn the_floor_only_rises_and_no_segment_opens_below_it() {
     let mut ledger = Segments::default();
-    assert_eq!(log(&mut ledger, [5, 4, 5, 9].map(|slot| Record::Floor(Slot(slot)))), [true, false, false, false]);
+    assert_eq!(
+        log(&mut ledger, [5, 4, 5, 9].map(|slot| Record::Floor(Slot(slot)))),
+        [true, false, false, false]
+    );
     let opens = [id(1, 4), id(2, 5), id(2, 5), id(3, 6)].map(|id| Record::Open(open(id)));
     assert_eq!(log(&mut ledger, opens), [false, true, false, true]);
 }
@@ -98,7 +107,10 @@ fn a_seal_below_a_mark_loses_every_slot_that_the_segment_could_hold_whichever_is
 fn marks_only_rise_and_never_change_a_finished_slot() {
     let (mut ledger, a) = (Segments::default(), id(1, 5));
     log(&mut ledger, [Record::Open(open(a))]);
-    assert_eq!(log(&mut ledger, [3, 2, 3].map(|length| Record::Mark(a, tip(length, 5)))), [true, false, false]);
+    assert_eq!(
+        log(&mut ledger, [3, 2, 3].map(|length| Record::Mark(a, tip(length, 5)))),
+        [true, false, false]
+    );
     log(&mut ledger, [Record::Seal(a, Some(tip(3, 5))), Record::Floor(Slot(6))]);
     assert_eq!(log(&mut ledger, [Record::Mark(a, tip(4, 5))]), [false]);
     assert_eq!(ledger.contents(Slot(5)), chains([(a, tip(3, 5))]));
@@ -108,7 +120,10 @@ fn marks_only_rise_and_never_change_a_finished_slot() {
 fn forgetting_keeps_all_that_later_slots_need_and_lets_nothing_open_again() {
     let (mut ledger, [a, b, c]) = (Segments::default(), [id(1, 5), id(2, 5), id(3, 7)]);
     log(&mut ledger, [a, b, c].map(|id| Record::Open(open(id))));
-    log(&mut ledger, [Record::Seal(a, Some(tip(2, 5))), Record::Seal(b, Some(tip(2, 7))), Record::Floor(Slot(8))]);
+    log(
+        &mut ledger,
+        [Record::Seal(a, Some(tip(2, 5))), Record::Seal(b, Some(tip(2, 7))), Record::Floor(Slot(8))],
+    );
     ledger.forget_below(Slot(100));
     assert!(ledger.iter().map(|segment| segment.id()).eq([b, c]));
     assert_eq!(log(&mut ledger, [Record::Open(open(a)), Record::Seal(c, Some(tip(2, 7)))]), [false, true]);
@@ -119,6 +134,9 @@ fn forgetting_keeps_all_that_later_slots_need_and_lets_nothing_open_again() {
 #[test]
 fn other_entries_are_passed_over_and_a_newer_round_stops_the_replay() {
     let mut ledger = Segments::default();
-    assert_eq!([&b""[..], b"\x0aother", b"tally segments\n\x02"].map(|it| ledger.push(it)), [Ok(()), Ok(()), Err(RoundError(2))]);
+    assert_eq!(
+        [&b""[..], b"\x0aother", b"tally segments\n\x02"].map(|it| ledger.push(it)),
+        [Ok(()), Ok(()), Err(RoundError(2))]
+    );
     assert_eq!(ledger, Segments::default());
 }

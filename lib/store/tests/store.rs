@@ -338,7 +338,10 @@ fn version_1_keeps_its_bytes_and_a_newer_file_is_refused_untouched() {
     let [batches, blob] = ["batches", "blobs"].map(|kind| files(folder.path(), kind).remove(0));
     assert!(batches.ends_with(format!("09{}-0.v1", "01".repeat(16))));
     assert!(blob.ends_with(format!("{}.v1", Hash::of(b"blob"))));
-    assert_eq!(Hash::of(&fs::read(&batches).unwrap()[..BLOCK]).to_string(), "0510a80ee0a978138157563da02e38a4966553707c7d9ee0ccfc8246b1f0dba5");
+    assert_eq!(
+        Hash::of(&fs::read(&batches).unwrap()[..BLOCK]).to_string(),
+        "0510a80ee0a978138157563da02e38a4966553707c7d9ee0ccfc8246b1f0dba5"
+    );
     for file in [batches, blob] {
         let newer = file.with_extension("v2");
         fs::write(&newer, "whatever comes next").unwrap();

@@ -8,7 +8,10 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{Hash, Header, PublicKey, Slot};
-use register::{Answer, Keeper, Keys, Machine as _, Outcome, Owner, Seats, Stamp, Status, Stored, Summary};
+use register::{
+    Answer, Keeper, Keys, Machine as _, Outcome, Owner, Scheme, Seats, Signature, Stamp, Status, Stored,
+    Summary,
+};
 use segment::{
     Batch, BatchName, Call, Machine, NodeId, Opener, Placement, ProcessId, Record, Reply, Request, Section,
     SegmentId, Segments, Vote,
@@ -16,7 +19,20 @@ use segment::{
 
 pub const SEGMENT: SegmentId = SegmentId { first_slot: Slot(0), nonce: [1; 16] };
 pub const FIRST_WRITER: ProcessId = ProcessId(1);
-pub static KEYS: LazyLock<Keys> = LazyLock::new(|| Keys::of_owner(Owner::Aggregator, &[1; 32]));
+pub static KEYS: LazyLock<Keys> = LazyLock::new(|| Keys::with_scheme(Unsigned));
+
+/// Nobody lies here, and real signatures would take most of the time.
+struct Unsigned;
+
+impl Scheme for Unsigned {
+    fn sign(&self, _: Owner, _: &[u8]) -> Signature {
+        Signature::default()
+    }
+
+    fn verify(&self, _: Owner, _: &[u8], _: &Signature) -> bool {
+        true
+    }
+}
 
 /// Who serves a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

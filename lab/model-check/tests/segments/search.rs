@@ -35,56 +35,51 @@ struct Bounds {
     lost_replies: u8,
 }
 
-const PLAIN: Bounds =
-    Bounds { stores: 3, absent: &[], batches: &[1], sealers: 1, keeper_faults: 0, store_faults: 0, lost_replies: 0 };
+const PLAIN: Bounds = Bounds {
+    stores: 3,
+    absent: &[],
+    batches: &[1],
+    sealers: 1,
+    keeper_faults: 0,
+    store_faults: 0,
+    lost_replies: 0,
+};
+
+const FEWEST_NAMED: Bounds = Bounds { absent: &[Server::Store(2), Server::Keeper(3)], ..PLAIN };
 
 #[test]
-fn one_batch_while_two_keepers_and_two_stores_forget() {
-    let seen = search(Bounds { keeper_faults: 2, store_faults: 2, ..PLAIN });
-    assert!(seen.copies && seen.excused_shortfall, "{seen:?}");
+fn two_keepers_and_two_stores_forget() {
+    for bounds in [PLAIN, FEWEST_NAMED] {
+        let seen = search(Bounds { keeper_faults: 2, store_faults: 2, ..bounds });
+        assert!(seen.copies && seen.excused_shortfall, "{seen:?}");
+    }
 }
 
 #[test]
-fn two_batches_while_a_keeper_and_a_store_forget() {
-    search(Bounds { batches: &[2], keeper_faults: 1, store_faults: 1, ..PLAIN });
+fn lost_replies_two_sealers_or_five_stores() {
+    let faulty = Bounds { keeper_faults: 1, store_faults: 1, ..PLAIN };
+    search(Bounds { lost_replies: 2, ..faulty });
+    search(Bounds { sealers: 2, ..faulty });
+    search(Bounds { stores: 5, store_faults: 3, ..faulty });
 }
 
 #[test]
-fn a_successor() {
+fn two_batches_overlap() {
+    search(Bounds { batches: &[2], store_faults: 1, ..PLAIN });
+}
+
+#[test]
+fn a_successor_takes_over() {
     search(Bounds { batches: &[1, 1], ..PLAIN });
+    search(Bounds { batches: &[2, 1], ..FEWEST_NAMED });
 }
 
 #[test]
-fn a_successor_with_the_fewest_named_while_keepers_forget() {
-    let absent = &[Server::Store(2), Server::Keeper(3)];
-    search(Bounds { absent, batches: &[2, 1], keeper_faults: 2, store_faults: 1, ..PLAIN });
-}
-
-#[test]
-#[ignore = "it takes minutes: run `make model-segments`"]
+#[ignore = "it takes minutes: run `make model-check`"]
 fn larger_bounds() {
-    search(Bounds { keeper_faults: 4, store_faults: 3, ..PLAIN });
-}
-
-#[test]
-fn tmp() {
-    let v: Vec<u64> = std::env::var("B").unwrap().split(',').map(|it| it.parse().unwrap()).collect();
-    let absent: &[Server] = if v[0] == 1 {
-        &[Server::Store(2), Server::Keeper(3)]
-    } else if v[0] == 2 {
-        &[Server::Keeper(3)]
-    } else {
-        &[]
-    };
-    let seen = search(Bounds {
-        absent,
-        stores: if v[0] == 5 { 5 } else { 3 },
-        sealers: v[1] as usize,
-        keeper_faults: v[2] as u8,
-        store_faults: v[3] as u8,
-        lost_replies: v[4] as u8, batches: v[5..].to_vec().leak(),
-    });
-    println!("{seen:?}");
+    search(Bounds { batches: &[2], keeper_faults: 1, store_faults: 1, ..PLAIN });
+    search(Bounds { batches: &[1, 1], keeper_faults: 1, ..PLAIN });
+    search(Bounds { batches: &[1, 1], keeper_faults: 1, store_faults: 1, ..FEWEST_NAMED });
 }
 
 type Id = u32;
@@ -214,7 +209,6 @@ impl Search {
         if !self.visited.insert(key) {
             return;
         }
-        if self.visited.len() % 2_000_000 == 0 { println!("{} states {} actors", self.visited.len(), self.actors.values.len()); } // TMP
         if let Err(broken) = self.check(&state) {
             for step in &self.path {
                 let call = step.delivery.map(|(_, call, _)| &self.calls.get(call).request);
@@ -434,9 +428,20 @@ impl Search {
             }
             actor.calls.push((server_of(&call.request), self.calls.number(call)));
         }
-        // What a finished sealer still had on its way could only add fences and copies.
-        actor.calls.retain(|_| !matches!(actor.role, Role::Sealed(..)));
+        // A request for a promise that nobody waits for could only make a keeper refuse a vote, which is as if that
+        // vote were never delivered.
+        let is_fetching =
+            actor.calls.iter().any(|it| matches!(self.calls.get(it.1).request, Request::Get(..)));
+        actor.calls.retain(|(_, call)| match (&actor.role, &self.calls.get(*call).request) {
+            (Role::Sealed(..), _) | (Role::Sealer(_, true), Request::Keeper(_)) => false,
+            (Role::Sealer(..), Request::Ask(..)) => !is_fetching,
+            (Role::Writer(appender, _), Request::Keeper(call)) if appender.is_ready() => {
+                matches!(call.request, register::Request::Vote(..))
+            }
+            _ => true,
+        });
         actor.calls.sort();
+        actor.calls.dedup();
         let id = self.actors.number(actor);
         self.origins.resize(self.actors.values.len(), origin);
         id

@@ -60,12 +60,17 @@ fn a_writer_stays_fenced_after_the_keepers_delete_its_register() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     let seal = stage.seal(KEEPERS);
     let ledger = &mut stage.opened.ledger;
-    assert!(ledger.apply(&Record::Seal(SEGMENT, seal), Slot(1)) && ledger.apply(&Record::Floor(Slot(1)), Slot(1)));
+    assert!(
+        ledger.apply(&Record::Seal(SEGMENT, seal), Slot(1)) && ledger.apply(&Record::Floor(Slot(1)), Slot(1))
+    );
     for keeper in &mut stage.opened.keepers {
         keeper.handle(register::Request::Finish(KEYS.sign_horizon(ledger.horizon())));
     }
     stage.run(&mut writer, ALL);
-    assert!(matches!((writer.machine.committed(), writer.machine.refusal()), (None, Some(Refusal::Finished(_)))));
+    assert!(matches!(
+        (writer.machine.committed(), writer.machine.refusal()),
+        (None, Some(Refusal::Finished(_)))
+    ));
 }
 
 #[test]
@@ -305,7 +310,9 @@ impl Stage {
         for server in servers {
             match *server {
                 S(store) => self.opened.stores[store].0.clear(),
-                K(seat) => self.opened.keepers[seat] = restarted(&self.opened.keepers[seat], Stored::default()),
+                K(seat) => {
+                    self.opened.keepers[seat] = restarted(&self.opened.keepers[seat], Stored::default())
+                }
                 Server::Ledger => panic!("the ledger forgets nothing"),
             }
         }
