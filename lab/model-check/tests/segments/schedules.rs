@@ -69,7 +69,7 @@ enum Event {
     Request(ProcessId, Call, bool),
     Reply(ProcessId, Call, Option<Reply>),
     Join(usize, ProcessId, register::Call),
-    Joined(usize, ProcessId, register::Call, Option<Answer>),
+    Joined(usize, ProcessId, Box<register::Call>, Option<Answer>),
 }
 
 struct Process {
@@ -432,10 +432,13 @@ impl World {
                     && !self.is_down(Server::Keeper(call.seat));
                 let answer = is_heard.then(|| self.keepers[call.seat].0.handle(call.request.clone()));
                 let delay = self.delay(false);
-                self.schedule(delay, Event::Joined(seat, process, call, answer.filter(|_| !is_reply_lost)));
+                self.schedule(
+                    delay,
+                    Event::Joined(seat, process, call.into(), answer.filter(|_| !is_reply_lost)),
+                );
             }
             Event::Joined(seat, process, call, answer) if self.keeper_processes[seat] == process => {
-                self.keepers[seat].0.on_answer(call, answer);
+                self.keepers[seat].0.on_answer(*call, answer);
                 self.poll_keeper(seat);
             }
             Event::Joined(..) => {}
