@@ -77,6 +77,8 @@ fn a_successor_takes_over() {
 #[test]
 #[ignore = "it takes minutes: run `make model-check`"]
 fn larger_bounds() {
+    search(Bounds { keeper_faults: 3, store_faults: 2, ..PLAIN });
+    search(Bounds { batches: &[2, 1], keeper_faults: 1, ..FEWEST_NAMED });
     search(Bounds { batches: &[2], keeper_faults: 1, store_faults: 1, ..PLAIN });
     search(Bounds { batches: &[1, 1], keeper_faults: 1, ..PLAIN });
     search(Bounds { batches: &[1, 1], keeper_faults: 1, store_faults: 1, ..FEWEST_NAMED });
