@@ -17,14 +17,29 @@ The second row's three changes were made together. Allowing one lost reply again
 A machine's state is opaque, so it cannot be renumbered. To swap two servers, the search replays the replies that led to that state, with the two exchanged. That fails loudly if the code treats them differently.
 
 ## Bounds
-BOUNDS
+A fault is a keeper's restart, with all, some or none of its disk, or a store's loss of its last batch or of all. "Fewest" names only two stores and three keepers.
+
+| Batches of each writer | Keepers' and stores' faults | Besides | States |
+|---|---|---|---|
+| 1 | 2, 2 | | 442,422 |
+| 1 | 2, 2 | Fewest | 420,585 |
+| 1 | 1, 1 | Two lost replies; or two sealers | 71,537; 123,124 |
+| 1 | 1, 3 | Five stores | 19,243 |
+| 2 | 0, 1 | | 58,738 |
+| 1, then 1 | none | | 63,181 |
+| 2, then 1 | none | Fewest | 214,292 |
+
+Those take about 10 s of CPU. `make model-check` adds five cases of 1 to 36 million states. **A successor together with two keepers' faults did not finish**, nor did two batches with two of each.
+Only the stories and the random schedules cover those.
 
 Replies come back at once or never, and keepers never catch up. States are remembered by 64-bit hashes. The search shows that no sealer gets stuck, and nothing more about progress.
 
 ## Random schedules
 These cover what the search leaves out: three or five whole nodes with clocks, twins, real joins, late and repeated messages, full disks, marks and floors. After the faults, a node and a keeper may stay dead.
 Every live node must then give receipts, every slot finish, and new segments name exactly those who answer.
-SCHEDULES
 
-Neither found a fault in the code as first written, which is why the planted bugs matter. The design's traces about one segment became the tests in `stories.rs`, and those about floors and seals are in
+The first 120 seeds passed, and then seeds 140, 2597, 5076 and 7697 found a slot that never finished. A store had died *after* listing the only copy of a batch. The sealer was right to wait for it, but
+reported only the stores that had yet to list, so nobody would have known whom to declare lost. It also stopped asking the slow keeper at that point.
+
+The search found no fault in the code as first written, which is why the planted bugs matter. The schedules missed one of those, `writer-seals-from-memory`, and a story catches it. The design's traces about one segment became the tests in `stories.rs`, and those about floors and seals are in
 `lib/segment/tests/replay.rs`. Its traces about counting, verdicts and releases have no code to run against yet.

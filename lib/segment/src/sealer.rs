@@ -25,7 +25,7 @@ pub struct Sealer {
     stage: Stage,
     /// The best so far. Enough stores have synced all of its chain.
     tip: Option<Vote>,
-    /// The seats whose named processes have not answered the fence.
+    /// While the stores are needed: the seats whose named processes have not answered the fence.
     unheard: Vec<(usize, Attempt)>,
     /// The named stores that are not excused, and what each has listed since the fence.
     stores: BTreeMap<NodeId, Option<Listing>>,
@@ -70,13 +70,15 @@ impl Sealer {
         }
     }
 
-    /// The stores that it cannot go on without.
+    /// The stores whose replies it is waiting for.
     pub fn awaited_stores(&self) -> impl Iterator<Item = NodeId> {
-        let is_listing = matches!(self.stage, Stage::Listing(_));
-        self.stores
-            .iter()
-            .filter(move |(_, listing)| is_listing && listing.is_none())
-            .map(|(store, _)| *store)
+        let is_awaited = |store: &NodeId| match &self.stage {
+            Stage::Listing(_) => self.stores[store].is_none(),
+            Stage::Fetching(_, attempts) => attempts.iter().any(|it| it.0 == *store),
+            Stage::Copying(copies) => copies.holders().all(|it| it != *store),
+            Stage::Fencing(_) | Stage::Logging(_) => false,
+        };
+        self.stores.keys().copied().filter(is_awaited)
     }
 
     fn on_fenced(&mut self, found: &Found) {
@@ -200,23 +202,23 @@ impl Sealer {
 impl Machine for Sealer {
     fn next_call(&mut self) -> Option<Call> {
         let (segment, from) = (self.open.segment, Part::Sealer(self.open.segment));
-        let (request, is_retry) = match &mut self.stage {
-            Stage::Fencing(fence) => return from.next_to_keeper(&mut **fence),
-            Stage::Copying(copies) => return copies.next_call(from, |_| true),
-            Stage::Listing(attempts) => match next_due(attempts) {
-                Some((store, is_retry)) => (Request::List(store, segment), is_retry),
-                None => {
-                    let ((seat, is_retry), name) = (next_due(&mut self.unheard)?, segment.register());
-                    let fence = register::Request::Promise(name, self.keys.sign_ballot(name, Ballot::FENCE));
-                    (Request::Ask(seat, fence.into()), is_retry)
-                }
-            },
-            Stage::Fetching(name, attempts) => {
-                next_due(attempts).map(|it| (Request::Get(it.0, *name), it.1))?
-            }
-            Stage::Logging(attempt) => (Request::Log(Record::Seal(segment, self.tip)), attempt.send()?),
-        };
-        Some(from.call(request, is_retry))
+        let call =
+            match &mut self.stage {
+                Stage::Fencing(fence) => from.next_to_keeper(&mut **fence),
+                Stage::Listing(attempts) => next_due(attempts)
+                    .map(|(store, is_retry)| from.call(Request::List(store, segment), is_retry)),
+                Stage::Fetching(name, attempts) => next_due(attempts)
+                    .map(|(store, is_retry)| from.call(Request::Get(store, *name), is_retry)),
+                Stage::Copying(copies) => copies.next_call(from, |_| true),
+                Stage::Logging(attempt) => attempt
+                    .send()
+                    .map(|is_retry| from.call(Request::Log(Record::Seal(segment, self.tip)), is_retry)),
+            };
+        call.or_else(|| {
+            let ((seat, is_retry), name) = (next_due(&mut self.unheard)?, segment.register());
+            let fence = register::Request::Promise(name, self.keys.sign_ballot(name, Ballot::FENCE));
+            Some(from.call(Request::Ask(seat, fence.into()), is_retry))
+        })
     }
 
     fn on_reply(&mut self, call: Call, reply: Option<Reply>) {
@@ -227,7 +229,7 @@ impl Machine for Sealer {
                     self.on_fenced(&found);
                 }
             }
-            (Request::Ask(seat, _), Stage::Listing(_), reply) => {
+            (Request::Ask(seat, _), _, reply) if !self.unheard.is_empty() => {
                 self.on_late_promise(seat, reply.and_then(Reply::of_keeper));
             }
             (Request::List(store, _), Stage::Listing(_), Some(Reply::Listed(listing))) => {

@@ -432,11 +432,8 @@ impl Search {
         }
         // A request for a promise that nobody waits for could only make a keeper refuse a vote, which is as if that
         // vote were never delivered.
-        let is_fetching =
-            actor.calls.iter().any(|it| matches!(self.calls.get(it.1).request, Request::Get(..)));
         actor.calls.retain(|(_, call)| match (&actor.role, &self.calls.get(*call).request) {
             (Role::Sealed(..), _) | (Role::Sealer(_, true), Request::Keeper(_)) => false,
-            (Role::Sealer(..), Request::Ask(..)) => !is_fetching,
             (Role::Writer(appender, _), Request::Keeper(call)) if appender.is_ready() => {
                 matches!(call.request, register::Request::Vote(..))
             }

@@ -112,6 +112,24 @@ fn a_dead_store_is_awaited_until_a_person_or_a_slow_keeper_makes_it_needless() {
 }
 
 #[test]
+fn so_is_a_store_that_dies_after_it_has_listed_the_only_copy() {
+    for is_excused in [true, false] {
+        let (mut stage, mut writer) = Stage::with_batches(1);
+        stage.run(&mut writer, &[S(0)]);
+        stage.restart(&[0, 1]);
+        let mut sealer = stage.sealer();
+        stage.run(&mut sealer, &[K(0), K(1), K(3), S(0)]);
+        stage.run(&mut sealer, &[S(1), S(2)]);
+        assert_eq!(Vec::from_iter(sealer.machine.awaited_stores()), [NodeId(0)]);
+        if is_excused {
+            sealer.machine.excuse(NodeId(0));
+        }
+        stage.run(&mut sealer, if is_excused { &[S(1), S(2)] } else { &[K(2)] });
+        assert_eq!(length(sealer.seal()), Some(1));
+    }
+}
+
+#[test]
 fn stores_are_listed_only_after_the_fence() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     let mut sealer = stage.sealer();
