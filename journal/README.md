@@ -59,14 +59,14 @@ Where a later decision replaced part of a page, this index says so.
 - [Reproducible builds](reproducible-builds.md)
 - [What the auditor calls a failure](auditor.md)
 - [Offers that phones accept and the catalog ignores](offers-with-no-effect.md)
-- [A token for each role](a-token-for-each-role.md)
+- [A token for each role](a-token-for-each-role.md). Replaced in part (fronts' copies of the directory): see [one-configuration](one-configuration.md).
 
 ## The ledger
 - [Who writes the offers](offers.md)
 - [From a committed entry to a witnessed one](cosigning.md)
 - [A witness that cannot trust its own disk](witness-restarts.md)
 - [Wrong clocks](wrong-clocks.md)
-- [A ledger that lost its disks takes the log back from its witnesses, and releases from the fronts](refilling-the-ledger.md)
+- [A ledger that lost its disks takes the log back from its witnesses, and releases from the fronts](refilling-the-ledger.md). Replaced in part (fronts' copies of the directory): see [one-configuration](one-configuration.md).
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md)
 
 ## Replication, recovery and loss
@@ -118,7 +118,8 @@ Where a later decision replaced part of a page, this index says so.
 ## Running it
 - [Metrics, logs and stopping](operating.md)
 - [Paging on every outage](paging-on-every-outage.md)
-- [Changing what is running](changing.md)
+- [Changing what is running](changing.md). Replaced in part (the directory): see [one-configuration](one-configuration.md).
+- [The configuration is one logged document](one-configuration.md)
 - [Certificates, sign-in and results in Prometheus](fitting-into-a-company.md)
 - [A second binary for simulators, attackers and judges](a-second-binary.md)
 - [The demo: a clock that waits, and a cheat that is real](demo.md). Replaced in part (the demo that ended with its story): see [the-demo-as-a-sandbox](the-demo-as-a-sandbox.md).
@@ -302,7 +303,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [K17: a job that was created in an hour's last minute was short in its first hour](bug-k17-a-short-first-hour.md)
 - [K17b: a job that came late in the hour after midnight was not marked](bug-k17b-late-in-the-hour-after-midnight.md)
 - [K17c: a job that came late after midnight was not marked until an hour had closed](bug-k17c-a-late-job-before-the-days-first-close.md)
-- [K18: a loss of the ledger's disks undid drains, retirements and revocations](bug-k18-withdrawals-were-not-logged.md)
+- [K18: a loss of the ledger's disks undid drains, retirements and revocations](bug-k18-withdrawals-were-not-logged.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [K20b: a stall in the middle of a step showed how long its work took](bug-k20b-a-stall-showed-the-work.md)
 - [K20c: a stall showed whether a check-in had warnings to write](bug-k20c-a-stall-showed-a-write.md)
 - [K20d: a stalled disk can show that a row was being written as a task began](bug-k20d-a-stalled-disk-shows-a-write.md)
@@ -363,33 +364,33 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O3b: a silent front was taken to know of a retirement](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md)
 - [O3c: a retry reached a retired build](bug-o3c-a-retry-reached-a-retired-build.md)
 - [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md)
-- [O4b: two drains from two copies of `admin/` drained every group](bug-o4b-two-drains-from-two-folders.md)
-- [O4c: two copies of `admin/` could make two groups with one number](bug-o4c-two-groups-with-one-number.md)
-- [O4d: a group's number was given again after the directory was lost](bug-o4d-a-lost-directory-forgot-a-groups-number.md)
+- [O4b: two drains from two copies of `admin/` drained every group](bug-o4b-two-drains-from-two-folders.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O4c: two copies of `admin/` could make two groups with one number](bug-o4c-two-groups-with-one-number.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O4d: a group's number was given again after the directory was lost](bug-o4d-a-lost-directory-forgot-a-groups-number.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O5: a running chip's endorsements lapsed unseen](bug-o5-a-chips-endorsements-lapsed-unseen.md)
 - [O6: installing a new aggregator stopped the deployment at its next start](bug-o6-installed-build-stops-the-start.md)
 - [O6b: a replica that had lost its disk ran the installed build](bug-o6b-an-empty-replica-ran-the-installed-build.md)
 - [O7: rotating the roles' tokens undid a machine's settings](bug-o7-rotation-undoes-settings.md)
 - [O7b: an old copy of the issuer's folder brought a leaked seed back](bug-o7b-a-leaked-seed-came-back.md)
 - [O7c: a replaced issuer honoured the trial credentials again](bug-o7c-old-credentials-came-back.md)
-- [O7d: a power that was taken out on a machine came back with an old file](bug-o7d-a-power-that-was-taken-out-came-back.md)
-- [O7e: trial accounts that had never run counted as the newest](bug-o7e-trial-accounts-that-never-ran-came-back.md)
-- [O7f: a stale read could make a replaced seed the newest](bug-o7f-a-stale-read-revived-a-seed.md)
-- [O7g: a lost directory forgot which of the issuer's settings were replaced](bug-o7g-a-lost-directory-forgot-what-was-replaced.md)
-- [O7h: a run that was on offer got a second key after the directory was lost](bug-o7h-a-lost-directory-gave-a-run-a-second-key.md)
-- [O7i: a broken front that hung up early could fill the log with revocations](bug-o7i-a-front-that-hung-up-could-fill-the-log.md)
-- [O7j: a file from before `revision` was raised lost every power](bug-o7j-an-old-revision-lost-every-power.md)
-- [O7k: an old file lowered the quorum of endorsers again](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md)
-- [O7l: a power came back at the very revision that took it out](bug-o7l-a-power-came-back-at-the-revision-that-took-it-out.md)
-- [O7m: an ignored power came back when `revision` was raised for another](bug-o7m-an-ignored-power-came-back-when-the-revision-was-raised-for-another.md)
-- [O7n: a ledger replica that had used up its 1,024 powers said nothing of it](bug-o7n-a-replica-at-its-bound-said-nothing.md)
-- [O7o: a lost directory forgot the powers that a node had gained](bug-o7o-a-lost-directory-forgot-later-powers.md)
+- [O7d: a power that was taken out on a machine came back with an old file](bug-o7d-a-power-that-was-taken-out-came-back.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7e: trial accounts that had never run counted as the newest](bug-o7e-trial-accounts-that-never-ran-came-back.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7f: a stale read could make a replaced seed the newest](bug-o7f-a-stale-read-revived-a-seed.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7g: a lost directory forgot which of the issuer's settings were replaced](bug-o7g-a-lost-directory-forgot-what-was-replaced.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7h: a run that was on offer got a second key after the directory was lost](bug-o7h-a-lost-directory-gave-a-run-a-second-key.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7i: a broken front that hung up early could fill the log with revocations](bug-o7i-a-front-that-hung-up-could-fill-the-log.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7j: a file from before `revision` was raised lost every power](bug-o7j-an-old-revision-lost-every-power.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7k: an old file lowered the quorum of endorsers again](bug-o7k-an-old-file-lowers-the-quorum-of-endorsers.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7l: a power came back at the very revision that took it out](bug-o7l-a-power-came-back-at-the-revision-that-took-it-out.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7m: an ignored power came back when `revision` was raised for another](bug-o7m-an-ignored-power-came-back-when-the-revision-was-raised-for-another.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7n: a ledger replica that had used up its 1,024 powers said nothing of it](bug-o7n-a-replica-at-its-bound-said-nothing.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7o: a lost directory forgot the powers that a node had gained](bug-o7o-a-lost-directory-forgot-later-powers.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O7p: a front with stricter endorsers called a genuine release gone for good](bug-o7p-a-genuine-release-was-called-gone.md)
-- [O7q: a power that a node gained was shown as revoked](bug-o7q-a-gained-power-was-shown-as-revoked.md)
-- [O7r: a ledger replica with an old configuration offered a retired gateway key](bug-o7r-an-old-file-offered-a-retired-gateway-key.md)
-- [O7s: a gateway key that was never offered passed for the newest](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md)
-- [O7t: `tally gateway offer` from an old copy of the folder put a replaced key back on offer](bug-o7t-an-old-folder-offered-a-replaced-key.md)
-- [O7u: a revocation whose entry was lost was never logged again](bug-o7u-a-revocation-was-not-logged-again.md)
+- [O7q: a power that a node gained was shown as revoked](bug-o7q-a-gained-power-was-shown-as-revoked.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7r: a ledger replica with an old configuration offered a retired gateway key](bug-o7r-an-old-file-offered-a-retired-gateway-key.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7s: a gateway key that was never offered passed for the newest](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7t: `tally gateway offer` from an old copy of the folder put a replaced key back on offer](bug-o7t-an-old-folder-offered-a-replaced-key.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O7u: a revocation whose entry was lost was never logged again](bug-o7u-a-revocation-was-not-logged-again.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O7v: an old copy of the folder can put an abandoned gateway key on offer](bug-o7v-an-old-folder-offers-an-abandoned-key.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
@@ -410,13 +411,13 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O22: an upgrade from an old copy of `admin/` left half the uploads with the old build](bug-o22-an-upgrade-missed-a-group.md)
 - [O22b: `tally group add` from an old copy of `admin/` put the old build back in service](bug-o22b-an-old-folder-added-the-old-build.md)
 - [O22c: an old copy of `admin/` missed a drained group, and mending it changed a weight](bug-o22c-an-old-folder-missed-a-drained-group.md)
-- [O22d: an old copy of `admin/` missed a group once the directory was lost](bug-o22d-an-old-folder-and-a-lost-directory.md)
-- [O22e: after a restore, a group that had been removed held up every upgrade](bug-o22e-a-removed-group-held-up-upgrades.md)
-- [O22f: so did a group that an earlier `tally` had removed](bug-o22f-an-earlier-removal-held-up-upgrades.md)
+- [O22d: an old copy of `admin/` missed a group once the directory was lost](bug-o22d-an-old-folder-and-a-lost-directory.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O22e: after a restore, a group that had been removed held up every upgrade](bug-o22e-a-removed-group-held-up-upgrades.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O22f: so did a group that an earlier `tally` had removed](bug-o22f-an-earlier-removal-held-up-upgrades.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O23: `tally machine update` refused a machine whose group had been removed](bug-o23-an-update-refused-its-own-machine.md)
 - [O23b: the same, where the other role was a witness or a relay](bug-o23b-an-update-refused-a-witnesss-machine.md)
-- [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md)
-- [O24b: after an early schema was given back, the next one took columns away](bug-o24b-an-early-schema-was-built-upon.md)
+- [O24: a column that had been added to the schema could vanish again](bug-o24-an-added-column-vanished.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
+- [O24b: after an early schema was given back, the next one took columns away](bug-o24b-an-early-schema-was-built-upon.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O25: `tally group add --at` took over the group of an interrupted upgrade](bug-o25-an-add-took-over-an-upgrades-group.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)

@@ -5,6 +5,7 @@
 
 #![no_main]
 
+mod config;
 mod disks;
 mod entries;
 mod gateway;
@@ -35,6 +36,7 @@ const TARGETS: &[Target] = &[
     ("messages", entries::message_seeds, entries::messages),
     ("jobs", entries::job_seeds, entries::jobs),
     ("catalog", operator::script_seeds, entries::catalog),
+    ("configuration", config::seeds, config::messages),
     ("log-files", log::file_seeds, log::files),
     ("notes", log::note_seeds, log::notes),
     ("proofs", log::proof_seeds, log::proofs),

@@ -195,6 +195,7 @@ impl Operator {
             | Entry::Close(_)
             | Entry::Release(_)
             | Entry::Watermark(_)
+            | Entry::Config(_)
             | Entry::Nonce(_)
             | Entry::Withdrawal(_) => {}
         }

@@ -92,6 +92,7 @@ ENTRY = choice(
     chip=BYTES,
     nonce=B32,
     withdrawal=choice(drained=U32, retired=B32, revoked=B32),
+    config=fields(format=U32, previous=optional(B32), ciphertext=BYTES),
 )
 
 TRUST = fields(

@@ -1,4 +1,4 @@
-// The front's file gives the group `dashboards` a role again, which the front has once run without.
+// The front's file gives the group `dashboards` a role again, which the configuration has lost.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

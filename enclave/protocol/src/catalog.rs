@@ -149,7 +149,7 @@ impl Catalog {
             Entry::Close(close) => self.add_close(index, close)?,
             Entry::Release(release) => self.add_release(release)?,
             Entry::Withdrawal(Withdrawal::Retired(id)) => drop(self.retired.insert(id)),
-            Entry::Watermark(_) | Entry::Nonce(_) | Entry::Withdrawal(_) => {}
+            Entry::Watermark(_) | Entry::Nonce(_) | Entry::Withdrawal(_) | Entry::Config(_) => {}
             Entry::Chip(certificate) => {
                 certificate.verify(&self.trust.vendor)?;
                 self.chips.insert(id, certificate);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use attest::ChipCertificate;
+use bytes::Bytes;
 use privacy::Fraction;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -36,8 +37,10 @@ pub enum Entry {
     /// A random number that an enclave drew at its start. A checkpoint that holds it shows that enclave a fresh time.
     /// A new group also logs one to learn that it has had no other start.
     Nonce(Hash),
-    /// Something that the operator has taken out of use for good. Only the ledger reads it, after losing its disks.
+    /// Something that the operator has taken out of use for good.
     Withdrawal(Withdrawal),
+    /// The operator's settings, which only the ledger can read. No promise to phones rests on them.
+    Config(ConfigEntry),
 }
 
 impl Entry {
@@ -57,6 +60,17 @@ pub enum Withdrawal {
     Retired(Hash),
     /// A token of the fronts' API, or a setting or a group's number that must not be used again, by its hash.
     Revoked(Hash),
+}
+
+/// A version of the deployment's configuration, or a part of one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigEntry {
+    /// How the ciphertext was made.
+    pub format: u32,
+    /// The id of the version that it replaces, or zeros if it is the first. A part has none.
+    pub previous: Option<Hash>,
+    /// Under a key of the ledger's.
+    pub ciphertext: Bytes,
 }
 
 /// An aggregator binary, which is the public blob named `measurement`.

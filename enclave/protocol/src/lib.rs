@@ -43,7 +43,8 @@ pub use endorsement::{
     MAX_ENDORSED_DAYS, Subject, Unendorsed,
 };
 pub use entry::{
-    Build, Close, Closing, Entry, Generation, Model, ReleaseEntry, Watermark, WatermarkEntry, Withdrawal,
+    Build, Close, Closing, ConfigEntry, Entry, Generation, Model, ReleaseEntry, Watermark, WatermarkEntry,
+    Withdrawal,
 };
 pub use follow::{Advance, FollowError, LogPosition, LogUpdate};
 pub use hpke::{PublicKey, SecretKey};

@@ -35,7 +35,7 @@ impl Issuing {
     pub async fn start(scenario: &Scenario) -> Result<Self> {
         let testbed = Testbed::start(&Scenario { groups: 1, fronts: 1, ..scenario.clone() }, 0).await?;
         let cluster = &testbed.cluster;
-        let mut keys = cluster.deployment().ledger()?.directory().await?.issuers;
+        let mut keys = cluster.deployment().configuration().await?.document.issuer.unwrap_or_default().keys;
         let key = keys
             .remove(&RunLength::DEFAULT.run_of(testbed.first.day()))
             .context("the issuer has no key for today")?;

@@ -4,12 +4,11 @@
 //! modulus is the product of 32 small primes. Anybody can factor it and sign in microseconds, but a signature is checked
 //! with the modulus alone: servers run the same code on numbers of the same size, and cannot tell.
 
-use std::{array, collections::BTreeMap, sync::LazyLock};
+use std::{array, sync::LazyLock};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use deployment::Deployment;
 use fleet::encode_pss;
-use ledger_client::Directory;
 use num_bigint::BigUint;
 use protocol::{Day, IssuerKey, RSA_BYTES, TokenTerms};
 
@@ -56,16 +55,15 @@ impl Mint {
     pub async fn publish(&self, deployment: &Deployment, first: Day, days: u32) -> Result<()> {
         let length = deployment.trust()?.days_per_token;
         let runs = length.runs(first.0..=first.0 + days + issuer::days_published_ahead(length));
-        let issuers: BTreeMap<_, _> = runs.map(|run| (run, self.key.clone())).collect();
-        let ledger = deployment.ledger()?;
-        ledger.amend(&Directory { issuers: issuers.clone(), ..Directory::default() }).await?;
-        let published = ledger.directory().await?.issuers;
-        let is_foreign = |run| published.get(run).is_some_and(|key| *key != self.key);
-        ensure!(
-            !issuers.keys().any(is_foreign),
-            "the deployment's issuer has published its own keys; make a fresh deployment, and do not start its issuer"
-        );
-        Ok(())
+        let publishing = deployment.configure(|config| {
+            let keys = &mut config.document.issuer.as_mut().context("the deployment has no issuer")?.keys;
+            ensure!(
+                runs.clone().all(|run| *keys.entry(run).or_insert_with(|| self.key.clone()) == self.key),
+                "the deployment's issuer has published its own keys; make a fresh deployment, and do not start its issuer"
+            );
+            Ok(())
+        });
+        publishing.await
     }
 
     pub fn token(&self, terms: &TokenTerms, nonce: &[u8; 32]) -> Vec<u8> {

@@ -537,6 +537,7 @@ pub enum Logged {
     },
     Nonce,
     Withdrawal,
+    Config,
     Watermark {
         group: u32,
     },

@@ -229,6 +229,7 @@ fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
             }
         }
         Entry::Withdrawal(_) => Logged::Withdrawal,
+        Entry::Config(_) => Logged::Config,
         Entry::Nonce(_) => Logged::Nonce,
         Entry::Watermark(entry) => Logged::Watermark { group: entry.group.0 },
         Entry::Endorsement(Endorsement { terms, signature }) => {

@@ -13,20 +13,16 @@
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
-//! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
-//! | `POST /v1/withdrawals/{count}` | The operator's changes to the directory, to be made only if it still has so many withdrawals |
+//! | `GET /v1/endorsers` | The [`Endorsers`] whom offers need |
 //! | `POST /v1/refill` | From the operator: a witnessed checkpoint and its last entries, for a log that has lost them |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
-//! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
-//! | `GET /v1/latest` | The size and time of the newest witnessed checkpoint, and a [`DirectoryCopy`]. None is older than the request |
-//! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above once what it withdraws is witnessed |
-//! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
-//! | `POST /v1/powers` | Records a front's [`Powers`], and answers with a [`DirectoryCopy`] |
+//! | `GET /v1/config` | A [`Reading`] of the configuration |
+//! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
+//! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
-mod directory;
-mod powers;
+mod config;
 
 use std::time::Duration;
 
@@ -40,10 +36,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::{
-    directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, SchemaVersion, Weighing},
-    powers::{Power, Powers, PowersConfig},
-};
+pub use crate::config::Reading;
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
@@ -94,6 +87,9 @@ pub enum LedgerError {
     /// The answer was not what was asked for.
     #[error("the ledger's answer is unusable: {0}")]
     Malformed(#[from] Malformed),
+    /// The configuration is not one that this program knows.
+    #[error(transparent)]
+    Unreadable(#[from] configuration::Unreadable),
     /// The answer failed its proof.
     #[error(transparent)]
     Follow(#[from] FollowError),
@@ -222,43 +218,6 @@ impl Ledger {
         Ok(decode(
             &self.0.call(Method::GET, &format!("/v1/chips/{id}"), Bytes::new(), MARGIN).await?.ok()?.body,
         )?)
-    }
-
-    /// What the operator has changed.
-    pub async fn directory(&self) -> Result<Directory, LedgerError> {
-        Ok(self.directory_copy().await?.directory)
-    }
-
-    /// The same, in the form in which it can be [given back](Self::give_back).
-    pub async fn directory_copy(&self) -> Result<DirectoryCopy, LedgerError> {
-        Ok(decode(&self.0.call(Method::GET, "/v1/directory", Bytes::new(), MARGIN).await?.ok()?.body)?)
-    }
-
-    /// The size and time of the newest witnessed checkpoint, and the directory. They hold all that was acknowledged before this call.
-    pub async fn latest(&self) -> Result<(u64, u64, DirectoryCopy), LedgerError> {
-        Ok(decode(&self.0.call(Method::GET, "/v1/latest", Bytes::new(), MARGIN).await?.ok()?.body)?)
-    }
-
-    /// Adds `changes` to the directory, for good, and returns a copy that includes them.
-    pub async fn amend(&self, changes: &Directory) -> Result<DirectoryCopy, LedgerError> {
-        Ok(decode(&self.post("/v1/directory", encode(changes)).await?)?)
-    }
-
-    /// Adds `changes` that were checked against a directory with so many [`withdrawals`](Directory::withdrawals). False,
-    /// and nothing is changed, if it has gained another since, or if their schema replaces another than the present
-    /// one. Only the operator may.
-    pub async fn amend_checked(&self, withdrawals: usize, changes: &Directory) -> Result<bool, LedgerError> {
-        Ok(decode(&self.post(&format!("/v1/withdrawals/{withdrawals}"), encode(changes)).await?)?)
-    }
-
-    /// Adds to the directory whatever it has lost since `copy` was made.
-    pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
-        self.post("/v1/directory/copies", encode(copy)).await.map(drop)
-    }
-
-    /// Records the powers that a front gives, and returns a copy in which those that it used to give are revoked.
-    pub async fn record_powers(&self, powers: &Powers) -> Result<DirectoryCopy, LedgerError> {
-        Ok(decode(&self.post("/v1/powers", encode(powers)).await?)?)
     }
 
     /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.

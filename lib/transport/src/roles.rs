@@ -49,6 +49,10 @@ pub struct RoleToken(BearerToken);
 #[serde(transparent)]
 pub struct Callers(BTreeMap<String, Party>);
 
+/// The hash by which [`Callers`] knew a request's token.
+#[derive(Clone)]
+pub struct TokenHash(pub String);
+
 impl RoleToken {
     /// A fresh token for an operator.
     pub fn generate() -> Self {
@@ -94,8 +98,13 @@ impl Callers {
         self.0.extend(others.0);
     }
 
+    /// The hashes by which it knows `party`.
+    pub fn hashes_of(&self, party: Party) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |(_, holder)| **holder == party).map(|(hash, _)| &**hash)
+    }
+
     /// Lets only the operator and `allowed` use the routes that `router` has now. Their handlers can extract the caller
-    /// as an `Extension<Party>`. Another party is answered 403, and a stranger 401.
+    /// as an `Extension<Party>`, and its [`TokenHash`]. Another party is answered 403, and a stranger 401.
     pub fn guard<S: Clone + Send + Sync + 'static>(
         &self,
         allowed: &'static [Party],
@@ -106,25 +115,27 @@ impl Callers {
             let caller = callers.identify(request.headers());
             async move {
                 match caller {
-                    Ok(caller) if caller == Party::Operator || allowed.contains(&caller) => {
+                    Ok((caller, hash)) if caller == Party::Operator || allowed.contains(&caller) => {
                         request.extensions_mut().insert(caller);
+                        request.extensions_mut().insert(TokenHash(hash));
                         next.run(request).await
                     }
-                    Ok(caller) => caller.may_not("make this request").into_response(),
+                    Ok((caller, _)) => caller.may_not("make this request").into_response(),
                     Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
                 }
             }
         }))
     }
 
-    fn identify(&self, headers: &HeaderMap) -> Result<Party, Problem> {
+    fn identify(&self, headers: &HeaderMap) -> Result<(Party, String), Problem> {
         let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
         let shown = headers
             .get(AUTHORIZATION)
             .and_then(shown_bearer)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
         // Hashes are compared, so the time taken says nothing of use about a token.
-        self.0.get(&fingerprint(shown.as_bytes())).copied().ok_or_else(|| {
+        let hash = fingerprint(shown.as_bytes());
+        self.0.get(&hash).map(|party| (*party, hash)).ok_or_else(|| {
             refuse("wrong_token", "this server does not know that token; is it another deployment's?")
         })
     }

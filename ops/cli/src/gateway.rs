@@ -18,12 +18,12 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add(folder) => {
-            say!("The fronts' folders have the new key {:?}.", add_gateway_key(&folder.open()?)?);
+            say!("The fronts' folders have the new key {:?}.", add_gateway_key(&folder.open()?).await?);
             say!("{ROLL_OUT}, and then run: tally gateway offer{}", folder.option());
         }
         Command::Offer(folder) => {
-            say!("The ledger's folders name the key {:?}.", offer_gateway_key(&folder.open()?).await?);
-            say!("{ROLL_OUT}. In three days run: tally gateway retire{}", folder.option());
+            say!("Offers are to name the key {:?}.", offer_gateway_key(&folder.open()?).await?);
+            say!("In three days run: tally gateway retire{}", folder.option());
         }
         Command::Retire(folder) => match retire_gateway_keys(&folder.open()?).await? {
             0 | 1 => say!("The fronts' folders have no old key left.\n{ROLL_OUT}."),

@@ -86,7 +86,7 @@ pub async fn run(command: Command) -> Result<()> {
     | Remove { folder, .. }) = &command;
     let survey = &mut Survey::of(&folder.open()?).await?;
     if let Drain { group, .. } | Remove { group, .. } = command
-        && survey.confirm_removed(GroupId(group)).await?
+        && survey.is_removed(GroupId(group))?
     {
         say!("Group {group} has been removed already, and the ledger knows it.");
         return Ok(());

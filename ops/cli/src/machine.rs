@@ -160,9 +160,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
             "Copy {} to the new machine, and run `tally up` on it.",
             deployment.machine(name).path().display()
         );
-        say!(
-            "It lacks any setting that was made only on the old machine, but heeds no power that was taken out there."
-        );
+        say!("It lacks any setting that was made only on the old machine.");
     }
     if machine.aggregator.is_some() && deployment.trial_endorsers()?.is_empty() {
         say!("Its new chip needs endorsing: once it runs, `tally machine admit {name}` says how.");

@@ -4,6 +4,7 @@
 mod audit;
 mod build;
 mod completions;
+mod config;
 mod confirm_date;
 mod credential;
 mod endorse;
@@ -82,6 +83,9 @@ enum Command {
     /// Create, list and revoke the API's tokens
     #[command(subcommand)]
     Token(token::Command),
+    /// Show and change the endorsers, the sign-in and the relays' tokens
+    #[command(subcommand)]
+    Config(config::Command),
     /// Print what an account shows the issuer, until an account service takes over
     Credential(credential::Args),
     /// Check the public ledger, a release or a phone's evidence, trusting no server
@@ -150,6 +154,7 @@ async fn main() -> ExitCode {
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
         Command::Token(command) => token::run(command).await,
+        Command::Config(command) => config::run(command).await,
         Command::Credential(args) => credential::run(&args),
         Command::Audit(args) => return audit::run(args).await,
         Command::Group(command) => group::run(command).await,
@@ -184,7 +189,8 @@ mod tests {
     /// Whether `line` parses, or fails only for one of the `excuses`.
     #[track_caller]
     fn assert_parses(line: &str, excuses: &[clap::error::ErrorKind]) {
-        let line = line.split(" #").next().unwrap().replace("$(git rev-parse HEAD)", "commit");
+        let line = line.split(" #").next().unwrap().split(" > ").next().unwrap();
+        let line = line.replace("$(git rev-parse HEAD)", "commit");
         if let Err(error) = Command::try_parse_from(line.split_whitespace()) {
             assert!(excuses.contains(&error.kind()), "{line}\n{error}");
         }

@@ -33,7 +33,7 @@ pub async fn run(command: Command) -> Result<()> {
             say!("When all that is done, run: tally role-tokens retire{}", folder.option());
         }
         Command::Retire(folder) => {
-            retire_role_tokens(&folder.open()?)?;
+            retire_role_tokens(&folder.open()?).await?;
             say!("{ROLL_OUT}. Each node refuses the old tokens from its restart on.");
         }
     }

@@ -3,15 +3,11 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use configuration::Configuration;
 use front::api::Role;
-use ledger_client::{Directory, SchemaVersion};
 use query::Schema;
 
-use crate::{
-    job_file::{current_schema, read_schema},
-    output::say,
-    target::Target,
-};
+use crate::{job_file::read_schema, output::say, target::Target};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,39 +33,18 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-/// The deployment's schema. It comes from a front, since an engineer's copy of `public/` may be out of date.
 async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> {
     let deployment = target.folder.open()?;
-    let ledger = deployment.ledger().context("only the operator, who has admin/, can change the schema")?;
-    // The first call fails until a restored ledger is whole, and the second is never answered from behind.
-    let mut directory = ledger.directory().await?;
-    directory.merge(ledger.amend(&Directory::default()).await?.directory);
-    let newest = &directory.schema;
-    let before = match newest {
-        Some(version) => version.text.parse()?,
-        None => current_schema(&target.client(Role::Reader)?).await?,
-    };
-    let additions =
-        schema.additions_to(&before).context("jobs and apps may rely on all that the schema has")?;
-    let path = deployment.schema_path();
-    // A ledger that has lost its disks may have none, or have been given an early one back.
-    if let Ok((_, last)) = read_schema(&path) {
-        schema
-            .additions_to(&last)
-            .with_context(|| format!("jobs and apps may rely on all that {} has", path.display()))?;
-    }
-    if newest.as_ref().is_none_or(|version| version.text != text) {
-        let replaces = newest.as_ref().map(|it| it.serial);
-        // The time as well, since a ledger that lost its disks may be given an earlier schema back after this one.
-        let serial = replaces.map_or(0, |it| it.saturating_add(1)).max(platform::real_ms());
-        let version = SchemaVersion { serial, text: text.clone(), replaces };
-        let changes = Directory { schema: Some(version.clone()), ..Directory::default() };
+    deployment.ledger().context("only the operator, who has admin/, can change the schema")?;
+    let replace = |config: &mut Configuration| {
+        let before = std::mem::replace(&mut config.document.schema, text.clone());
         ensure!(
-            ledger.amend_checked(directory.withdrawals().count(), &changes).await?
-                && ledger.amend(&Directory::default()).await?.directory.schema == Some(version),
-            "somebody else changed the deployment at the same time; start again from `tally schema show`"
+            !before.is_empty(),
+            "no front has brought its schema from release 0.1 yet; see `tally status`"
         );
-    }
+        schema.additions_to(&before.parse()?).context("jobs and apps may rely on all that the schema has")
+    };
+    let (additions, path) = (deployment.configure(replace).await?, deployment.schema_path());
     fs::write(&path, text)
         .with_context(|| format!("the schema is applied, but {} was not written", path.display()))?;
     if additions.is_empty() {

@@ -1,9 +1,9 @@
-//! `tally token`. Tokens are issued through the ledger's directory, so it takes the operator's folder.
+//! `tally token`. Tokens are in the deployment's configuration, so it takes the operator's folder.
 
-use anyhow::{Context, Result, bail, ensure};
-use deployment::Deployment;
-use front::api::{Role, TokenGrant};
-use ledger_client::{Directory, Grant};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use configuration::{Configuration, Grant, Role, TokenGrant};
 use protocol::Hash;
 use serde::Serialize;
 use transport::BearerToken;
@@ -52,7 +52,7 @@ pub enum Command {
 struct Listed {
     sha256: Hash,
     name: String,
-    role: String,
+    role: Role,
     revoked: bool,
 }
 
@@ -60,8 +60,7 @@ pub async fn run(command: Command) -> Result<()> {
     let (Command::Create { folder, .. } | Command::List { folder, .. } | Command::Revoke { folder, .. }) =
         &command;
     let deployment = folder.open()?;
-    let ledger = deployment.ledger().context("only the operator, who has admin/, can manage tokens")?;
-    let tokens = list(&deployment, ledger.directory().await?);
+    deployment.ledger().context("only the operator, who has admin/, can manage tokens")?;
     match command {
         Command::Create { name, role, .. } => {
             let is_plain = name.chars().all(|it| it.is_ascii_graphic());
@@ -69,45 +68,61 @@ pub async fn run(command: Command) -> Result<()> {
                 is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()),
                 "a token's name is 1 to {MAX_NAME_BYTES} letters, digits and signs, with no spaces"
             );
-            let is_taken = tokens.iter().any(|it| it.name == name && !it.revoked);
-            ensure!(!is_taken, "a token is named {name} already; revoke it, or choose another name");
             let token = BearerToken::generate();
-            let grant = (TokenGrant::new(role, &token).sha256, Grant { name, role: role.name().to_owned() });
-            ledger.amend(&Directory { tokens: [grant].into(), ..Directory::default() }).await?;
+            let create = |config: &mut Configuration| {
+                let is_taken = list(config).iter().any(|it| it.name == name && !it.revoked);
+                ensure!(!is_taken, "a token is named {name} already; revoke it, or choose another name");
+                let hash = TokenGrant::new(role, token.reveal()).sha256;
+                config.document.tokens.insert(hash, Grant { name: name.clone(), role });
+                Ok(())
+            };
+            deployment.configure(create).await?;
             say!("{}", token.reveal());
             eprintln!("That is a new {}'s token. It cannot be shown again.", role.name());
         }
-        Command::List { json: true, .. } => output::json(&tokens)?,
+        Command::List { json: true, .. } => output::json(&list(&deployment.configuration().await?))?,
         Command::List { .. } => {
+            let tokens = list(&deployment.configuration().await?);
             let row = |Listed { sha256, name, role, revoked }| {
-                vec![sha256.short(), name, role, if revoked { "revoked" } else { "active" }.to_owned()]
+                vec![
+                    sha256.short(),
+                    name,
+                    role.name().to_owned(),
+                    if revoked { "revoked" } else { "active" }.to_owned(),
+                ]
             };
             say!("{}", table(["ID", "NAME", "ROLE", "STATE"], tokens.into_iter().map(row)));
         }
         Command::Revoke { token, .. } => {
             let is_meant =
-                |it: &&Listed| [&it.name, &it.sha256.short(), &it.sha256.to_string()].contains(&&token);
-            let revoked = tokens.iter().filter(is_meant).map(|it| it.sha256).collect();
-            let changes = Directory { revoked, ..Directory::default() };
-            if changes.revoked.is_empty() {
-                bail!("no token is named {token} or has that id; `tally token list` shows them");
-            }
-            ledger.amend(&changes).await?;
+                |it: &Listed| [&it.name, &it.sha256.short(), &it.sha256.to_string()].contains(&&token);
+            let revoke = |config: &mut Configuration| {
+                let meant = Vec::from_iter(list(config).into_iter().filter(is_meant).map(|it| it.sha256));
+                ensure!(
+                    !meant.is_empty(),
+                    "no token is named {token} or has that id; `tally token list` shows them"
+                );
+                config.revoked.extend(meant);
+                Ok(())
+            };
+            deployment.configure(revoke).await?;
             say!("Revoked. Fronts refuse it within about a second, or a minute if cut off from the ledger.");
         }
     }
     Ok(())
 }
 
-/// Those that `tally init` made, which bear their roles' names, and then the rest by name.
-fn list(deployment: &Deployment, Directory { tokens, revoked, .. }: Directory) -> Vec<Listed> {
-    let first = Role::ALL.into_iter().filter_map(|role| {
-        let grant = Grant { name: role.name().to_owned(), role: role.name().to_owned() };
-        Some((TokenGrant::new(role, &deployment.token(role).ok()?).sha256, grant))
-    });
-    let mut later: Vec<_> = tokens.into_iter().collect();
-    later.sort_by(|(_, one), (_, other)| one.name.cmp(&other.name));
-    let listed =
-        |(sha256, Grant { name, role })| Listed { sha256, name, role, revoked: revoked.contains(&sha256) };
+/// Those that bear their roles' names, as the ones that `tally init` makes do, and then the rest by name.
+fn list(Configuration { document, revoked, .. }: &Configuration) -> Vec<Listed> {
+    let grants = document.fronts.iter().chain(document.imported.values()).flat_map(|access| &access.grants);
+    let first = BTreeSet::from_iter(grants.map(|grant| (grant.role, grant.sha256)));
+    let first = first.into_iter().map(|(role, hash)| (role.name(), role, hash));
+    let later = BTreeSet::from_iter(document.tokens.iter().map(|(hash, it)| (&*it.name, it.role, *hash)));
+    let listed = |(name, role, sha256): (&str, _, _)| Listed {
+        sha256,
+        name: name.into(),
+        role,
+        revoked: revoked.contains(&sha256),
+    };
     first.chain(later).map(listed).collect()
 }

@@ -10,15 +10,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use configuration::Configuration;
 use front::api;
-use ledger_client::{Directory, Lineup, Visibility, Weighing};
+use ledger::Lineup;
+use ledger_client::Visibility;
 use protocol::{Day, GroupId, Hash, Slot, Slots, Weight};
 use tokio::time::timeout;
 use transport::Bytes;
 
 use crate::{
     Binaries, Group, Machine, Operator, Phase, Role, Survey,
-    extend::{Editing, addresses},
+    extend::{Editing, groups_of},
     survey::{follow_to_the_end, persist},
 };
 
@@ -27,7 +29,7 @@ const FIRST_OFFER_WITHIN: Duration = Duration::from_secs(5);
 const NOWHERE_TO_UPLOAD: &str =
     "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first";
 
-/// An upgrade whose new groups have their folders, and are in the directory.
+/// An upgrade whose new groups have their folders, and are in the configuration.
 #[derive(Debug)]
 pub struct Upgrade {
     /// The groups of the new build.
@@ -50,11 +52,10 @@ impl Survey {
         // A group that has given a key may run a newer build than any that this folder knows.
         self.require_groups(|id| self.keys_of(id).next().is_some())?;
         let request = format!("at = {at:?}\nweight = {weight}\n");
-        // A request with no particulars is also how the groups are listed anew, after the ledger has lost them.
+        // A request with no particulars also finishes what another command made, and was stopped before it could list.
         let is_bare = at.is_empty() && weight == Weight::default();
         let is_unfinished = |group: &Group| {
-            let is_unlisted =
-                group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id);
+            let is_unlisted = !self.config.document.groups.contains_key(&group.id);
             is_unlisted && is_bare
                 || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
         };
@@ -89,7 +90,7 @@ impl Survey {
         let group = if undrained.is_empty() {
             let is_usable = |group: &Group| {
                 self.was_ever_offered(group.id)
-                    && group.build.is_some_and(|it| !self.directory.retired.contains(&it))
+                    && group.build.is_some_and(|it| !self.config.retired.contains(&it))
             };
             let group = self.groups()?.into_iter().rfind(is_usable);
             group.context(
@@ -132,7 +133,7 @@ impl Survey {
         commit: &str,
     ) -> Result<Upgrade> {
         let build = Hash::of(&binary);
-        ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         let publish = || async {
             match self.deployment.publish_build_as(publisher, binary.clone(), commit).await {
                 Err(error) if error.downcast_ref().is_some_and(api::Error::is_transient) => Err(error),
@@ -178,7 +179,7 @@ impl Survey {
     /// waits for those offers. Their places stay vacant. Without tokens no drain waits, and this changes nothing.
     pub async fn hurry(&mut self, groups: &[Group]) -> Result<()> {
         let hurried: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
-        self.amend(Directory { hurried: hurried.clone(), ..Directory::default() }).await?;
+        self.amend(|config| config.document.hurried.extend(&hurried)).await?;
         let lags = |survey: &Self, (day, staying): (Day, Lineup)| {
             let offer = survey.catalog.offers_during(day.slots()).next_back();
             let mut offered = offer.into_iter().flat_map(|offer| offer.weights());
@@ -203,14 +204,15 @@ impl Survey {
     /// Gives groups new weights. Waits for an offer that has them, except those that are
     /// [for a later day](Self::weighed_from), and returns the groups.
     pub async fn weigh(&mut self, weights: &BTreeMap<GroupId, Weight>) -> Result<Vec<Group>> {
-        for &id in weights.keys() {
-            ensure!(!self.directory.drained.contains(&self.group(id)?.id), "group {id} is drained for good");
-        }
-        // The time as well, since a ledger that lost its disks may be given earlier weighings back after this one.
-        let next = self.directory.weights.values().map(|earlier| earlier.serial.saturating_add(1));
-        let serial = next.fold(platform::real_ms(), u64::max);
-        let changes = weights.iter().map(|(&id, &weight)| (id, Weighing { serial, weight })).collect();
-        self.amend(Directory { weights: changes, ..Directory::default() }).await?;
+        self.configure(|survey, config| {
+            for (id, weight) in weights {
+                ensure!(!config.drained.contains(&survey.group(*id)?.id), "group {id} is drained for good");
+                let unlisted = || format!("group {id} was not finished; give `tally group add` again");
+                config.document.groups.get_mut(id).with_context(unlisted)?.weight = *weight;
+            }
+            Ok(())
+        })
+        .await?;
         loop {
             let groups = weights.keys().map(|id| self.group(*id)).collect::<Result<Vec<_>>>()?;
             let lags = |group: &Group| self.offered_weight(group.id).is_some_and(|now| now != group.weight);
@@ -228,13 +230,10 @@ impl Survey {
         self.withdraw(editing, groups).await
     }
 
-    /// If `group` is one of the first groups and has been removed, makes sure that the ledger knows, and returns true.
-    pub async fn confirm_removed(&mut self, group: GroupId) -> Result<bool> {
-        if !self.removed_first_groups()?.contains(&group) {
-            return Ok(false);
-        }
-        let _editing = self.begin_change().await?;
-        self.list_groups().await.map(|()| true)
+    /// Whether `group` has been removed, both from the configuration and from this folder's topology.
+    pub fn is_removed(&self, group: GroupId) -> Result<bool> {
+        Ok(self.config.document.removed.contains(&group)
+            && !groups_of(&self.deployment.topology()?).contains_key(&group))
     }
 
     /// Waits for as long as it takes for the drained `group` to be [finished](Phase::Finished).
@@ -251,8 +250,11 @@ impl Survey {
         self.require_finished(group).await?;
         follow_to_the_end(&self.ledger, &mut self.catalog).await?;
         self.require_finished(group).await?;
-        let revoked = [removal_of(group)].into();
-        self.amend(Directory { removed: [group].into(), revoked, ..Directory::default() }).await?;
+        self.amend(|config| {
+            config.document.groups.remove(&group);
+            config.document.removed.insert(group);
+        })
+        .await?;
         self.finish_adding(group)?;
         Editing::when_free(&self.deployment).await?.remove_group(group)
     }
@@ -273,8 +275,9 @@ impl Survey {
         let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
         ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
         let build = *builds.first().with_context(|| format!("no logged build starts with {start}"))?;
-        let changes = self.withdraw_checked(editing, |survey| survey.retirement_of(build)).await?;
-        let groups = changes.drained.iter().map(|id| self.group(*id)).collect::<Result<_>>()?;
+        let groups = self.configure(|survey, config| survey.retire(build, config)).await?;
+        drop(editing);
+        let changes = Configuration { retired: [build].into(), ..Configuration::default() };
         // It is by the entry in the log that fronts refuse what was sealed to the build earlier.
         self.wait_until(|survey| {
             survey.catalog.is_retired(&build)
@@ -285,24 +288,25 @@ impl Survey {
         Ok(groups)
     }
 
-    /// The changes that retire `build`, unless they would leave phones with no group.
-    fn retirement_of(&self, build: Hash) -> Result<Directory> {
+    /// Retires `build` in `config` and drains its groups, unless that would leave phones with none. Returns them.
+    fn retire(&self, build: Hash, config: &mut Configuration) -> Result<Vec<Group>> {
         let (groups, others): (Vec<_>, Vec<_>) =
             self.groups()?.into_iter().partition(|group| group.build == Some(build));
-        let drained = groups.iter().map(|group| group.id).collect();
-        let changes = Directory { drained, retired: [build].into(), ..Directory::default() };
+        let changes = Configuration { retired: [build].into(), ..Configuration::default() };
         // An offer ends only when another replaces it, and that needs some other group's key for the day.
         let is_named =
             |slot| ledger::retired_on_offer(&self.catalog, &changes, Slots::starting(slot, 1)).is_some();
         let has_successor =
             |day| others.iter().any(|group| self.is_in_use(group) && self.has_key(group.id, day));
-        let is_last = changes.drained.iter().any(|id| !self.directory.drained.contains(id))
+        let is_last = groups.iter().any(|group| !config.drained.contains(&group.id))
             && !has_successor(self.slots_ahead().start.day());
         ensure!(
             !is_last && self.slots_ahead().iter().all(|slot| !is_named(slot) || has_successor(slot.day())),
             NOWHERE_TO_UPLOAD
         );
-        Ok(changes)
+        config.retired.insert(build);
+        config.drained.extend(groups.iter().map(|group| group.id));
+        Ok(groups)
     }
 
     fn slots_ahead(&self) -> Slots {
@@ -311,8 +315,8 @@ impl Survey {
 
     /// A build that was retired from another copy of `admin/` may have groups which that copy did not know, and so did not drain.
     fn is_in_use(&self, group: &Group) -> bool {
-        !self.directory.drained.contains(&group.id)
-            && group.build.is_none_or(|build| !self.directory.retired.contains(&build))
+        !self.config.drained.contains(&group.id)
+            && group.build.is_none_or(|build| !self.config.retired.contains(&build))
     }
 
     /// Waits until every front and relay has followed the log as far as we have. One that we cannot reach may be cut off
@@ -346,7 +350,7 @@ impl Survey {
         let models = self.catalog.models().iter().filter(|(_, model)| model.version == version);
         let retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
         ensure!(!retired.is_empty(), "no model of version {version} is logged");
-        self.amend(Directory { retired: retired.clone(), ..Directory::default() }).await?;
+        self.amend(|config| config.retired.extend(&retired)).await?;
         self.wait_until(|survey| {
             survey.offer().is_none_or(|offer| !offer.offer().models.iter().any(|id| retired.contains(id)))
         })
@@ -361,17 +365,19 @@ impl Survey {
 
     async fn withdraw(&mut self, editing: Editing, groups: &[Group]) -> Result<()> {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
-        let check = |survey: &Self| {
+        let check = |survey: &Self, config: &mut Configuration| {
             let remains = |group: &Group| {
                 !drained.contains(&group.id) && survey.is_in_use(group) && survey.is_ready(group.id)
             };
             ensure!(
-                drained.is_subset(&survey.directory.drained) || survey.groups()?.iter().any(remains),
+                drained.is_subset(&survey.config.drained) || survey.groups()?.iter().any(remains),
                 NOWHERE_TO_UPLOAD
             );
-            Ok(Directory { drained: drained.clone(), ..Directory::default() })
+            config.drained.extend(&drained);
+            Ok(())
         };
-        self.withdraw_checked(editing, check).await?;
+        self.configure(check).await?;
+        drop(editing);
         let lags = |survey: &Self, group| {
             !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
         };
@@ -389,13 +395,13 @@ impl Survey {
     }
 
     fn undrained_groups(&self) -> Result<Vec<Group>> {
-        Ok(self.groups()?.into_iter().filter(|group| !self.directory.drained.contains(&group.id)).collect())
+        Ok(self.groups()?.into_iter().filter(|group| !self.config.drained.contains(&group.id)).collect())
     }
 
     fn require_undrained(&self, groups: &[Group]) -> Result<()> {
         for Group { id, .. } in groups {
             ensure!(
-                !self.directory.drained.contains(id),
+                !self.config.drained.contains(id),
                 "group {id} was drained meanwhile, so this change is called off; see `tally group list`"
             );
         }
@@ -410,7 +416,7 @@ impl Survey {
         wanted: impl Fn(&Group) -> bool,
     ) -> Result<Upgrade> {
         let build = Hash::of(binary);
-        ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         self.require_every_group()?;
         let Upgrade { new, old } = self.upgrade_to(build)?;
         // The groups of an earlier upgrade that never came to serve stand beside others already.
@@ -441,39 +447,17 @@ impl Survey {
     /// Takes a number for a group that is to run `at` those addresses, before anything can run under it. The ledger gives each
     /// number once, so a command from another copy of `admin/` cannot make a second group that speaks for the first.
     async fn claim_id(&mut self, editing: &Editing, at: &[String]) -> Result<GroupId> {
-        let mark = Hash(rand::random());
-        loop {
-            let id = self.unused_id(editing)?;
+        self.configure(|_, config| {
+            let last = groups_of(&editing.topology)
+                .into_keys()
+                .fold(config.document.last_group, |last, id| last.max(id.0));
+            let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
             // A request that is refused uses up no number.
             editing.with_group(id, Weight::default(), at, Hash::default())?;
-            let claim = Directory { claimed: [(id, mark)].into(), ..Directory::default() };
-            let current = persist(|| self.ledger.amend(&claim)).await?.directory;
-            let is_ours = current.claimed.get(&id) == Some(&mark)
-                && !current.added.contains_key(&id)
-                && !current.revoked.contains(&taken(id));
-            self.directory.merge(current);
-            if is_ours {
-                // The claim is lost with the directory, and the log is not.
-                self.amend(Directory { revoked: [taken(id)].into(), ..Directory::default() }).await?;
-                return Ok(id);
-            }
-        }
-    }
-
-    /// A number that no group has ever had.
-    fn unused_id(&self, editing: &Editing) -> Result<GroupId> {
-        let listed =
-            self.directory.added.keys().chain(&self.directory.drained).chain(&self.first_groups).copied();
-        let used = addresses(&editing.topology)
-            .into_keys()
-            .chain(listed)
-            .chain(self.directory.claimed.keys().copied());
-        let last = used.chain(self.catalog.keys().map(|key| key.group)).max().map_or(0, |last| last.0);
-        let mut later =
-            std::iter::successors(last.checked_add(1), |number| number.checked_add(1)).map(GroupId);
-        later
-            .find(|id| !self.directory.revoked.contains(&taken(*id)))
-            .context("no number is left for another group")
+            config.document.last_group = id.0;
+            Ok(id)
+        })
+        .await
     }
 
     /// It holds the request for `group` from just before the group is made until it is ready.
@@ -481,43 +465,24 @@ impl Survey {
         self.deployment.path().join(format!("admin/adding-group-{group}.txt"))
     }
 
-    /// The topology has had each first group from the start, and loses one only when it is removed.
-    fn removed_first_groups(&self) -> Result<BTreeSet<GroupId>> {
-        let present = addresses(&self.deployment.topology()?);
-        Ok(self.first_groups.iter().copied().filter(|id| !present.contains_key(id)).collect())
-    }
-
-    /// Tells the ledger how the topology differs from its configuration. It may have lost that with its disks.
+    /// Puts into the configuration each group that this folder has made, and that has never been there.
     async fn list_groups(&mut self) -> Result<()> {
-        let topology = self.deployment.topology()?;
-        let came_later = topology.machines.iter().filter(|machine| machine.build.is_some());
-        let came_later: BTreeSet<_> =
-            came_later.filter_map(|machine| Some(machine.aggregator?.group)).collect();
-        let added = addresses(&topology).into_iter().filter(|(id, _)| came_later.contains(id)).collect();
-        let first = |id| (id, Weighing { serial: 0, weight: topology.weight(id) });
-        let unweighed = came_later.into_iter().filter(|id| !self.directory.weights.contains_key(id));
-        let weights = unweighed.map(first).collect();
-        let drained = self.removed_first_groups()?;
-        // One that still ran may have been offered again, and must be left to close its slots.
-        let removed = drained.iter().copied().filter(|id| self.open_keys(*id).next().is_none()).collect();
-        self.amend(Directory { added, weights, drained, removed, ..Directory::default() }).await
+        let made = groups_of(&self.deployment.topology()?);
+        self.amend(|Configuration { document, .. }| {
+            for (id, group) in made.iter().filter(|(id, _)| !document.removed.contains(id)) {
+                document.groups.entry(*id).or_insert_with(|| group.clone());
+            }
+        })
+        .await
     }
 
-    async fn amend(&mut self, changes: Directory) -> Result<()> {
-        persist(|| self.ledger.amend(&changes)).await?;
-        self.directory.merge(changes);
-        Ok(())
+    async fn amend(&mut self, edit: impl Fn(&mut Configuration)) -> Result<()> {
+        self.configure(|_, config| {
+            edit(config);
+            Ok(())
+        })
+        .await
     }
-}
-
-/// What the log revokes when `group`'s number is given, so that it is never given again.
-fn taken(group: GroupId) -> Hash {
-    Hash::of_parts(&[b"tally group number v1\n", &group.0.to_be_bytes()])
-}
-
-/// What the log revokes when `group` is removed, since the directory can forget that.
-pub(crate) fn removal_of(group: GroupId) -> Hash {
-    Hash::of_parts(&[b"tally removed group v1\n", &group.0.to_be_bytes()])
 }
 
 impl Group {

@@ -6,7 +6,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use ledger_client::Addresses;
 use protocol::{GroupId, Hash, Weight};
 use transport::{MOVES_FILE, Party};
 
@@ -172,7 +171,7 @@ impl Editing {
             keepers: fellow.keepers,
             watermark_key: fellow.watermark_key,
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
-            groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
+            groups: groups_of(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
             token: operator.for_role(Party::Aggregator),
             callers,
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
@@ -187,14 +186,15 @@ impl Editing {
     }
 }
 
-/// Where every group listens.
-pub(crate) fn addresses(topology: &Topology) -> BTreeMap<GroupId, Addresses> {
+/// Where every group listens, and its first weight.
+pub(crate) fn groups_of(topology: &Topology) -> BTreeMap<GroupId, configuration::Group> {
     let nodes = topology.nodes();
     let of = |group, service| {
         nodes.iter().filter(|node| node.group == Some(group)).map(|node| node.address(service)).collect()
     };
-    let both = |group| {
-        (group, Addresses { hosts: of(group, Service::Main), partials: of(group, Service::Partials) })
+    let entry = |id| {
+        let (hosts, partials) = (of(id, Service::Main), of(id, Service::Partials));
+        (id, configuration::Group { weight: topology.weight(id), hosts, partials })
     };
-    nodes.iter().filter_map(|node| node.group).map(both).collect()
+    nodes.iter().filter_map(|node| node.group).map(entry).collect()
 }

@@ -1,11 +1,14 @@
 //! Changing the gateway's key. Each step checks that it strands no phone, and may be repeated.
+//!
+//! The secrets are in the fronts' folders. Which key is on offer, and which comes next, is in the configuration alone.
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use configuration::{Configuration, Gateway};
 use ohttp_codec::KeyConfig;
 use platform::Seed;
-use protocol::{Catalog, LogPosition, PublicKey, SecretKey, Slot, Slots};
+use protocol::{Catalog, PublicKey, SecretKey, Slot, Slots};
 
 use crate::{Deployment, Operator, Role, extend::Editing, files::edit, read_toml, survey::follow_to_the_end};
 
@@ -13,9 +16,11 @@ const MAX_KEYS: usize = 8;
 /// A phone sends an upload again until its day is over and its grace has passed, which is well within this.
 const KEPT_SLOTS: u32 = 24;
 
-/// Gives every front's folder a new key, beside those that it has.
-pub fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
-    let mut editing = Editing::begin(deployment)?;
+/// Gives every front's folder a new key, beside those that it has. A key that was added before, and not offered, is abandoned.
+pub async fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
+    let mut editing = Editing::when_free(deployment).await?;
+    // So that no key is made while the ledger cannot be told of it.
+    deployment.configuration().await?;
     let mut seeds = seeds(deployment)?;
     let id = |seed: &Seed| KeyConfig::of(public(seed)).id();
     ensure!(seeds.len() < MAX_KEYS, "the fronts have {} keys already; retire some first", seeds.len());
@@ -23,13 +28,25 @@ pub fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
     seeds.extend(new);
     give_to_fronts(deployment, &seeds)?;
     editing.topology.gateway = true;
-    editing.save().map(|()| public(&seeds[seeds.len() - 1]))
+    editing.save()?;
+    let key = public(&seeds[seeds.len() - 1]);
+    deployment.configure(|config| Ok(*config.document.gateway.next.insert(key))).await
 }
 
-/// Names the newest key in the ledger's folders, once every front is running with it.
+/// Has offers name the key that was last added, once every front is running with it.
 pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
-    let editing = Editing::begin(deployment)?;
+    let editing = Editing::when_free(deployment).await?;
     let key = public(seeds(deployment)?.last().context("the fronts have no key; run `tally gateway add`")?);
+    let offer = |config: &mut Configuration| {
+        let Gateway { offered, next } = config.document.gateway;
+        ensure!(
+            next.or(offered) == Some(key),
+            "this folder's newest key has been replaced, so it is an old copy; use the newer one, or run `tally gateway add`"
+        );
+        config.document.gateway = Gateway { offered: Some(key), next: None };
+        Ok(key)
+    };
+    offer(&mut deployment.configuration().await?)?;
     let operator = Operator::new(deployment)?;
     for front in editing.topology.nodes().iter().filter(|node| node.role == Role::Front) {
         let status =
@@ -40,20 +57,7 @@ pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
             front.name
         );
     }
-    // The log adds a key only if this folder is an old copy, and the command may be repeated once the ledger answers.
-    let mut earlier: BTreeSet<_> = seeds(deployment)?.iter().map(public).collect();
-    let offered = offered_keys(deployment).await.unwrap_or_default();
-    ensure!(
-        !offered.contains(&key) || offered.last() == Some(&key),
-        "this folder's newest key has been replaced in the log, so it is an old copy; use the newer one, or run `tally gateway add`"
-    );
-    earlier.extend(offered);
-    earlier.remove(&key);
-    for path in configs(deployment, Role::Ledger)? {
-        let gateway_replaces = earlier.iter().copied().collect();
-        edit(&path, |old| Ok(ledger::Config { gateway: Some(key), gateway_replaces, ..old }))?;
-    }
-    Ok(key)
+    deployment.configure(offer).await
 }
 
 /// Takes out of the fronts' folders each older key that no recent or coming offer names. Returns how many are left.
@@ -66,20 +70,10 @@ pub async fn retire_gateway_keys(deployment: &Deployment) -> Result<usize> {
     let mut needed: BTreeSet<_> =
         catalog.offers_during(recent).filter_map(|offer| offer.offer().gateway).collect();
     let mut seeds = seeds(deployment)?;
-    needed.extend(seeds.last().map(public));
+    let Gateway { offered, next } = deployment.configuration().await?.document.gateway;
+    needed.extend(offered.into_iter().chain(next).chain(seeds.last().map(public)));
     seeds.retain(|seed| needed.contains(&public(seed)));
     give_to_fronts(deployment, &seeds).map(|()| seeds.len())
-}
-
-/// Every key that the log has offered, in the order in which each was first offered.
-async fn offered_keys(deployment: &Deployment) -> Result<Vec<PublicKey>> {
-    let trust = Arc::new(deployment.trust()?);
-    let mut catalog = Catalog::new(trust.clone());
-    catalog.advance(deployment.ledger()?.follow(LogPosition::default(), &trust.ledger).await?.0);
-    let mut offers = Vec::from_iter(catalog.offers_during(Slots { start: Slot(0), end: Slot(u32::MAX) }));
-    offers.sort_by_key(|offer| catalog.index_of(&offer.id()));
-    let mut seen = BTreeSet::new();
-    Ok(offers.iter().filter_map(|offer| offer.offer().gateway).filter(|key| seen.insert(*key)).collect())
 }
 
 pub(crate) fn public(seed: &Seed) -> PublicKey {

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use front::api::{self, TokenGrant};
-use ledger_client::{Power, PowersConfig};
+use configuration::{Access, Document, Gateway, TokenGrant};
+use front::api;
 use platform::Seed;
 use protocol::{Endorsers, GroupId, RunLength, Trust};
 use tee_emulator::Vendor;
@@ -21,6 +21,7 @@ use crate::{
     authority::Authority,
     chips::ChipMaker,
     endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
+    extend::groups_of,
     files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
@@ -265,9 +266,6 @@ impl<'a> Writer<'a, '_> {
     fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
-            tokens: self.secrets.accounts.is_some(),
-            gateway: self.secrets.gateway.as_ref().map(crate::gateway::public),
-            gateway_replaces: Vec::new(),
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
             listen: listen(Service::Main),
@@ -275,8 +273,6 @@ impl<'a> Writer<'a, '_> {
             clock_plan: self.clock_plan()?,
             token: self.secrets.operator.for_role(Party::Ledger),
             callers: self.secrets.operator.callers_of(Party::Ledger),
-            endorsers: self.secrets.endorsers.clone(),
-            powers: self.powers(node, Power::of_endorsers(&self.secrets.endorsers)),
             trial_endorsers: self.secrets.trial_endorsers.seeds.clone(),
             log_seed: self.secrets.log.clone(),
             peer_seed: self.secrets.ledger_peers.clone(),
@@ -285,10 +281,14 @@ impl<'a> Writer<'a, '_> {
             keepers: self.keepers_for_all(node),
             machines: self.peers(node),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
-            groups: groups
-                .map(|(id, addresses)| ledger::Group { id, weight: self.topology.weight(id), addresses })
-                .collect(),
+            groups: groups.map(|(id, addresses)| ledger::Group { id, weight: None, addresses }).collect(),
             trust: self.secrets.trust.clone(),
+            first_config: Some(self.first_config()),
+            tokens: None,
+            gateway: None,
+            gateway_replaces: None,
+            endorsers: None,
+            powers: None,
         })
     }
 
@@ -341,33 +341,46 @@ impl<'a> Writer<'a, '_> {
     ) -> Result<front::Config> {
         let certificates = self.secrets.authority.issue(node, folder)?;
         let groups = self.groups(node, Service::Main).into_iter();
-        let config = front::Config {
+        Ok(front::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             certificates,
             behind_relay: self.nodes.iter().any(|node| node.role == Role::Relay),
-            relay_tokens: vec![protocol::Hash::of(self.secrets.relay.reveal().as_bytes())],
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
-            schema: self.options.schema.clone(),
-            endorsers: self.secrets.endorsers.clone(),
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
             ledger: self.ledger_replicas(node),
             groups: groups.map(|(id, addresses)| front::Group { id, addresses }).collect(),
             token: self.secrets.operator.for_role(Party::Front),
             callers: self.secrets.operator.callers_of(Party::Front),
-            grants: self.secrets.tokens.iter().map(|(role, token)| TokenGrant::new(*role, token)).collect(),
+            schema: None,
+            relay_tokens: None,
+            grants: None,
+            endorsers: None,
             oidc: None,
-            powers: PowersConfig::default(),
-        };
-        Ok(front::Config { powers: self.powers(node, config.given_powers()), ..config })
+            powers: None,
+        })
     }
 
-    fn powers(&self, node: &Node, first: impl IntoIterator<Item = Power>) -> PowersConfig {
-        let node = format!("{}/{}", node.machine, node.role);
-        let first = first.into_iter().map(|power| power.hash()).collect();
-        PowersConfig { revision: 0, key: ledger::powers_key(&self.secrets.ledger_peers, &node), node, first }
+    fn first_config(&self) -> Document {
+        let (Secrets { endorsers, relay, tokens, gateway, accounts, .. }, groups) =
+            (self.secrets, groups_of(self.topology));
+        Document {
+            last_group: groups.keys().last().map_or(0, |last| last.0),
+            groups,
+            endorsers: endorsers.clone(),
+            gateway: Gateway { offered: gateway.as_ref().map(crate::gateway::public), next: None },
+            issuer: accounts.is_some().then(Default::default),
+            fronts: Some(Access {
+                relay_tokens: vec![protocol::Hash::of(relay.reveal().as_bytes())],
+                grants: tokens.iter().map(|(role, token)| TokenGrant::new(*role, token.reveal())).collect(),
+                endorsers: endorsers.clone(),
+                oidc: None,
+            }),
+            schema: self.options.schema.clone(),
+            ..Document::default()
+        }
     }
 
     fn issuer(

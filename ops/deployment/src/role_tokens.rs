@@ -3,10 +3,12 @@
 //! It takes three steps, with a rolling restart after each: servers learn to accept the new tokens, callers start to
 //! send them, and servers forget the old ones. Each step may be repeated.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use anyhow::{Context, Result, ensure};
+use configuration::Configuration;
 use platform::replace_file;
+use protocol::Hash;
 use transport::{Party, RoleToken};
 
 use crate::{Deployment, Operator, Role, extend::Editing, files::edit, folder::OPERATOR, read_toml};
@@ -47,12 +49,23 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     Ok(fs::rename(deployment.token_path(NEXT_OPERATOR), deployment.token_path(OPERATOR))?)
 }
 
-/// Has every folder accept only the tokens in use.
-pub fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
-    let editing = Editing::begin(deployment)?;
+/// Has every folder accept only the tokens in use. The ledger revokes the old operator's, so that no old file brings it back.
+pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
+    let editing = Editing::when_free(deployment).await?;
     let is_switched = !deployment.token_path(NEXT_OPERATOR).exists();
     ensure!(is_switched, "the old tokens are still the ones in use; run `tally role-tokens switch` first");
-    configure(deployment, &editing, &deployment.operator_token()?, None)
+    let (token, mut old) = (deployment.operator_token()?, BTreeSet::<Hash>::new());
+    for node in editing.topology.nodes().iter().filter(|node| node.role == Role::Ledger) {
+        let file: ledger::Config = read_toml(&deployment.machine(&node.machine).config(node.role))?;
+        old.extend(file.callers.hashes_of(Party::Operator).filter_map(|hash| hash.parse::<Hash>().ok()));
+    }
+    old.remove(&Hash::of(token.shown_to(Party::Ledger).reveal().as_bytes()));
+    let revoke = |config: &mut Configuration| {
+        config.revoked.extend(&old);
+        Ok(())
+    };
+    deployment.configure(revoke).await?;
+    configure(deployment, &editing, &token, None)
 }
 
 /// Both arguments are operator's tokens, from which each role's is derived.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use platform::ClockReading;
-use protocol::{Endorsers, GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
+use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
 use transport::{Bytes, CallError, Client, Method, Party, RoleToken};
 
@@ -40,11 +40,6 @@ pub struct NodeStatus {
     /// The groups that a ledger replica has on offer now.
     #[serde(default)]
     pub weights: BTreeMap<GroupId, Weight>,
-    /// The groups that a ledger replica's configuration names.
-    #[serde(default)]
-    pub first_groups: Vec<GroupId>,
-    /// Whose endorsements a ledger replica demands.
-    pub endorsers: Option<Endorsers>,
     /// What the deployment lacks, as this node sees it, though the node itself may be serving.
     #[serde(rename = "waiting_for")]
     pub note: Option<String>,

@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use ledger_client::{Directory, Ledger, Lineup, Visibility};
+use configuration::Configuration;
+use ledger::Lineup;
+use ledger_client::{Ledger, Visibility};
 use protocol::{
     Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
     ReleaseStatus, Slot, Slots, Weight, Withdrawal, decode,
@@ -18,35 +20,25 @@ use tokio::time::sleep;
 use transport::{Bytes, Client, Method, Party, Replicas};
 
 use crate::{
-    Deployment, Machine, Operator, Role,
-    change::removal_of,
-    extend::{Editing, addresses},
+    Deployment, Machine,
+    extend::{Editing, groups_of},
 };
 
 /// Outlasts an election in the ledger, and a restart of all of it.
 const PATIENCE: Duration = Duration::from_secs(30);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
-/// A command may wait for days, during which the ledger may be restarted with other settings.
-const CONFIGURATION_LASTS: Duration = Duration::from_secs(10);
 
-/// The operator's copy of a running deployment's log and directory.
+/// The operator's copy of a running deployment's log and configuration.
 pub struct Survey {
     pub(crate) deployment: Deployment,
     pub(crate) ledger: Ledger,
     pub(crate) catalog: Catalog,
-    pub(crate) directory: Directory,
-    /// How many withdrawals the ledger had when we last [caught up](Self::catch_up).
-    withdrawals: usize,
+    pub(crate) config: Configuration,
     /// Releases known to be in the blob store.
     stored: BTreeSet<Hash>,
-    /// Whose endorsements phones demand.
+    /// Whose endorsements phones demand. The ledger demands more while an endorser is being replaced.
     endorsers: Endorsers,
-    /// Whose each ledger replica demands, when it last said. That is more while an endorser is being replaced.
-    ledgers_endorsers: BTreeMap<String, Endorsers>,
-    /// The groups that the ledger's configuration names.
-    pub(crate) first_groups: BTreeSet<GroupId>,
-    configuration_read: Instant,
 }
 
 /// One group of the topology.
@@ -95,15 +87,10 @@ impl Survey {
             ledger: deployment.ledger()?,
             catalog: Catalog::new(Arc::new(deployment.trust()?)),
             endorsers: deployment.endorsers()?,
-            ledgers_endorsers: BTreeMap::new(),
-            first_groups: BTreeSet::new(),
-            configuration_read: Instant::now(),
-            directory: Directory::default(),
-            withdrawals: 0,
+            config: Configuration::default(),
             stored: BTreeSet::new(),
         };
-        survey.refresh().await?;
-        survey.read_configuration().await.map(|()| survey)
+        survey.refresh().await.map(|()| survey)
     }
 
     /// The groups of the topology, in order.
@@ -113,7 +100,7 @@ impl Survey {
             let Some(id) = machine.aggregator.map(|aggregator| aggregator.group) else { continue };
             let newest_key = || self.keys_of(id).max_by_key(|key| key.slots.start);
             let build = machine.build.or_else(|| newest_key().map(|key| key.build()));
-            let weight = self.directory.weights.get(&id).map_or(topology.weight(id), |newest| newest.weight);
+            let weight = self.config.document.groups.get(&id).map_or(topology.weight(id), |it| it.weight);
             groups
                 .entry(id)
                 .or_insert(Group { id, machines: Vec::new(), build, weight })
@@ -130,19 +117,8 @@ impl Survey {
 
     /// The same, for those that `matter`.
     pub(crate) fn require_groups(&self, matter: impl Fn(GroupId) -> bool) -> Result<()> {
-        let known = addresses(&self.deployment.topology()?);
-        // The directory can be lost with the ledger's disks, and the log cannot.
-        let in_use = self.catalog.keys().filter(|key| {
-            key.slots.start.day() >= self.today() && self.open_keys(key.group).next().is_some()
-        });
-        let mut listed = self.directory.added.keys().copied().chain(in_use.map(|key| key.group));
-        // A first group that the topology lacks has been removed.
-        let is_settled = |id: &GroupId| {
-            self.directory.removed.contains(id)
-                || self.directory.revoked.contains(&removal_of(*id))
-                || self.first_groups.contains(id)
-        };
-        match listed.find(|id| !known.contains_key(id) && !is_settled(id) && matter(*id)) {
+        let known = groups_of(&self.deployment.topology()?);
+        match self.config.document.groups.keys().copied().find(|id| !known.contains_key(id) && matter(*id)) {
             Some(id) => bail!(lacks_group(id)),
             None => Ok(()),
         }
@@ -150,7 +126,7 @@ impl Survey {
 
     /// Where `group` stands.
     pub async fn phase(&mut self, group: GroupId) -> Result<Phase> {
-        if !self.directory.drained.contains(&group) {
+        if !self.config.drained.contains(&group) {
             let waiting = self.ready_from(group).map_or(Phase::Joining, |from| Phase::Ready { from });
             return Ok(if self.is_offered(group) { Phase::Serving } else { waiting });
         }
@@ -179,7 +155,7 @@ impl Survey {
         }))
     }
 
-    /// Whether our copy of the log reaches the drain of `group`. The directory has it sooner, since it needs no witness.
+    /// Whether our copy of the log reaches the drain of `group`. The configuration has it sooner, since that needs no witness.
     pub(crate) fn shows_drain(&self, group: GroupId) -> bool {
         self.catalog.index_of(&Entry::Withdrawal(Withdrawal::Drained(group)).id()).is_some()
     }
@@ -210,14 +186,14 @@ impl Survey {
     /// From today on, each day that tokens have been offered for, with the groups that it keeps.
     pub(crate) fn settled_days(&self) -> impl Iterator<Item = (Day, Lineup)> {
         let days = (self.today().0..).map(Day);
-        days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.directory, day)?)))
+        days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.config, day)?)))
     }
 
     /// Whether `group` has given a key for `day` that the ledger would offer and phones accept. A group whose build
     /// waits for its endorsers must not count as ready, or an upgrade would drain the only groups that can serve.
     pub(crate) fn has_key(&self, group: GroupId, day: Day) -> bool {
         let is_endorsed = |subject| {
-            let mut demands = self.ledgers_endorsers.values().chain([&self.endorsers]);
+            let mut demands = [&self.config.document.endorsers, &self.endorsers].into_iter();
             demands.all(|it| it.require(subject, day, self.catalog.endorsements().values()).is_ok())
         };
         self.keys_of(group).any(|key| key.slots == day.slots() && key.subjects().all(is_endorsed))
@@ -238,24 +214,7 @@ impl Survey {
         let (advance, _) =
             persist(|| ledger.follow(catalog.position().clone(), &catalog.trust().ledger)).await?;
         self.catalog.advance(advance);
-        self.directory.merge(persist(|| self.ledger.directory()).await?);
-        Ok(())
-    }
-
-    /// Asks the ledger's replicas what they were configured with. One answer will do.
-    async fn read_configuration(&mut self) -> Result<()> {
-        let (operator, mut nodes) = (Operator::new(&self.deployment)?, self.deployment.topology()?.nodes());
-        nodes.retain(|node| node.role == Role::Ledger);
-        let ask = || async {
-            let answers = nodes.iter().zip(operator.statuses(&nodes).await);
-            let answers: Vec<_> = answers.filter_map(|(node, status)| Some((node, status.ok()?))).collect();
-            Some(answers).filter(|it| !it.is_empty()).ok_or("no replica of the ledger gives its status")
-        };
-        for (node, status) in persist(ask).await? {
-            self.first_groups.extend(status.first_groups);
-            self.ledgers_endorsers.extend(status.endorsers.map(|it| (node.name.clone(), it)));
-        }
-        self.configuration_read = Instant::now();
+        self.config = persist(|| self.ledger.configuration()).await?;
         Ok(())
     }
 
@@ -263,34 +222,24 @@ impl Survey {
     /// out only commands that use the same `admin/` folder.
     pub(crate) async fn begin_change(&mut self) -> Result<Editing> {
         let editing = Editing::when_free(&self.deployment).await?;
-        self.catch_up().await.map(|()| editing)
+        self.refresh().await.map(|()| editing)
     }
 
-    /// Makes the withdrawals that `check` gives, if it passes. The ledger makes them only if nothing else has been withdrawn
-    /// meanwhile, as from another copy of `admin/`. Otherwise they are checked again.
-    pub(crate) async fn withdraw_checked(
+    /// Makes `edit` to the configuration that we have read, unless that fails. If another version has come since, as from
+    /// another copy of `admin/`, it is given that one.
+    pub(crate) async fn configure<T>(
         &mut self,
-        _editing: Editing,
-        check: impl Fn(&Self) -> Result<Directory>,
-    ) -> Result<Directory> {
+        edit: impl Fn(&Self, &mut Configuration) -> Result<T>,
+    ) -> Result<T> {
         loop {
-            let changes = check(self)?;
-            if persist(|| self.ledger.amend_checked(self.withdrawals, &changes)).await? {
-                self.directory.merge(changes.clone());
-                return Ok(changes);
+            let mut edited = self.config.clone();
+            let outcome = edit(self, &mut edited)?;
+            if self.deployment.swap(&self.config, edited).await? {
+                self.config = self.deployment.configuration().await?;
+                return Ok(outcome);
             }
-            self.catch_up().await?;
+            self.refresh().await?;
         }
-    }
-
-    async fn catch_up(&mut self) -> Result<()> {
-        // A replica may answer a read from behind the others, but not once it has made a change.
-        let nothing = Directory::default();
-        let current = persist(|| self.ledger.amend(&nothing)).await?.directory;
-        self.withdrawals = current.withdrawals().count();
-        self.directory.merge(current);
-        self.read_configuration().await?;
-        self.refresh().await
     }
 
     pub(crate) async fn wait_until(&mut self, mut done: impl FnMut(&Self) -> bool) -> Result<()> {
@@ -302,9 +251,6 @@ impl Survey {
 
     pub(crate) async fn look_again(&mut self) -> Result<()> {
         sleep(PAUSE).await;
-        if self.configuration_read.elapsed() > CONFIGURATION_LASTS {
-            self.read_configuration().await?;
-        }
         self.refresh().await
     }
 
@@ -319,7 +265,7 @@ impl Survey {
 
     /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
     async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
-        let hosts = addresses(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
+        let hosts = groups_of(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
         let client =
             Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts.unwrap_or_default());

@@ -278,7 +278,8 @@ fn check_witness_key(machine: &Machine) -> Result<()> {
     Ok(())
 }
 
-fn check_endorsers(Endorsers { quorum, keys }: &Endorsers) -> Result<()> {
+/// Says what is wrong with a list of endorsers, if anything.
+pub fn check_endorsers(Endorsers { quorum, keys }: &Endorsers) -> Result<()> {
     let distinct = keys.values().collect::<BTreeSet<_>>().len();
     ensure!(distinct == keys.len(), "two endorsers have the same key; each needs one of its own");
     ensure!(

@@ -16,8 +16,7 @@ use serde_json::{Map, Value};
 use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
 /// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 6] =
-    ["token", "callers", "gateway", "gateway_replaces", "gateway_seeds", "chip_endorsements"];
+const ROTATED: [&str; 4] = ["token", "callers", "gateway_seeds", "chip_endorsements"];
 
 /// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
 /// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.

@@ -134,7 +134,7 @@ fn the_ledger_is_given_the_topologys_weights() {
     let deployment = init(&topology, &folder, Options::default()).unwrap();
     assert_eq!(deployment.topology().unwrap(), topology);
     let ledger: ledger::Config = read_toml(&deployment.machine("ledger-2").config(Role::Ledger)).unwrap();
-    assert!(ledger.groups.iter().map(|group| group.weight.get()).eq([1, 50, 255]));
+    assert!(ledger.first_config.unwrap().groups.values().map(|group| group.weight.get()).eq([1, 50, 255]));
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct HostConfig {
     pub listen_partials: String,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// The `listen_partials` ports of every group so far, this one included. Later ones are found in the ledger's directory.
+    /// The `listen_partials` ports of every group so far, this one included. Later ones are found in the deployment's configuration.
     pub groups: BTreeMap<GroupId, Vec<String>>,
     /// The aggregators' token, for calling the ledger.
     pub token: RoleToken,

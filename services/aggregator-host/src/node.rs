@@ -198,12 +198,12 @@ async fn start_enclave(
 }
 
 impl Node {
-    /// Where `group` gives partial aggregates. One that came after this process was configured is in the ledger's directory.
+    /// Where `group` gives partial aggregates. One that came after this process was configured is in the deployment's configuration.
     pub async fn replicas_of(&self, group: GroupId) -> Result<Vec<String>, Setback> {
         if let Some(known) = self.groups().get(&group) {
             return Ok(known.clone());
         }
-        let added = self.ledger.directory().await?.added.remove(&group);
+        let added = self.ledger.configuration().await?.document.groups.remove(&group);
         let addresses = added.ok_or_else(|| format!("group {group} has no address"))?.partials;
         Ok(self.groups().entry(group).or_insert(addresses).clone())
     }

@@ -9,7 +9,6 @@ mod export;
 mod lists;
 mod prometheus;
 mod selection;
-mod tokens;
 mod verified_log;
 mod verifying;
 
@@ -23,12 +22,12 @@ pub use crate::engineers::report::{label, logged_caveats};
 pub use admission::spending::Spending;
 pub use admission::{earliest_start, hours_missed, hours_uneven};
 pub use client::{Client, Error, tls_client};
+pub use configuration::Role;
 pub use console::*;
 pub use export::{Format, Table};
 pub use lists::move_long_lists_out;
 pub(crate) use prometheus::Samples;
 pub use selection::Selection;
-pub use tokens::{Role, TokenGrant};
 pub use verified_log::VerifiedLog;
 pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 

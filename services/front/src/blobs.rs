@@ -198,6 +198,7 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
         | Entry::Offer(_)
         | Entry::Close(_)
         | Entry::Endorsement(_)
+        | Entry::Config(_)
         | Entry::Nonce(_)
         | Entry::Withdrawal(_)
         | Entry::Watermark(_) => Vec::new(),

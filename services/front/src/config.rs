@@ -1,15 +1,13 @@
-//! A front's configuration.
+//! A front's file: who it is, its secrets, and where it dials the others.
 
 use std::path::PathBuf;
 
-use ledger_client::{Power, PowersConfig};
+use configuration::{OidcConfig, TokenGrant, v0_1::Powers};
 use platform::Seed;
 use protocol::{Endorsers, GroupId, Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{Callers, RoleToken};
-
-use crate::{OidcConfig, api::TokenGrant};
 
 /// Everything that a front needs to know.
 #[derive(Clone, Serialize, Deserialize)]
@@ -19,7 +17,7 @@ pub struct Config {
     pub listen: String,
     /// Where it tells the operator its status, over plain HTTP.
     pub listen_status: String,
-    /// Where it keeps a spare copy of the ledger's blobs and directory. A front that starts without them fetches them.
+    /// Where it keeps a spare copy of the ledger's blobs. A front that starts without them fetches them.
     pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
@@ -32,12 +30,8 @@ pub struct Config {
     // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
     // seconds. That gain was not measured. See journal/fleet.md.
     pub clock_plan: Option<PathBuf>,
-    /// The columns that jobs may use: the text of the deployment's `public/schema.toml`.
-    pub schema: String,
     /// What the ledger is checked against.
     pub trust: Trust,
-    /// Whose endorsements it logs, and demands of the build behind any numbers that it serves.
-    pub endorsers: Endorsers,
     /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
     /// The secret keys of its gateway for Oblivious HTTP, oldest first. With none, it opens nothing.
@@ -54,39 +48,20 @@ pub struct Config {
     // journal/grace-counts-time-in-service.md.
     #[serde(default)]
     pub behind_relay: bool,
-    /// The hashes of the tokens by which such relays show that they are up.
-    #[serde(default)]
-    pub relay_tokens: Vec<Hash>,
-    /// Where uploads go. Groups that came later are found in the ledger's directory.
+    /// Where this front dials the first groups. The configuration says which groups there are.
     pub groups: Vec<Group>,
-    /// Who may use the engineers' API.
-    pub grants: Vec<TokenGrant>,
-    /// A provider whose people may use it too.
-    // Off by default, since it needs the company's own provider. Set it where there is one: people then sign in, and
-    // need no token from the operator. That gain was not measured. Such a sign-in cannot be revoked before it expires.
-    // See journal/fitting-into-a-company.md.
+    /// Release 0.1's setting. It and the five below are read only to bring them into the configuration, once.
+    pub schema: Option<String>,
+    /// Release 0.1's.
+    pub relay_tokens: Option<Vec<Hash>>,
+    /// Release 0.1's.
+    pub grants: Option<Vec<TokenGrant>>,
+    /// Release 0.1's.
+    pub endorsers: Option<Endorsers>,
+    /// Release 0.1's.
     pub oidc: Option<OidcConfig>,
-    /// By this the ledger remembers which grants, sign-in roles, endorsers and relay tokens were taken out here, and the quorum.
-    pub powers: PowersConfig,
-}
-
-impl Config {
-    /// All the powers that it gives.
-    pub fn given_powers(&self) -> Vec<Power> {
-        let roles =
-            self.oidc.iter().flat_map(|oidc| oidc.roles.iter().map(|(group, role)| oidc.power(group, *role)));
-        let tokens =
-            self.grants.iter().map(power_of_grant).chain(self.relay_tokens.iter().map(power_of_relay));
-        tokens.chain(roles).chain(Power::of_endorsers(&self.endorsers)).collect()
-    }
-}
-
-pub(crate) fn power_of_grant(grant: &TokenGrant) -> Power {
-    Power(format!("the {}'s grant {}", grant.role.name(), grant.sha256))
-}
-
-pub(crate) fn power_of_relay(token: &Hash) -> Power {
-    Power(format!("the relay token {token}"))
+    /// Release 0.1's.
+    pub powers: Option<Powers>,
 }
 
 /// A group of aggregators.

@@ -18,7 +18,7 @@ use http::{
 };
 use protocol::Hash;
 
-use crate::oidc::Provider;
+use crate::oidc::SignIn;
 
 /// The browser itself holds the pages to making no outside request. The charts set styles inline.
 const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; \
@@ -68,10 +68,10 @@ pub fn router() -> Router {
     })
 }
 
-/// The same, with pages that may also call the `provider` to redeem a code.
-pub(crate) fn router_for(provider: Option<Arc<Provider>>) -> Router {
+/// The same, with pages that may also call the provider to redeem a code.
+pub(crate) fn router_for(sign_in: Arc<SignIn>) -> Router {
     let allow = move |mut answer: Response| {
-        let origin = provider.as_ref().and_then(|provider| provider.token_origin());
+        let origin = sign_in.provider().ok().flatten().and_then(|provider| provider.token_origin());
         if let Some(policy) = origin.and_then(|it| format!("{POLICY}; connect-src 'self' {it}").parse().ok())
         {
             answer.headers_mut().insert(CONTENT_SECURITY_POLICY, policy);

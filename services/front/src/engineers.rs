@@ -39,11 +39,11 @@ use transport::{Problem, read_body};
 
 use self::series::Series;
 use crate::{
-    api::{Role, Time, TokenGrant},
+    api::{Role, Time},
     blobs::Blobs,
     groups::Groups,
     mirror::Mirror,
-    oidc::{self, Provider},
+    oidc::{self, SignIn},
 };
 
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -65,20 +65,12 @@ struct Shared {
     blobs: Blobs,
     groups: Arc<Groups>,
     tokens: Arc<auth::Tokens>,
-    configured_endorsers: Arc<Endorsers>,
-    /// The ids of the `release` entries whose numbers are known to be in the blob store, and to come from an endorsed build.
+    /// The `release` entries whose numbers are known to be in the blob store, and to come from an endorsed build. Each is
+    /// hashed with the endorsers that it was checked by.
     released: Arc<Mutex<HashSet<Hash>>>,
-    /// The text of the schema in the configuration, which the directory may have replaced.
-    first_schema: Arc<str>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
     last_endorsements: Arc<Mutex<Option<transparency::Listed>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
-}
-
-/// Who may use the API.
-pub struct Access {
-    pub tokens: Vec<TokenGrant>,
-    pub provider: Option<Arc<Provider>>,
 }
 
 /// Every route under `/api/`.
@@ -87,11 +79,9 @@ pub fn router(
     ledger: Ledger,
     blobs: Blobs,
     groups: Arc<Groups>,
-    schema: String,
-    Access { tokens, provider }: Access,
-    endorsers: Endorsers,
+    sign_in: Arc<SignIn>,
 ) -> Router {
-    let tokens = Arc::new(auth::Tokens::new(tokens, provider.clone(), groups.clone(), ledger.clone()));
+    let tokens = Arc::new(auth::Tokens::new(sign_in.clone(), groups.settings.clone(), ledger.clone()));
     let guard = |role, in_doubt| from_fn_with_state((role, in_doubt, tokens.clone()), auth::require);
     let only = |role| guard(role, auth::InDoubt::Refuse);
     let publishing = Router::new()
@@ -130,14 +120,12 @@ pub fn router(
             blobs,
             groups,
             tokens,
-            configured_endorsers: endorsers.into(),
             released: Arc::default(),
-            first_schema: schema.into(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
             rendered: Arc::default(),
         })
-        .merge(oidc::router(provider))
+        .merge(oidc::router(sign_in))
 }
 
 async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {
@@ -147,8 +135,8 @@ async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {
 }
 
 impl Shared {
-    fn endorsers(&self) -> Endorsers {
-        self.groups.heeded(&self.configured_endorsers)
+    fn endorsers(&self) -> Result<Endorsers, Problem> {
+        self.groups.settings.endorsers().ok_or_else(starting)
     }
 
     fn read<T>(&self, look: impl FnOnce(&Catalog) -> Result<T, Problem>) -> Result<T, Problem> {
@@ -229,13 +217,14 @@ mod tests {
 
     use axum::{Extension, extract::Path};
     use bytes::Bytes;
+    use configuration::{Change, Configuration, from_wire, to_wire};
     use futures_util::{FutureExt, future::join_all};
-    use ledger_client::{BLOB_SIZE_HEADER, Directory, DirectoryCopy, Powers};
-    use protocol::{Domain, Entry, Job, Slot, decode, encode};
+    use ledger_client::{BLOB_SIZE_HEADER, Reading};
+    use protocol::{Domain, Entry, Job, Slot, encode};
     use transport::{Client, RoleToken};
 
     use super::*;
-    use crate::{batcher::Batcher, dispatch::Dispatcher, spares::Spares, test_trust};
+    use crate::{batcher::Batcher, dispatch::Dispatcher, settings::Settings, spares::Spares, test_trust};
 
     /// 2030-01-01, at midnight.
     const START: Slot = Slot(21_915 * 24);
@@ -249,18 +238,15 @@ mod tests {
         let mirror = Mirror::follow(ledger.clone(), test_trust().into(), platform::Clock::system());
         let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
         let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
-        let (client, powers) = (Client::plain(), Powers::default());
-        let groups =
-            Groups::follow(Vec::new(), client, batcher, ledger.clone(), mirror.clone(), spares, powers).await;
+        let settings = Arc::new(Settings::default());
+        let groups = Groups::follow(Vec::new(), Client::plain(), batcher, settings.clone());
         Shared {
-            tokens: auth::Tokens::new(Vec::new(), None, groups.clone(), ledger.clone()).into(),
+            tokens: auth::Tokens::new(SignIn::follow(settings.clone()), settings, ledger.clone()).into(),
             mirror,
             ledger,
             blobs,
             groups,
-            configured_endorsers: Arc::default(),
             released: Arc::default(),
-            first_schema: "".into(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
             rendered: Arc::default(),
@@ -278,24 +264,28 @@ mod tests {
 
     /// A ledger that takes any retirement, and is never ahead of a front.
     fn retiring_ledger() -> Router {
-        ledger_with(|| (0, Directory::default()), || ())
+        ledger_with(|| (0, Configuration::default()), || ())
     }
 
-    /// A ledger whose witnessed size and directory are `latest`, and that calls `on_retiring` as it takes any retirement.
+    /// A ledger whose witnessed size and configuration are `latest`, and that calls `on_retiring` as it takes any retirement.
     fn ledger_with(
-        latest: impl Fn() -> (u64, Directory) + Clone + Send + Sync + 'static,
+        latest: impl Fn() -> (u64, Configuration) + Clone + Send + Sync + 'static,
         on_retiring: impl Fn() + Clone + Send + Sync + 'static,
     ) -> Router {
-        let copy = |directory| DirectoryCopy { directory, tag: Vec::new() };
-        let directory = get(async move || encode(&copy(Directory::default()))).post(move |changes: Bytes| {
-            on_retiring();
-            ready(encode(&copy(decode(&changes).unwrap())))
-        });
-        let latest = get(move || {
-            let (size, directory) = latest();
-            ready(encode(&(size, 0u64, copy(directory))))
-        });
-        Router::new().route("/v1/directory", directory).route("/v1/latest", latest)
+        let retired = Arc::new(Mutex::new(latest().1.retired));
+        let answer = move |change: Option<Change>| {
+            let mut retired = retired.lock().unwrap();
+            if let Some(Change::RetireJobs(jobs)) = change {
+                on_retiring();
+                retired.extend(jobs);
+            }
+            let configuration = Configuration { retired: retired.clone(), ..Configuration::default() };
+            ready(to_wire(&Reading { configuration, witnessed: Some((latest().0, 0)), ..Reading::default() }))
+        };
+        let read = answer.clone();
+        Router::new()
+            .route("/v1/config", get(move || read(None)))
+            .route("/v1/config/changes", post(move |change: Bytes| answer(from_wire(&change).ok())))
     }
 
     fn hear_of(mirror: &Mirror, job: &Job) -> Hash {
@@ -314,13 +304,13 @@ mod tests {
     #[tokio::test]
     async fn a_front_that_is_behind_retires_every_job_of_a_name() {
         let folder = tempfile::tempdir().unwrap();
-        let shared = front_before(ledger_with(|| (2, Directory::default()), || ()), &folder).await;
+        let shared = front_before(ledger_with(|| (2, Configuration::default()), || ()), &folder).await;
         let first = hear_of(&shared.mirror, &job(0.5, START));
         let caller = Extension(auth::Caller("engineer".into()));
         let retiring = jobs::retire(State(shared.clone()), caller, Path("weekly".into()));
         let (outcome, successor) = while_behind(&shared, &job(0.25, START.plus(7 * 24)), retiring).await;
         _ = outcome.unwrap();
-        assert_eq!(shared.groups.directory().retired, [first, successor].into());
+        assert_eq!(shared.groups.configuration().retired, [first, successor].into());
     }
 
     #[tokio::test]
@@ -328,21 +318,21 @@ mod tests {
         static RENEWAL: Mutex<Option<(Mirror, Job)>> = Mutex::new(None);
         let renew = || _ = RENEWAL.lock().unwrap().take().map(|(mirror, term)| hear_of(&mirror, &term));
         let folder = tempfile::tempdir().unwrap();
-        let shared = front_before(ledger_with(|| (0, Directory::default()), renew), &folder).await;
+        let shared = front_before(ledger_with(|| (0, Configuration::default()), renew), &folder).await;
         hear_of(&shared.mirror, &job(0.5, START));
         let last_day = START.plus(6 * 24).day();
         let due = shared.read(|catalog| Ok(admission::renewals_due(catalog, &[].into(), last_day)));
         *RENEWAL.lock().unwrap() = Some((shared.mirror.clone(), due.unwrap().remove(0)));
         let caller = Extension(auth::Caller("engineer".into()));
         _ = jobs::retire(State(shared.clone()), caller, Path("weekly".into())).await.unwrap();
-        assert_eq!(shared.groups.directory().retired.len(), 2);
+        assert_eq!(shared.groups.configuration().retired.len(), 2);
     }
 
     #[tokio::test]
     async fn a_front_that_is_behind_does_not_say_that_it_has_created_a_retired_job() {
         let job = job(0.5, START.plus(24));
         let id = job.clone().check(&test_trust()).unwrap().id();
-        let latest = move || (2, Directory { retired: [id].into(), ..Directory::default() });
+        let latest = move || (2, Configuration { retired: [id].into(), ..Configuration::default() });
         let folder = tempfile::tempdir().unwrap();
         let routes = ledger_with(latest, || ()).route("/v1/jobs/{count}", post(async || ()));
         let shared = front_before(routes, &folder).await;
@@ -362,7 +352,7 @@ mod tests {
         shared.mirror.hear_of(jobs.into(), now.time());
         let caller = Extension(auth::Caller("engineer".into()));
         _ = jobs::retire(State(shared.clone()), caller, Path("weekly".into())).await.unwrap();
-        let retired = &shared.groups.directory().retired;
+        let retired = &shared.groups.configuration().retired;
         let due = shared.read(|catalog| Ok(admission::renewals_due(catalog, retired, now.day()).len()));
         assert_eq!(due.unwrap(), 0);
     }
@@ -381,7 +371,7 @@ mod tests {
         let outcome = jobs::retire(State(shared.clone()), caller, Path(middle.to_string())).await;
         let refusal = outcome.expect_err("it is refused");
         assert!(refusal.status == 409 && refusal.detail.contains(&last.short()), "{refusal:?}");
-        assert!(shared.groups.directory().retired.is_empty());
+        assert!(shared.groups.configuration().retired.is_empty());
     }
 
     #[tokio::test]
@@ -389,7 +379,7 @@ mod tests {
         static MIRROR: std::sync::OnceLock<Mirror> = std::sync::OnceLock::new();
         let race = || _ = hear_of(MIRROR.get().unwrap(), &job(0.5, START.plus(24 * 14)));
         let folder = tempfile::tempdir().unwrap();
-        let shared = front_before(ledger_with(|| (0, Directory::default()), race), &folder).await;
+        let shared = front_before(ledger_with(|| (0, Configuration::default()), race), &folder).await;
         MIRROR.get_or_init(|| shared.mirror.clone());
         let [_, middle] = [0, 7].map(|day| hear_of(&shared.mirror, &job(0.25, START.plus(24 * day))));
         let caller = Extension(auth::Caller("engineer".into()));
@@ -425,7 +415,7 @@ mod tests {
         let mut retiring = pin!(jobs::retire(State(shared.clone()), caller, Path(id.to_string())));
         poll_fn(|context| {
             assert!(retiring.as_mut().poll(context).is_pending());
-            if shared.groups.directory().retired.contains(&id) { Poll::Ready(()) } else { Poll::Pending }
+            if shared.groups.configuration().retired.contains(&id) { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
         // Another front logs the term just now, so this one asks the ledger whether that is retired.

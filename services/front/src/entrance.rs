@@ -16,7 +16,7 @@ use protocol::{Hash, service::Reminder};
 
 use http::{HeaderMap, header::AUTHORIZATION};
 
-use crate::{config::power_of_relay, freshness::Freshness, groups::Groups};
+use crate::{freshness::Freshness, settings::Settings};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A relay asks the fronts in turn. It is enough that one of them has heard from it lately.
@@ -26,7 +26,6 @@ const OPEN_FOR: Duration = Duration::from_secs(1);
 #[derive(Clone, Default)]
 pub struct Entrance {
     behind_relay: bool,
-    relay_tokens: Arc<[Hash]>,
     relay_heard: Arc<Mutex<Option<Instant>>>,
     /// Whether the front refuses views. Its load balancer then sends phones elsewhere.
     is_stale: Arc<AtomicBool>,
@@ -35,8 +34,8 @@ pub struct Entrance {
 }
 
 impl Entrance {
-    pub fn new(behind_relay: bool, relay_tokens: Vec<Hash>) -> Self {
-        Self { behind_relay, relay_tokens: relay_tokens.into(), ..Self::default() }
+    pub fn new(behind_relay: bool) -> Self {
+        Self { behind_relay, ..Self::default() }
     }
 
     /// Runs for good.
@@ -50,10 +49,9 @@ impl Entrance {
     }
 
     /// Only a relay with a token is believed. A stranger could otherwise have slots close while phones are shut out.
-    pub fn hear_relay(&self, headers: &HeaderMap, groups: &Groups) {
+    pub fn hear_relay(&self, headers: &HeaderMap, settings: &Settings) {
         let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        let is_relays = |token| self.relay_tokens.contains(&token) && groups.heeds(&power_of_relay(&token));
-        if shown.map(Hash::of).is_some_and(is_relays) {
+        if shown.map(Hash::of).is_some_and(|token| settings.is_relays(&token)) {
             *self.relay_heard.lock().expect("no holder panics") = Some(Instant::now());
         }
     }
@@ -73,36 +71,23 @@ impl Entrance {
 
 #[cfg(test)]
 mod tests {
-    use ledger_client::{Directory, DirectoryCopy, Ledger, Powers, PowersConfig};
-    use platform::Clock;
-    use transport::{Client, RoleToken};
+    use ledger_client::Reading;
 
     use super::*;
-    use crate::{batcher::Batcher, dispatch::Dispatcher, mirror::Mirror, spares::Spares, test_trust};
 
-    #[tokio::test]
-    async fn a_revoked_relay_token_opens_nothing_though_an_old_file_lists_it() {
-        let tokens = [b"stolen".as_slice(), b"kept"].map(Hash::of);
-        let powers_of =
-            |tokens: &[Hash]| Powers::new(PowersConfig::default(), tokens.iter().map(power_of_relay));
-        let mut directory = Directory::default();
-        for file in [&tokens[..], &tokens[1..]] {
-            directory.merge(powers_of(file).news_for(&directory).unwrap());
-        }
-        let folder = tempfile::tempdir().unwrap();
-        let spares = Spares::open(folder.path(), "test").unwrap();
-        spares.store_directory(&[DirectoryCopy { directory, tag: Vec::new() }]).await.unwrap();
-        let ledger = Ledger::new(Vec::new(), &RoleToken::generate());
-        let mirror = Mirror::follow(ledger.clone(), test_trust().into(), Clock::system());
-        let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
-        let powers = powers_of(&tokens);
-        let groups =
-            Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares, powers).await;
+    #[test]
+    fn only_a_relay_token_that_is_listed_and_not_revoked_opens_it() {
+        let ([stolen, kept], mut reading) =
+            ([b"stolen".as_slice(), b"kept"].map(Hash::of), Reading::default());
+        reading.configuration.document.fronts.get_or_insert_default().relay_tokens = vec![stolen, kept];
+        reading.configuration.revoked.insert(stolen);
+        let settings = Settings::default();
+        settings.learn(reading, Instant::now());
 
         for (token, is_believed) in [("stolen", false), ("made-up", false), ("kept", true)] {
-            let entrance = Entrance::new(true, tokens.to_vec());
+            let entrance = Entrance::new(true);
             let headers = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())]);
-            entrance.hear_relay(&headers, &groups);
+            entrance.hear_relay(&headers, &settings);
             assert_eq!(entrance.relay_heard.lock().unwrap().is_some(), is_believed, "{token}");
         }
     }

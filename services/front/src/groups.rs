@@ -1,33 +1,20 @@
-//! Which groups there are, and what is retired: the configuration, as the ledger's directory amends it.
+//! The ways to the groups that the configuration names.
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, RwLock},
-    time::{Duration, Instant},
+    sync::{Arc, RwLock},
 };
 
-use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError, Power, Powers};
-use protocol::{CheckedJob, Endorsers, GroupId, service::GROUP_HEADER};
-use tokio::{sync::watch, time::timeout};
+use configuration::Configuration;
+use protocol::{CheckedJob, GroupId, service::GROUP_HEADER};
 use transport::{Client, Replicas};
 
-use crate::{Group, batcher::Batcher, mirror::Mirror, spares::Spares};
-
-/// The directory is read this often, and whenever the log grows: a group's key is logged before it is offered.
-const READ_EVERY: Duration = Duration::from_secs(1);
+use crate::{Group, batcher::Batcher, settings::Settings};
 
 pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
     routes: RwLock<BTreeMap<GroupId, Arc<Route>>>,
-    /// The merge of every copy that this front has seen.
-    directory: Mutex<Directory>,
-    /// The copies to give back if the ledger loses them. There is only one, unless the ledger is behind or has lost some.
-    copies: Mutex<Vec<DirectoryCopy>>,
-    /// When the last read of it that succeeded began.
-    read_at: Mutex<Option<Instant>>,
-    powers: Powers,
-    /// Why the ledger will not record those, if it will not.
-    refusal: Mutex<Option<String>>,
+    pub settings: Arc<Settings>,
 }
 
 /// The ways to one group.
@@ -39,15 +26,12 @@ pub struct Route {
 }
 
 impl Groups {
-    /// Starts tasks that follow the directory for good, and keep it on disk. `batcher` starts one for a group's addresses.
-    pub async fn follow(
+    /// Starts a task that follows the `settings` for good. `batcher` starts one for a group's addresses.
+    pub fn follow(
         first: Vec<Group>,
         client: Client,
         batcher: impl Fn(Client, Vec<String>) -> Batcher + Send + Sync + 'static,
-        ledger: Ledger,
-        mirror: Mirror,
-        spares: Spares,
-        powers: Powers,
+        settings: Arc<Settings>,
     ) -> Arc<Self> {
         let route = move |id: GroupId, addresses: &[String]| {
             let client = client.clone().with_header(GROUP_HEADER, id.0);
@@ -55,44 +39,9 @@ impl Groups {
             Arc::new(Route { batcher: batcher(client, addresses.to_vec()), replicas })
         };
         let routes = first.iter().map(|group| (group.id, route(group.id, &group.addresses))).collect();
-        // Before anyone is served: a ledger that has lost its disks would say that no token is revoked.
-        let mut on_disk = spares.directory().await;
-        let groups = Arc::new(Self {
-            routes: RwLock::new(routes),
-            directory: Mutex::default(),
-            copies: Mutex::default(),
-            read_at: Mutex::default(),
-            powers,
-            refusal: Mutex::default(),
-        });
-        on_disk.iter().for_each(|copy| groups.learn(copy.clone()));
-        let (follower, (has_read, mut readings)) = (groups.clone(), watch::channel(()));
-        // Apart from the reading, so that no revocation waits for the disk.
-        let keeper = groups.clone();
-        tokio::spawn(async move {
-            while readings.changed().await.is_ok() {
-                let copies = keeper.copies().clone();
-                if copies != on_disk && spares.store_directory(&copies).await.is_ok() {
-                    on_disk = copies;
-                }
-            }
-        });
-        tokio::spawn(async move {
-            let log_size = || mirror.read(|catalog| catalog.position().size());
-            loop {
-                let size = log_size();
-                // The mirror complains when the ledger cannot be reached.
-                follower.exchange(&ledger).await.ok();
-                follower.reroute(&route);
-                has_read.send_replace(());
-                let growth = async {
-                    while log_size() == size {
-                        mirror.changed().await;
-                    }
-                };
-                timeout(READ_EVERY, growth).await.ok();
-            }
-        });
+        let groups = Arc::new(Self { routes: RwLock::new(routes), settings });
+        let follower = groups.clone();
+        tokio::spawn(async move { follower.settings.watch(|| follower.reroute(&route)).await });
         groups
     }
 
@@ -129,123 +78,20 @@ impl Groups {
         routes.values().map(|route| route.batcher.witnessed_time()).max().unwrap_or(0)
     }
 
-    /// Takes in a copy of the directory that came from the ledger.
-    pub fn learn(&self, copy: DirectoryCopy) {
-        // An empty directory has nothing that could need giving back.
-        if copy.directory == Directory::default() {
-            return;
-        }
-        self.directory().merge(copy.directory.clone());
-        let mut copies = self.copies();
-        copies.retain(|held| !copy.directory.includes(&held.directory));
-        if !copies.iter().any(|held| held.directory.includes(&copy.directory)) {
-            copies.push(copy);
-        }
-    }
-
     pub fn is_retired(&self, job: &CheckedJob) -> bool {
-        admission::is_retired(job, &self.directory().retired)
+        admission::is_retired(job, &self.configuration().retired)
     }
 
-    /// Whether a `power` of the configuration holds. Until the directory has been read, one that was revoked may seem to.
-    pub fn heeds(&self, power: &Power) -> bool {
-        self.powers.heeds(power, &self.directory())
-    }
-
-    /// The same for endorsers.
-    pub fn heeded(&self, configured: &Endorsers) -> Endorsers {
-        self.powers.endorsers(configured, &self.directory())
-    }
-
-    /// For the status: why any of the configuration's powers are `given` in vain.
-    pub fn problems(&self, given: &[Power]) -> Vec<String> {
-        let refusal = self.refusal.lock().expect("no holder panics").clone();
-        let refusal =
-            refusal.map(|why| format!("its API is closed, since the ledger refuses its [powers]: {why}"));
-        let directory = self.directory();
-        given
-            .iter()
-            .filter_map(|power| self.powers.problem(power, &directory))
-            .chain(self.powers.quorum_problem(&directory))
-            .chain(refusal)
-            .collect()
-    }
-
-    /// The directory holds every change that was committed much before this.
-    pub fn read_at(&self) -> Option<Instant> {
-        *self.read_at.lock().expect("no holder panics")
-    }
-
-    /// Reads the ledger's directory, and gives back whatever it has lost with its disks.
-    pub async fn exchange(&self, ledger: &Ledger) -> Result<(), LedgerError> {
-        let (began, theirs) = (Instant::now(), ledger.directory_copy().await);
-        // It has just started, and may have lost anything. It must have the directory back before it plans an offer.
-        if matches!(&theirs, Err(LedgerError::Refused(why)) if why.code == "unchecked") {
-            let copies = self.copies().clone();
-            for copy in &copies {
-                ledger.give_back(copy).await?;
-            }
-        }
-        let theirs = theirs?;
-        self.learn(theirs.clone());
-        // Before any caller is judged by the configuration, so that what it has taken out cannot come back.
-        if self.powers.news_for(&theirs.directory).is_some() {
-            let recorded = ledger.record_powers(&self.powers).await;
-            *self.refusal.lock().expect("no holder panics") = match &recorded {
-                Err(LedgerError::Refused(why)) if why.status.is_client_error() => Some(why.to_string()),
-                _ => None,
-            };
-            self.learn(recorded?);
-        }
-        *self.read_at.lock().expect("no holder panics") = Some(began);
-        let copies = self.copies().clone();
-        for lost in copies.iter().filter(|copy| !theirs.directory.includes(&copy.directory)) {
-            ledger.give_back(lost).await?;
-        }
-        Ok(())
-    }
-
-    fn copies(&self) -> MutexGuard<'_, Vec<DirectoryCopy>> {
-        self.copies.lock().expect("no holder panics")
+    pub fn configuration(&self) -> Arc<Configuration> {
+        self.settings.current()
     }
 
     fn reroute(&self, route: impl Fn(GroupId, &[String]) -> Arc<Route>) {
-        let Directory { added, removed, .. } = &*self.directory();
-        let mut routes = self.routes.write().expect("no writer panics");
-        routes.retain(|id, _| !removed.contains(id));
-        for (id, addresses) in added.iter().filter(|(id, _)| !removed.contains(id)) {
-            routes.entry(*id).or_insert_with(|| route(*id, &addresses.hosts));
+        let (document, mut routes) =
+            (&self.configuration().document, self.routes.write().expect("no writer panics"));
+        routes.retain(|id, _| !document.removed.contains(id));
+        for (id, group) in document.groups.iter().filter(|(id, _)| !document.removed.contains(id)) {
+            routes.entry(*id).or_insert_with(|| route(*id, &group.hosts));
         }
-    }
-
-    pub fn directory(&self) -> MutexGuard<'_, Directory> {
-        self.directory.lock().expect("no holder panics")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use platform::Clock;
-    use protocol::Hash;
-
-    use super::*;
-    use crate::{dispatch::Dispatcher, test_trust};
-
-    #[tokio::test]
-    async fn revocations_on_the_disk_are_known_from_the_first_moment() {
-        let folder = tempfile::tempdir().unwrap();
-        let spares = Spares::open(folder.path(), "test").unwrap();
-        let directory = Directory { revoked: [Hash::of(b"stolen")].into(), ..Directory::default() };
-        spares
-            .store_directory(&[DirectoryCopy { directory: directory.clone(), tag: Vec::new() }])
-            .await
-            .unwrap();
-        let ledger = Ledger::new(Vec::new(), &transport::RoleToken::generate());
-        let mirror = Mirror::follow(ledger.clone(), test_trust().into(), Clock::system());
-        let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
-        let groups =
-            Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares, Powers::default())
-                .await;
-        assert!(*groups.directory() == directory);
     }
 }

@@ -23,13 +23,13 @@ mod phones;
 mod problems;
 mod public;
 mod server;
+mod settings;
 mod spares;
 mod status;
 mod vitals;
 
 pub use config::{Config, Group};
 pub use console::{page_with_banner, router as console_pages};
-pub use oidc::OidcConfig;
 pub use server::run;
 
 /// A deployment that has no witnesses.

@@ -7,50 +7,51 @@ mod claims;
 mod provider;
 mod routes;
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::sync::{Arc, Mutex};
 
-use ledger_client::Power;
-use serde::{Deserialize, Serialize};
+use configuration::OidcConfig;
+use tokio::task::JoinSet;
+use transport::Problem;
 
 pub(crate) use self::{claims::Person, provider::Provider, routes::router};
-use crate::api::Role;
+use crate::settings::Settings;
 
-/// Which provider a front believes, and what its people may do.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OidcConfig {
-    /// The provider's URL, exactly as its tokens give it in `iss`.
-    pub issuer: String,
-    /// A PEM file of certificate authorities that may vouch for the provider, besides the system's.
-    pub ca: Option<PathBuf>,
-    /// The console's name at the provider, and so the audience of its ID tokens.
-    pub client_id: String,
-    /// For a provider that redeems no code without a client secret: the console asks it for the ID token directly.
-    // Off by default, since the token then passes through the page's address, and the browser's history may keep it.
-    // Turn it on only if the provider demands a client secret. It lets such a provider sign people in at all, so there
-    // was no gain to measure. See journal/bug-x15d-a-provider-that-demands-a-secret-was-shut-out.md.
-    #[serde(default)]
-    pub implicit_flow: bool,
-    /// What the console asks for. It must bring the two claims below into the ID token.
-    pub scope: String,
-    /// If scripts use the provider's access tokens: the audience that marks those meant for this API.
-    pub api_audience: Option<String>,
-    /// The claim that names a person. The name is logged as the owner of their jobs, in public and for good.
-    pub name_claim: String,
-    /// The claim that lists a person's groups.
-    pub groups_claim: String,
-    /// The role of each group. A person has the highest of theirs, and with none is refused.
-    pub roles: BTreeMap<String, Role>,
+/// The provider that the configuration names, if any.
+pub struct SignIn {
+    settings: Arc<Settings>,
+    current: Mutex<Option<Following>>,
 }
 
-impl OidcConfig {
-    /// The power that it gives to `group`. That is another if other tokens can show the group.
-    pub(crate) fn power(&self, group: &str, role: Role) -> Power {
-        let Self { issuer, client_id, api_audience, groups_claim, .. } = self;
-        let audiences = Vec::from_iter([client_id].into_iter().chain(api_audience));
-        Power(format!(
-            "the {}'s role for {group:?} in {groups_claim:?} of {issuer}'s tokens for {audiences:?}",
-            role.name()
-        ))
+struct Following {
+    config: OidcConfig,
+    provider: Result<Arc<Provider>, Problem>,
+    /// Keeps its keys fresh until this is dropped.
+    _refreshing: JoinSet<()>,
+}
+
+impl SignIn {
+    /// Starts a task that fetches each new provider's keys before anyone asks for them.
+    pub fn follow(settings: Arc<Settings>) -> Arc<Self> {
+        let sign_in = Arc::new(Self { settings, current: Mutex::default() });
+        let follower = sign_in.clone();
+        tokio::spawn(async move { follower.settings.watch(|| drop(follower.provider())).await });
+        sign_in
+    }
+
+    /// It fails if its settings cannot be used on this machine.
+    pub fn provider(&self) -> Result<Option<Arc<Provider>>, Problem> {
+        let mut current = self.current.lock().expect("no holder panics");
+        let wanted = self.settings.oidc();
+        if wanted.as_ref() != current.as_ref().map(|it| &it.config) {
+            *current = wanted.map(|config| {
+                let unusable = |why| {
+                    Problem::unavailable("provider_unavailable", format!("its sign-in is unusable: {why:#}"))
+                };
+                let provider = Provider::new(config.clone()).map_err(unusable);
+                let _refreshing = provider.iter().map(|it| it.clone().keep_refreshing()).collect();
+                Following { config, provider, _refreshing }
+            });
+        }
+        current.as_ref().map(|it| it.provider.clone()).transpose()
     }
 }

@@ -75,7 +75,7 @@ async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
 async fn checkpoint_for_relay(shared: State<Shared>, headers: http::HeaderMap) -> Result<Response, Problem> {
     // A relay takes any checkpoint as a sign that its hour is still the present one.
     shared.freshness.check()?;
-    shared.entrance.hear_relay(&headers, &shared.groups);
+    shared.entrance.hear_relay(&headers, &shared.groups.settings);
     let status =
         if shared.groups.reaches_any() { StatusCode::OK } else { StatusCode::NON_AUTHORITATIVE_INFORMATION };
     Ok((status, checkpoint(shared).await?).into_response())

@@ -2,25 +2,22 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
-use ledger_client::{Ledger, Powers};
+use ledger_client::Ledger;
 use platform::Clock;
 use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
-    freshness::Freshness, gateway::Gateway, groups::Groups, mirror::Mirror, oidc::Provider, phones::Phones,
-    public, spares::Spares, status,
+    freshness::Freshness, gateway::Gateway, groups::Groups, mirror::Mirror, oidc::SignIn, phones::Phones,
+    public, settings::Settings, spares::Spares, status,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
     let certificates = Certificates::watch(&config.certificates)?;
     let tls = Tls::new(&certificates, Callers::Relays)?;
-    config.schema.parse::<query::Schema>().context("the schema in the front's configuration is unusable")?;
-    let given = config.given_powers();
-    let powers = Powers::new(config.powers, given.clone()).demanding(config.endorsers.quorum);
+    let settings = Arc::new(Settings::new(&config));
     let gateway = Gateway::new(&config.gateway_seeds)?;
     let threads = Arc::new(Threads::start()?);
     let listener = threads.listen(&config.listen).await?;
@@ -32,36 +29,20 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
-    let entrance = Entrance::new(config.behind_relay, config.relay_tokens);
+    let entrance = Entrance::new(config.behind_relay);
     let vouching = entrance.clone();
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let batcher =
         move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders(&vouching));
-    let groups = Groups::follow(
-        config.groups,
-        client,
-        batcher,
-        ledger.clone(),
-        mirror.clone(),
-        spares.clone(),
-        powers,
-    )
-    .await;
+    tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
+    let groups = Groups::follow(config.groups, client, batcher, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
-    let provider = config.oidc.map(|oidc| Provider::follow(oidc, groups.clone())).transpose()?;
+    let sign_in = SignIn::follow(settings.clone());
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
     let others = public::router(freshness.clone(), blobs.clone(), entrance)
-        .merge(console::router_for(provider.clone()))
-        .merge(engineers::router(
-            mirror.clone(),
-            ledger,
-            blobs,
-            groups.clone(),
-            config.schema,
-            engineers::Access { tokens: config.grants, provider },
-            config.endorsers,
-        ));
+        .merge(console::router_for(sign_in.clone()))
+        .merge(engineers::router(mirror.clone(), ledger, blobs, groups, sign_in.clone()));
     let phones = Arc::new(Phones::new(freshness, gateway, others));
     let vitals = phones.vitals.clone();
 
@@ -71,7 +52,8 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         spares
             .problem()
             .into_iter()
-            .chain(groups.problems(&given))
+            .chain(settings.problem().map(str::to_owned))
+            .chain(sign_in.provider().err().map(|why| why.detail))
             .chain(crate::gateway::problem(&served))
             .collect()
     });

@@ -1,4 +1,4 @@
-//! A spare copy, on this front's disk, of the directory and of blobs. They are for a ledger
+//! A spare copy, on this front's disk, of blobs. They are for a ledger
 //! that has lost its disks. A front that loses its own fetches them again.
 
 use std::{
@@ -10,16 +10,15 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use ledger_client::{DirectoryCopy, Visibility};
+use ledger_client::Visibility;
 use platform::DataFolder;
-use protocol::{Hash, decode, encode};
+use protocol::Hash;
 use tokio::{
     sync::{Semaphore, watch},
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
 
-const DIRECTORY_FILE: &str = "directory";
 /// How many files may be read or written at once.
 const AT_ONCE: usize = 4;
 /// While any work has lasted this long, the disk counts as failing, and nobody waits for it.
@@ -107,16 +106,6 @@ impl Spares {
                 .collect())
         })
         .await
-    }
-
-    pub async fn store_directory(&self, copies: &[DirectoryCopy]) -> Result<()> {
-        self.write(DIRECTORY_FILE.to_owned(), encode(&copies).into()).await
-    }
-
-    /// Empty if it is missing, damaged or unreadable.
-    pub async fn directory(&self) -> Vec<DirectoryCopy> {
-        let bytes = self.on_disk(|folder| folder.load(DIRECTORY_FILE)).await;
-        bytes.ok().flatten().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
     }
 
     /// For the status. Writes that fail are tried again, so this ends when the disk is mended.

@@ -1,10 +1,11 @@
-//! Which day it is, by the witnesses, and which key each run has, by the ledger's directory.
+//! Which day it is, by the witnesses, and which key each run has, by the deployment's configuration.
 
 use std::{collections::BTreeMap, convert::Infallible, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use configuration::{Change, IssuerReport};
 use futures_util::future::try_join_all;
-use ledger_client::{Directory, Ledger};
+use ledger_client::Ledger;
 use platform::Seed;
 use protocol::{Day, Hash, LogPosition, RunLength, Slot, Trust};
 use tokio::{
@@ -15,7 +16,7 @@ use tokio::{
 
 use crate::{RunKey, clerk::Clerk};
 
-/// A ledger that has lost its directory says so in no way.
+/// A ledger that has lost a change before it was witnessed says so in no way.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const SEED_IS_REPLACED: &str = "the first of its `seeds` has been replaced by another, and makes no more keys; \
@@ -29,7 +30,7 @@ pub struct Calendar {
     position: watch::Sender<LogPosition>,
     keys: watch::Sender<BTreeMap<Day, Published>>,
     seed_is_replaced: watch::Sender<bool>,
-    /// `None` until the ledger has said. Once they are replaced, no read from a replica that lags can undo that.
+    /// `None` until the ledger has said.
     accounts_are_replaced: watch::Sender<Option<bool>>,
 }
 
@@ -153,37 +154,8 @@ impl Calendar {
         }
     }
 
-    /// Tells the ledger of `accounts`, and learns whether others have taken their place. A machine that is replaced is made
-    /// from the operator's copy of its folder, which may still honour the credentials of a trial.
-    async fn check_accounts(&self, ledger: &Ledger, accounts: AccountsId, read: &Directory) -> Result<()> {
-        let (AccountsId { hash: accounts, first }, mut known) = (accounts, read.clone());
-        let are_new = |known: &Directory| {
-            !known.issuer_accounts.contains_key(&accounts) && !known.are_replaced_accounts(accounts)
-        };
-        if self.accounts_are_replaced.borrow().is_none()
-            || are_new(&known)
-            || !known.unlogged_replacements().revoked.is_empty()
-        {
-            // The answer to a change is current, and that to a read may not be. The ledger also logs what is replaced.
-            known = ledger.amend(&Directory::default()).await?.directory;
-        }
-        if are_new(&known) {
-            let later = known.issuer_accounts.values().map(|since| since.saturating_add(1));
-            let mut issuer_accounts =
-                BTreeMap::from([(accounts, later.fold(self.position.borrow().time(), u64::max))]);
-            issuer_accounts.insert(first, 0);
-            known = ledger.amend(&Directory { issuer_accounts, ..Directory::default() }).await?.directory;
-        }
-        if *self.accounts_are_replaced.borrow() != Some(true) {
-            let is_replaced = known.are_replaced_accounts(accounts);
-            self.accounts_are_replaced.send_replace(Some(is_replaced));
-            if is_replaced {
-                tracing::error!("{ACCOUNTS_ARE_REPLACED}");
-            }
-        }
-        Ok(())
-    }
-
+    /// Tells the ledger what the issuer runs with, and learns whether any of that has been replaced. A machine that is
+    /// replaced is made from the operator's copy of its folder, which may still have a leaked seed or a trial's accounts.
     async fn publish(
         &self,
         ledger: &Ledger,
@@ -191,42 +163,24 @@ impl Calendar {
         accounts: AccountsId,
         runs: &[Day],
     ) -> Result<()> {
-        let (first, replaced) =
-            (name_of(&ring.seeds[0]), Vec::from_iter(ring.seeds[1..].iter().map(name_of)));
+        let (seed, older_seeds) = (name_of(&ring.seeds[0]), ring.seeds[1..].iter().map(name_of).collect());
         let own = ring.keys(runs).await?;
-        let mut directory = ledger.directory().await?;
-        if !directory.issuer_seeds.contains_key(&first) {
-            // The read may be stale, and a time that we gave the seed would outrank the zero that marks it as replaced.
-            directory = ledger.amend(&Directory::default()).await?.directory;
+        let keys = own.iter().map(|(day, keys)| (*day, keys[0].public().clone())).collect();
+        let report =
+            IssuerReport { seed, older_seeds, accounts: accounts.hash, first_accounts: accounts.first, keys };
+        let reading = ledger.change(&Change::Issuer(report)).await?;
+        reading.require_confirmed()?;
+        let issuer = reading.configuration.document.issuer.unwrap_or_default();
+
+        let are_replaced = issuer.accounts != Some(accounts.hash);
+        if self.accounts_are_replaced.send_replace(Some(are_replaced)) != Some(true) && are_replaced {
+            tracing::error!("{ACCOUNTS_ARE_REPLACED}");
         }
-        self.check_accounts(ledger, accounts, &directory).await?;
-        let lacks_keys = own.keys().any(|day| !directory.issuers.contains_key(day));
-        if !directory.is_replaced_seed(first) && (lacks_keys || !directory.issuer_seeds.contains_key(&first))
-        {
-            // A seed that is known keeps its earlier time. The answer to a change is current, and that to a read may not be.
-            let later = directory.issuer_seeds.values().map(|since| since.saturating_add(1));
-            let mut issuer_seeds =
-                BTreeMap::from([(first, later.fold(self.position.borrow().time(), u64::max))]);
-            if !directory.issuer_seeds.contains_key(&first) {
-                // The directory may have been lost, and with it the seeds that this one replaced.
-                for seed in replaced.into_iter().filter(|seed| !directory.issuer_seeds.contains_key(seed)) {
-                    issuer_seeds.entry(seed).or_insert(0);
-                }
-            }
-            directory = ledger.amend(&Directory { issuer_seeds, ..Directory::default() }).await?.directory;
-        }
-        let is_replaced = directory.is_replaced_seed(first);
+        let is_replaced = issuer.seed != Some(seed);
         if !self.seed_is_replaced.send_replace(is_replaced) && is_replaced {
             tracing::error!("{SEED_IS_REPLACED}");
         }
-        let mut known = directory.issuers;
-        let missing = own.iter().filter(|(day, _)| !is_replaced && !known.contains_key(day));
-        let issuers: BTreeMap<_, _> = missing.map(|(day, keys)| (*day, keys[0].public().clone())).collect();
-        if !issuers.is_empty() {
-            ledger.amend(&Directory { issuers, ..Directory::default() }).await?;
-            // The first key for a run holds, and it may not be ours.
-            known = ledger.directory().await?.issuers;
-        }
+        let mut known = issuer.keys;
         let mut keys = BTreeMap::new();
         for (day, own) in own {
             let Some(public) = known.remove(day) else { continue };
@@ -266,7 +220,7 @@ impl KeyRing<'_> {
     }
 }
 
-/// What the directory calls `seed`.
+/// What the configuration calls `seed`.
 fn name_of(seed: &Seed) -> Hash {
     Hash::of(&[b"tally issuer seed\n", &seed.bytes()[..]].concat())
 }
@@ -278,41 +232,4 @@ fn day_at(time: u64) -> Day {
 /// Yesterday is among them, since its last slot takes uploads for an hour of today.
 fn days_around(today: Day, ahead: u32) -> RangeInclusive<u32> {
     today.0.saturating_sub(1)..=today.0.saturating_add(ahead)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Mutex;
-
-    use axum::{Router, routing::get};
-    use ledger_client::DirectoryCopy;
-    use protocol::{decode, encode};
-    use transport::{Bytes, RoleToken};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_stale_read_does_not_make_a_seed_whose_time_was_forgotten_the_newest() {
-        let (leaked, accounts) = (Seed::generate(), AccountsId::default());
-        let with_seeds = |issuer_seeds| Directory { issuer_seeds, ..Directory::default() };
-        let copy =
-            |directory: &Directory| encode(&DirectoryCopy { directory: directory.clone(), tag: Vec::new() });
-        let stale = copy(&with_seeds([(Hash([1; 32]), 5)].into()));
-        let current = [(Hash([1; 32]), 5), (name_of(&leaked), 0), (Hash([2; 32]), 6)];
-        let current = Arc::new(Mutex::new(with_seeds(current.into())));
-        let amend = async move |changes: Bytes| {
-            let mut current = current.lock().unwrap();
-            current.merge(decode(&changes).unwrap());
-            copy(&current)
-        };
-        let listener = transport::listen("127.0.0.1:0").await.unwrap();
-        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &RoleToken::generate());
-        let routes = Router::new().route("/v1/directory", get(async move || stale).post(amend));
-        tokio::spawn(transport::serve(listener, routes));
-
-        let calendar = Calendar::new(RunLength::ONE_DAY);
-        let mut ring = KeyRing { seeds: &[leaked], derived: BTreeMap::new() };
-        calendar.publish(&ledger, &mut ring, accounts, &[]).await.unwrap();
-        assert_eq!(Vec::from_iter(calendar.problems()), [SEED_IS_REPLACED]);
-    }
 }

@@ -1,4 +1,4 @@
-//! One replica's configuration.
+//! One replica's file: who it is, its secrets, and where it dials the others.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,7 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use ledger_client::PowersConfig;
+use configuration::{
+    Configuration, Document,
+    v0_1::{LedgerFile, Powers},
+};
 use platform::Seed;
 use protocol::{Endorsers, GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
@@ -14,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use tlog::Signer;
 use transport::{Callers, Client, Party, RoleToken};
 use witness_client::{Keeper, LogKey, Seat, StockWitness, Witness};
+
+use crate::state::State;
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,18 +39,6 @@ pub struct Config {
     pub clock_plan: Option<PathBuf>,
     /// How much log it writes between checkpoints of its state.
     pub checkpoint_every_bytes: u64,
-    /// Whether an upload counts only with an anonymous token. Then no day is offered without the issuer's key.
-    // Off unless it is written, since with no issuer no day would be offered. Turn it on where there is an issuer, as
-    // `tally init` does by default. It holds each account to one upload a day. How much skew that prevents was not
-    // measured. See journal/spending-tokens.md.
-    #[serde(default)]
-    pub tokens: bool,
-    /// The fronts' key for Oblivious HTTP, which offers are to name.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gateway: Option<PublicKey>,
-    /// The keys that came before that one. If the log's newest is not among them, then this file is the older.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub gateway_replaces: Vec<PublicKey>,
     /// The ledger's own token, for calling aggregators.
     pub token: RoleToken,
     /// Who may call it.
@@ -67,14 +60,22 @@ pub struct Config {
     pub keepers: Vec<Seat>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
     pub machines: Vec<Machine>,
-    /// The first groups whose keys are offered to phones. The directory adds to them, weighs and drains them.
+    /// Where this replica dials the first groups. The configuration says which groups there are.
     pub groups: Vec<Group>,
     /// The deployment's roots of trust.
     pub trust: Trust,
-    /// Whose endorsements a build needs before phones are offered it.
-    pub endorsers: Endorsers,
-    /// By this the ledger remembers which of them were taken out here.
-    pub powers: PowersConfig,
+    /// The configuration that the deployment begins with. It is not read once the log has one.
+    pub first_config: Option<Document>,
+    /// Release 0.1's setting. It and the four below are read only to make the first version of the configuration.
+    pub tokens: Option<bool>,
+    /// Release 0.1's.
+    pub gateway: Option<PublicKey>,
+    /// Release 0.1's.
+    pub gateway_replaces: Option<Vec<PublicKey>>,
+    /// Release 0.1's.
+    pub endorsers: Option<Endorsers>,
+    /// Release 0.1's.
+    pub powers: Option<Powers>,
 }
 
 /// A group of aggregators.
@@ -83,9 +84,8 @@ pub struct Config {
 pub struct Group {
     /// Its number.
     pub id: GroupId,
-    /// Its share of uploads, until the directory gives it another.
-    #[serde(default)]
-    pub weight: Weight,
+    /// Its first share of uploads, in a file from release 0.1.
+    pub weight: Option<Weight>,
     /// Where each replica's `listen_host` is dialled.
     pub addresses: Vec<String>,
 }
@@ -104,6 +104,31 @@ impl Config {
             ensure!(!addresses.is_empty(), "add the addresses of group {id} to `groups`");
         }
         Ok(())
+    }
+
+    /// What a log that has no configuration is to begin with.
+    pub(crate) fn first_version(&self, state: &State) -> Option<Configuration> {
+        let logged = state.config.current();
+        if let Some(document) = self.first_config.clone() {
+            return Some(Configuration { document, ..logged.clone() });
+        }
+        let group = |group: &Group| {
+            let (weight, hosts) = (group.weight.unwrap_or_default(), group.addresses.clone());
+            (group.id, configuration::Group { weight, hosts, partials: Vec::new() })
+        };
+        let file = LedgerFile {
+            tokens: self.tokens.unwrap_or(false),
+            gateway: self.gateway,
+            gateway_replaces: self.gateway_replaces.as_deref().unwrap_or_default(),
+            groups: self.groups.iter().map(group).collect(),
+            endorsers: self.own_endorsers(logged)?,
+        };
+        Some(state.directory.import(file, logged, &state.catalog))
+    }
+
+    /// Those that release 0.1 would heed by this file, if it names any.
+    pub(crate) fn own_endorsers(&self, config: &Configuration) -> Option<Endorsers> {
+        Some(self.powers.clone().unwrap_or_default().endorsers(self.endorsers.clone()?, &config.revoked))
     }
 
     pub(crate) fn aggregator_client(&self) -> Client {

@@ -67,7 +67,7 @@ impl Health for Node {
 
 /// `None` if there has never been an issuer.
 fn days_with_issuer_keys(state: &State) -> Option<u64> {
-    let (keys, today) = (&state.directory.issuers, state.slot()?.day());
+    let (keys, today) = (&state.config.current().document.issuer.as_ref()?.keys, state.slot()?.day());
     let length = state.catalog.trust().days_per_token;
     (!keys.is_empty())
         .then(|| (today.0..).take_while(|day| keys.contains_key(&length.run_of(Day(*day)))).count() as u64)

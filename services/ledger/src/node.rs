@@ -7,9 +7,8 @@ use std::{
 };
 
 use anyhow::Result;
-use ledger_client::{Power, Powers};
-use platform::{Clock, Seed, SteadyClock};
-use protocol::{Endorsers, Hash, Weight};
+use platform::{Clock, SteadyClock};
+use protocol::Hash;
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
 use transport::Limits;
@@ -19,7 +18,6 @@ use crate::{
     Config, Group, clocks,
     cosign::Cosigning,
     offers::Offering,
-    permissions::CopyKey,
     server,
     state::{Command, Context, State},
 };
@@ -37,14 +35,11 @@ pub(crate) struct Node {
     pub started_at: u64,
     /// How fast it ran then. A simulation that slows down has still had its outage at that speed.
     pub first_speed: f64,
-    pub copy_key: CopyKey,
-    /// Some of these may have been revoked: see [`Self::endorsers`].
-    pub configured_endorsers: Endorsers,
-    pub powers: Powers,
-    /// Held while any node's powers are recorded, so that their bound holds.
-    pub recording: tokio::sync::Mutex<()>,
-    pub peer_seed: Seed,
-    pub first_groups: Vec<Group>,
+    /// This replica's file.
+    pub config: Config,
+    pub config_key: Arc<configuration::Key>,
+    /// Held while a named change to the configuration is made.
+    pub changing: Arc<tokio::sync::Mutex<()>>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
     /// They answer nobody's questions, so the leader says how they are.
@@ -63,20 +58,18 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let clients = transport::listen(&config.listen).await?;
     let peers = transport::listen(&config.listen_peers).await?;
     let offering = Offering::new(&config);
-    let context = Context { trust: Arc::new(config.trust.clone()), changes: watch::Sender::new(()) };
+    let config_key = Arc::new(configuration::Key::new(config.peer_seed.bytes()));
+    let (trust, changes) = (Arc::new(config.trust.clone()), watch::Sender::new(()));
+    let context = Context { trust, config_key: config_key.clone(), changes };
     let node = Arc::new(Node {
         changes: context.changes.clone(),
         replica: Replica::start(replica_config(&config), peers, context).await?,
-        configured_endorsers: config.endorsers.clone(),
-        powers: Powers::new(config.powers.clone(), Power::of_endorsers(&config.endorsers))
-            .demanding(config.endorsers.quorum),
-        recording: tokio::sync::Mutex::default(),
-        peer_seed: config.peer_seed.clone(),
-        first_groups: config.groups.clone(),
+        config: config.clone(),
+        config_key,
+        changing: Arc::default(),
         started_at,
         first_speed,
         clock,
-        copy_key: CopyKey::new(&config.peer_seed),
         stalled: watch::Sender::new(None),
         stock_witnesses: cosigning.stock_witnesses(),
         requests: AtomicU64::new(0),
@@ -84,12 +77,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 
     let lead = || async {
-        tokio::join!(
-            cosigning.run(&node),
-            offering.run(&node),
-            free_abandoned_pieces(&node),
-            crate::powers::keep_logging_withdrawals(&node)
-        );
+        tokio::join!(cosigning.run(&node), offering.run(&node), free_abandoned_pieces(&node));
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
@@ -105,7 +93,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         never = transport::serve_within(clients, routes, limits) => match never {},
         never = node.replica.lead(lead) => match never {},
         never = clocks::keep_telling(&node, &config.machine) => match never {},
-        never = crate::powers::keep_recording(&node) => match never {},
+        never = crate::configuring::keep_first_version(&node) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }
 }
@@ -143,29 +131,14 @@ fn replica_config(config: &Config) -> replica::Config {
 }
 
 impl Node {
-    /// The endorsers whom this replica heeds.
-    pub fn endorsers(&self, state: &State) -> Endorsers {
-        self.powers.endorsers(&self.configured_endorsers, &state.directory)
-    }
-
-    /// The groups that every day's first offer should name.
+    /// The groups that are running, drained or not. A log that has lost its configuration is refilled from the file's.
     pub fn groups(&self, state: &State) -> Vec<Group> {
-        let mut groups = self.running_groups(state);
-        groups.retain(|group| !state.directory.drained.contains(&group.id));
-        groups
-    }
-
-    /// The same, and the drained groups that have not been removed yet.
-    pub fn running_groups(&self, state: &State) -> Vec<Group> {
-        let is_new = |id| self.first_groups.iter().all(|first| first.id != id);
-        let added = state.directory.added.iter().filter(|(id, _)| is_new(**id));
-        let added =
-            added.map(|(&id, at)| Group { id, weight: Weight::default(), addresses: at.hosts.clone() });
-        let all = self.first_groups.iter().cloned().chain(added).map(|group| Group {
-            weight: state.directory.weights.get(&group.id).map_or(group.weight, |newest| newest.weight),
-            ..group
-        });
-        all.filter(|group| !state.directory.removed.contains(&group.id)).collect()
+        let Ok(config) = state.configuration() else { return self.config.groups.clone() };
+        let dialled = |(&id, group): (_, &configuration::Group)| {
+            let own = self.config.groups.iter().find(|own| own.id == id).cloned();
+            own.unwrap_or_else(|| Group { id, weight: None, addresses: group.hosts.clone() })
+        };
+        config.document.groups.iter().map(dialled).collect()
     }
 
     /// Waits until `look` finds something in the committed state. It looks again after each change.

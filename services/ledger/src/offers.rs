@@ -11,7 +11,7 @@ use bytes::Bytes;
 use endorsing::Signer;
 use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::{
-    GroupId, Hash, Key, PublicKey, Trust, Weight, decode, encode,
+    GroupId, Hash, Key, Trust, Weight, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
 use replica::Unavailable;
@@ -43,9 +43,6 @@ const MAX_ANSWER_BYTES: usize = protocol::MAX_ENTRY_BYTES - 1;
 pub(crate) struct Offering {
     trust: Trust,
     client: Client,
-    gateway: Option<PublicKey>,
-    gateway_replaces: Vec<PublicKey>,
-    tokens: bool,
     trial_endorsers: Vec<Signer>,
     /// When this replica last failed in its duty to reach a group.
     failed_at: watch::Sender<Option<Instant>>,
@@ -65,15 +62,7 @@ impl Offering {
     pub fn new(config: &Config) -> Self {
         let client = config.aggregator_client().with_response_limit(MAX_ANSWER_BYTES);
         let trial_endorsers = config.trial_endorsers.iter().map(|seed| Signer::new(seed.bytes())).collect();
-        Self {
-            trust: config.trust.clone(),
-            client,
-            gateway: config.gateway,
-            gateway_replaces: config.gateway_replaces.clone(),
-            tokens: config.tokens,
-            trial_endorsers,
-            failed_at: watch::Sender::new(None),
-        }
+        Self { trust: config.trust.clone(), client, trial_endorsers, failed_at: watch::Sender::new(None) }
     }
 
     /// Runs for as long as this replica leads.
@@ -81,25 +70,22 @@ impl Offering {
         let stays_until = self.failed_at.borrow().map(|at| at + GIVE_WAY_EVERY);
         let desk = Desk { stays_until, ..Desk::default() };
         loop {
-            if let Err(error) = self.follow_directory(node, &desk).await {
+            if let Err(error) = self.follow_configuration(node, &desk).await {
                 tracing::debug!("offers cannot be logged just now: {error}");
                 sleep(RETRY_AFTER).await;
             }
         }
     }
 
-    /// Asks and plans until the directory changes.
-    async fn follow_directory(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
-        let look =
-            |state: &State| (node.running_groups(state), node.endorsers(state), state.directory.clone());
-        let (groups, endorsers, directory) = node.replica.read(look)?;
-        let undrained = groups.iter().filter(|group| !directory.drained.contains(&group.id));
-        let weighed: Vec<_> = undrained.map(|group| (group.id, group.weight)).collect();
+    /// Asks and plans until the configuration changes.
+    async fn follow_configuration(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
+        let look = |state: &State| Some((state.configuration().ok()?.clone(), node.groups(state)));
+        let (config, groups) = node.wait_for(look).await?;
+        let weighed: Vec<_> = config.undrained_groups().collect();
         let admission = Admission {
-            gateway: self.gateway,
-            gateway_replaces: &self.gateway_replaces,
-            issuers: self.tokens.then_some(&directory.issuers),
-            endorsers: &endorsers,
+            gateway: config.document.gateway.offered,
+            issuers: config.document.issuer.as_ref().map(|issuer| &issuer.keys),
+            endorsers: &config.document.endorsers,
             trial_endorsers: &self.trial_endorsers,
         };
         let replicas = groups.iter().flat_map(|group| group.addresses.clone());
@@ -108,14 +94,14 @@ impl Offering {
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(node, group, desk)));
         let working = async {
             tokio::try_join!(
-                keep_planning(node, &weighed, admission, desk),
+                keep_planning(node, config.version, &weighed, admission, desk),
                 asking.map(Ok),
                 asking_chips.map(Ok)
             )
         };
         tokio::select! {
             biased;
-            changed = node.wait_for(|state| (state.directory != directory).then_some(())) => changed,
+            changed = node.wait_for(|state| (*state.config.current() != config).then_some(())) => changed,
             Err(error) = working => Err(error),
         }
     }
@@ -161,7 +147,7 @@ impl Offering {
         let (mut key, place): (Key, _) = (decode(&answer.body)?, (day, id));
         let is_accepted = |key: &Key| {
             node.replica
-                .read(|state| may_quote(&state.catalog, &node.endorsers(state), key.chip, day))
+                .read(|state| may_quote(&state.catalog, state.endorsers(), key.chip, day))
                 .unwrap_or(false)
         };
         let known = desk.answers.borrow().get(&place).filter(|known| known.terms == key.terms).cloned();
@@ -209,12 +195,13 @@ fn is_silence(error: &anyhow::Error) -> bool {
 /// Plans again whenever the log grows, a slot begins or a group shows a new key or chip, and now and then while an offer waits.
 async fn keep_planning(
     node: &Node,
+    version: Hash,
     groups: &[(GroupId, Weight)],
     admission: Admission<'_>,
     desk: &Desk,
 ) -> Result<Infallible, Unavailable> {
-    let inputs =
-        |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| state.gate == Gate::Open);
+    let may_plan = |state: &State| state.gate == Gate::Open && state.config.current().version == version;
+    let inputs = |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| may_plan(state));
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
     let mut chips = desk.chips.subscribe();
     let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
@@ -224,7 +211,7 @@ async fn keep_planning(
                 let (now, size) = inputs(state)?;
                 let (answers, overdue) = (answers.borrow_and_update(), waits.overdue(Instant::now(), now));
                 let mut next =
-                    plan(&state.catalog, now, groups, &state.directory, &answers, admission, &overdue);
+                    plan(&state.catalog, now, groups, state.config.current(), &answers, admission, &overdue);
                 // A key has no effect unless its chip is logged before it, so chips go first.
                 let new_chips = chips::unlogged(&state.catalog, &chips.borrow_and_update());
                 if !new_chips.is_empty() {

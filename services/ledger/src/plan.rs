@@ -1,6 +1,6 @@
 //! Which keys, renewals and offers the log should gain next, for the rest of today and for tomorrow. No I/O.
 //!
-//! A plan depends only on the log, the directory and the groups' latest answers, and is empty once it has been carried
+//! A plan depends only on the log and the groups' latest answers, and is empty once it has been carried
 //! out. So a new leader needs nothing from the old one, and changes nothing by taking over.
 
 mod lineup;
@@ -11,15 +11,15 @@ use std::{
 };
 
 use admission::Refusal;
+use configuration::Configuration;
 use endorsing::{RENEW_AFTER_DAYS, Signer};
-use ledger_client::{Directory, Lineup};
 use protocol::{
     Catalog, CheckedKey, Closing, Day, Endorsers, Entry, GroupId, Hash, IssuerKey, Key, Offer, OfferedKey,
     PublicKey, Slot, Slots, Subject, Weight, service::KeyRequest,
 };
 
 pub(crate) use self::lineup::Waits;
-pub use self::lineup::{retired_on_offer, settled_lineup, slots_ahead};
+pub use self::lineup::{Lineup, retired_on_offer, settled_lineup, slots_ahead};
 
 /// How many models an offer names: the newest.
 const MODELS_OFFERED: usize = 8;
@@ -36,8 +36,6 @@ pub(crate) type Answers = BTreeMap<(Day, GroupId), Key>;
 pub(crate) struct Admission<'a> {
     /// See [`Offer::gateway`].
     pub gateway: Option<PublicKey>,
-    /// See [`crate::Config::gateway_replaces`].
-    pub gateway_replaces: &'a [PublicKey],
     /// The issuer's keys, if uploads need tokens.
     pub issuers: Option<&'a BTreeMap<Day, IssuerKey>>,
     /// Whose endorsements phones demand. A key that they would refuse is not offered.
@@ -61,13 +59,13 @@ pub(crate) struct Plan {
     pub lacks_issuer: Option<Day>,
 }
 
-/// The next step towards offering all that the `directory` has not retired, from the slot `now` on. `groups` are those
+/// The next step towards offering all that the `config` has not retired, from the slot `now` on. `groups` are those
 /// that are not drained. A day that is `overdue` gets its first offer even if some of them have given no key.
 pub(crate) fn plan(
     catalog: &Catalog,
     now: Slot,
     groups: &[(GroupId, Weight)],
-    directory: &Directory,
+    config: &Configuration,
     answers: &Answers,
     admission: Admission<'_>,
     overdue: &BTreeSet<Day>,
@@ -78,14 +76,14 @@ pub(crate) fn plan(
     let mut plan = Plan { entries: new_keys.collect(), ..Plan::default() };
     // Before any offer, so that tomorrow's first one holds them.
     plan.entries
-        .extend(admission::renewals_due(catalog, &directory.retired, now.day()).into_iter().map(Entry::Job));
+        .extend(admission::renewals_due(catalog, &config.retired, now.day()).into_iter().map(Entry::Job));
     plan.entries.extend(admission.trial_endorsers.iter().flat_map(|it| renewals(catalog, it, now.day())));
     for slots in [today, today.end.day().slots()] {
         let (day, has_tokens) = (slots.start.day(), admission.issuers.is_some());
-        let settled = settled_lineup(catalog, directory, day).filter(|_| has_tokens);
+        let settled = settled_lineup(catalog, config, day).filter(|_| has_tokens);
         let first = catalog.first_token_offer(day).filter(|_| has_tokens);
         let lineup = settled.unwrap_or_else(|| groups.to_vec());
-        let mut planner = DayPlanner::new(catalog, &directory.retired, admission.endorsers, slots);
+        let mut planner = DayPlanner::new(catalog, &config.retired, admission.endorsers, slots);
         if has_tokens {
             planner.admit_builds_of(&lineup, answers);
         }
@@ -106,7 +104,7 @@ pub(crate) fn plan(
         if has_tokens && !missing.is_empty() {
             let must_wait = match first {
                 Some(_) => is_worth_waiting_for(catalog, slots, &lineup, &missing),
-                None => !overdue.contains(&day) && retired_on_offer(catalog, directory, slots).is_none(),
+                None => !overdue.contains(&day) && retired_on_offer(catalog, config, slots).is_none(),
             };
             plan.awaited.insert(day, missing);
             if must_wait {
@@ -114,7 +112,7 @@ pub(crate) fn plan(
             }
         }
         // One offer at a time, since today's may add to the readers that tomorrow's keys need.
-        let mut offer = planner.offer(&keys, gateway_for(catalog, slots, admission), issuers);
+        let mut offer = planner.offer(&keys, gateway_for(catalog, slots, admission.gateway), issuers);
         if let Some(first) = first {
             let place = |(group, weight)| match keys.iter().find(|(key, _)| key.group == group) {
                 Some((_, offered)) => *offered,
@@ -196,28 +194,10 @@ fn renewals(catalog: &Catalog, signer: &Signer, today: Day) -> Vec<Entry> {
 }
 
 /// The gateway's key for an offer of `slots`. A third key in one day would fail every audit, so it waits for a later day.
-fn gateway_for(catalog: &Catalog, slots: Slots, admission: Admission<'_>) -> Option<PublicKey> {
-    let wanted = admission.gateway.map(|key| unless_replaced(catalog, key, admission.gateway_replaces));
+fn gateway_for(catalog: &Catalog, slots: Slots, wanted: Option<PublicKey>) -> Option<PublicKey> {
     let named = || catalog.offers_during(slots.start.day().slots()).filter_map(|offer| offer.offer().gateway);
     let is_third = |key| named().chain([key]).collect::<BTreeSet<_>>().len() > 2;
     if wanted.is_some_and(is_third) { named().next_back() } else { wanted }
-}
-
-/// `key`, or else the newest gateway key if the log shows that it was replaced. This replica's configuration may be an old one.
-fn unless_replaced(catalog: &Catalog, key: PublicKey, replaces: &[PublicKey]) -> PublicKey {
-    let mut first_offered = BTreeMap::new();
-    for offer in catalog.offers_during(Slots { start: Slot(0), end: Slot(u32::MAX) }) {
-        if let Some((named, index)) = offer.offer().gateway.zip(catalog.index_of(&offer.id())) {
-            first_offered.entry(named).and_modify(|first| *first = index.min(*first)).or_insert(index);
-        }
-    }
-    let newest = first_offered.iter().max_by_key(|(_, first)| **first);
-    // The log alone cannot place a key that was never offered.
-    let is_later = |newest: &PublicKey| match replaces {
-        [] => first_offered.contains_key(&key),
-        _ => !replaces.contains(newest),
-    };
-    newest.map(|(newest, _)| *newest).filter(is_later).unwrap_or(key)
 }
 
 fn is_current(catalog: &Catalog, wanted: &Offer) -> bool {
@@ -231,7 +211,7 @@ impl Admission<'_> {
     fn issuers_from(self, day: Day, catalog: &Catalog) -> Option<Vec<IssuerKey>> {
         let Some(issuers) = self.issuers else { return Some(Vec::new()) };
         let length = catalog.trust().days_per_token;
-        // The directory can be lost with the disks, and relays and auditors refuse an offer that drops a key.
+        // The operator may drop a key from the configuration, and relays and auditors refuse an offer that drops one.
         let logged = |run: Day| {
             let start = Day(run.0.saturating_sub(length.days_offered_ahead())).slots().start;
             let offers = catalog.offers_during(Slots { start, end: length.last_day(run).slots().end });

@@ -22,8 +22,6 @@ use crate::{
 
 /// For each of a group's replicas.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The directory was rolled back too. Until fronts have given it back, offers would name what is drained or retired.
-const DIRECTORY_BACK_WITHIN: Duration = Duration::from_secs(5);
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
 
 /// Finds a copy of the log.
@@ -161,8 +159,6 @@ async fn put_back(node: &Node, size: u64, entries: &[Bytes]) -> Result<bool, Una
     if entries.is_empty() {
         return Ok(false);
     }
-    // Before the entries, since nothing is planned without them, whoever leads.
-    tokio::time::sleep(DIRECTORY_BACK_WITHIN).await;
     for (from, page) in (size..).step_by(ENTRIES_PER_COMMAND).zip(entries.chunks(ENTRIES_PER_COMMAND)) {
         node.replica.propose(Command::Refill { from, entries: page.to_vec() }).await?;
     }

@@ -1,7 +1,6 @@
 //! The HTTP interface, as `ledger-client` documents it.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -16,9 +15,7 @@ use axum::{
     routing::{get, post, put},
 };
 use bytes::Bytes;
-use ledger_client::{
-    APPEND_WAIT, BLOB_SIZE_HEADER, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Powers, Visibility,
-};
+use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, FOLLOW_WAIT, MAX_BLOB_BYTES, Visibility};
 use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use replica::Unavailable;
 use tlog::Hash;
@@ -28,10 +25,9 @@ use transport::{Callers, Party, Problem, StatusCode, read_body};
 use crate::{
     Status,
     backlog::backlog,
-    blobs,
+    blobs, configuring,
     node::Node,
-    permissions::{may_amend, may_append, may_store},
-    powers::{self, powers_key},
+    permissions::{may_append, may_store},
     quotas::Account,
     state::{Command, Gate, State},
 };
@@ -40,9 +36,6 @@ use crate::{
 const MAX_APPEND_BYTES: usize = 4 << 20;
 /// Several years of a large deployment's log.
 const MAX_REFILL_BYTES: usize = 1 << 30;
-const MAX_AMENDMENT_BYTES: usize = 1 << 20;
-/// Each that is replaced is logged, so this bounds what a broken issuer can add to the log.
-const MAX_ISSUER_SETTINGS: usize = 1024;
 const APPEND_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// An answer to a follower ends with the entry that takes it past this.
@@ -55,34 +48,47 @@ type BlobPath = Path<(String, String)>;
 
 pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     use Party::{Aggregator, Front, Issuer};
+    let guard = |allowed, routes: Router<Arc<Node>>| {
+        callers.guard(
+            allowed,
+            routes.route_layer(map_request_with_state(node.clone(), configuring::refuse_revoked)),
+        )
+    };
+    let confirmed = |routes: Router<Arc<Node>>| {
+        let routes = routes.route_layer(map_request_with_state(node.clone(), configuring::refuse_revoked));
+        routes.route_layer(map_request_with_state(node.clone(), configuring::confirm_for_operator))
+    };
     // What is written through these is checked again, by `permissions`.
     let for_followers = Router::new()
-        .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
-        .route("/v1/unstored", get(unstored_releases))
-        .route("/v1/endorsers", get(endorsers))
-        .route("/v1/chips/{id}", get(chip_standing))
-        .route("/v1/directory", get(directory).post(amend));
+        .route("/v1/config", get(configuring::read))
+        .route("/v1/config/changes", post(configuring::change));
     let for_groups = Router::new().route("/v1/entries/{group}/{read}", post(append_fenced));
     let for_fronts = Router::new()
-        .route("/v1/latest", get(latest))
         .route("/v1/jobs/{count}", post(append_job))
-        .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
-        .route("/v1/directory/copies", post(take_back))
-        .route("/v1/powers", post(record_powers))
-        .route(STATUS_PATH, get(status));
-    let for_the_operator = Router::new()
+        .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob));
+    let for_the_operator = Router::new().route("/v1/config", put(configuring::swap));
+    // These say only what the log does.
+    let reading = Router::new()
+        .route("/v1/follow/{size}/{time}", get(follow))
+        .route("/v1/unstored", get(unstored_releases))
+        .route("/v1/endorsers", get(endorsers))
+        .route("/v1/chips/{id}", get(chip_standing));
+    // The operator needs these, and the status, to bring back a ledger that can confirm nothing.
+    let mending = Router::new()
         .route("/v1/machines/{name}/lost", post(declare_lost))
-        .route("/v1/withdrawals/{count}", post(amend_checked))
         .route("/v1/time/{time}", post(confirm_time))
         .route("/v1/refill", post(refill))
         .route("/v1/backlog", get(missing_releases));
     callers
-        .guard(&[Front, Aggregator, Issuer], for_followers)
-        .merge(callers.guard(&[Aggregator], for_groups))
-        .merge(callers.guard(&[Front], for_fronts))
-        .merge(callers.guard(&[], for_the_operator))
+        .guard(&[Front, Aggregator, Issuer], confirmed(for_followers))
+        .merge(callers.guard(&[Aggregator], confirmed(for_groups)))
+        .merge(callers.guard(&[Front], confirmed(for_fronts)))
+        .merge(callers.guard(&[], confirmed(for_the_operator)))
+        .merge(guard(&[Front, Aggregator, Issuer], reading))
+        .merge(guard(&[Front], Router::new().route(STATUS_PATH, get(status))))
+        .merge(guard(&[], mending))
         .route_layer(map_request_with_state(node.clone(), count))
         .with_state(node)
 }
@@ -140,7 +146,7 @@ async fn entries_of(caller: Party, body: Body) -> Result<Vec<Bytes>, Problem> {
 async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
     let entries = entries_of(caller, body).await?;
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-    let endorsers = node.replica.read(|state| node.endorsers(state)).map_err(unavailable)?;
+    let endorsers = node.replica.read(|state| state.endorsers().clone()).map_err(unavailable)?;
     let charged = |entry: Bytes| (Account::of(&entry, &endorsers), entry);
     let command = match caller {
         Party::Front => Command::AppendWithin(entries.into_iter().map(charged).collect()),
@@ -191,11 +197,14 @@ async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Pro
     }
     Err(match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
         Some(reason) => Problem::unavailable("not_appending", reason),
-        None => Problem::unavailable(
-            "not_witnessed",
-            "the entries are not witnessed yet; send them again, and if this lasts look at the witnesses",
-        ),
+        None => not_witnessed(),
     })
+}
+
+pub(crate) fn not_witnessed() -> Problem {
+    let detail =
+        "the entries are not witnessed yet; send them again, and if this lasts look at the witnesses";
+    Problem::unavailable("not_witnessed", detail)
 }
 
 async fn put_blob(
@@ -271,136 +280,14 @@ async fn chip_standing(node: Shared, Path(id): Path<String>) -> Result<Vec<u8>, 
     let id = id.parse().map_err(|_| Problem::bad_request("bad_hash", "a chip's id is 64 hex digits"))?;
     require_in_touch(&node)?;
     let look = |state: &State| {
-        Some(crate::chips::standing(&state.catalog, &node.endorsers(state), id, state.slot()?.day()))
+        Some(crate::chips::standing(&state.catalog, state.endorsers(), id, state.slot()?.day()))
     };
     let standing = node.replica.read(look).map_err(unavailable)?;
     Ok(encode(&standing.ok_or_else(|| unavailable(Unavailable::CatchingUp))?))
 }
 
 async fn endorsers(node: Shared) -> Result<Vec<u8>, Problem> {
-    require_withdrawals(&node)?;
-    node.replica.read(|state| encode(&node.endorsers(state))).map_err(unavailable)
-}
-
-async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {
-    require_withdrawals(&node)?;
-    directory_copy(&node)
-}
-
-/// Until the log is known to be whole, it may lack withdrawals, and a front would accept a revoked token.
-fn require_withdrawals(node: &Node) -> Result<(), Problem> {
-    require_in_touch(node)?;
-    match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
-        Some(reason) => Err(Problem::unavailable("unchecked", reason)),
-        None => Ok(()),
-    }
-}
-
-async fn record_powers(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
-    let powers: Powers = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
-        .map_err(|_| Problem::bad_request("malformed", "the body must be a node's encoded powers"))?;
-    // Hashes are compared, so the time taken says nothing of use about the key.
-    if Hash::of(&powers.config.key.0) != Hash::of(&powers_key(&node.peer_seed, &powers.config.node).0) {
-        return Err(caller.may_not("speak for that node without its `key`"));
-    }
-    require_withdrawals(&node)?;
-    powers::record(&node, &powers).await?;
-    directory_copy(&node)
-}
-
-/// Whatever any replica had acknowledged before this call is within what it answers.
-async fn latest(node: Shared) -> Result<Vec<u8>, Problem> {
-    require_in_touch(&node)?;
-    node.replica.barrier().await.map_err(unavailable)?;
-    require_withdrawals(&node)?;
-    let look = |state: &State| state.published.as_ref().map(|it| (it.size, it.time, state.directory.clone()));
-    let (size, time, directory) = node
-        .replica
-        .read(look)
-        .map_err(unavailable)?
-        .ok_or_else(|| Problem::unavailable("behind", "this replica has no witnessed checkpoint yet"))?;
-    Ok(encode(&(size, time, node.copy_key.copy(directory))))
-}
-
-fn directory_copy(node: &Node) -> Result<Vec<u8>, Problem> {
-    let directory = node.replica.read(|state| state.directory.clone()).map_err(unavailable)?;
-    Ok(encode(&node.copy_key.copy(directory)))
-}
-
-async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
-    let changes = read_changes(body).await?;
-    require_in_touch(&node)?;
-    let is_allowed =
-        || node.replica.read(|state| may_amend(caller, &changes, &state.catalog)).map_err(unavailable);
-    if !is_allowed()? {
-        // The job that is to be retired may have been logged through another replica a moment ago.
-        node.replica.barrier().await.map_err(unavailable)?;
-    }
-    if !is_allowed()? {
-        return Err(caller.may_not("make that change to the directory"));
-    }
-    let has_room = |state: &State| {
-        let count = |held: &BTreeMap<Hash, u64>, new: &BTreeMap<Hash, u64>| {
-            held.len() + new.keys().filter(|it| !held.contains_key(it)).count()
-        };
-        count(&state.directory.issuer_seeds, &changes.issuer_seeds)
-            + count(&state.directory.issuer_accounts, &changes.issuer_accounts)
-            <= MAX_ISSUER_SETTINGS
-    };
-    let is_reporting = !(changes.issuer_seeds.is_empty() && changes.issuer_accounts.is_empty());
-    if is_reporting && !node.replica.read(has_room).map_err(unavailable)? {
-        return Err(caller.may_not("report that many seeds and `accounts`"));
-    }
-    // First, so that a withdrawal takes effect even while the witnesses are down.
-    merge(&node, changes.clone()).await?;
-    log_withdrawals(&node, &changes).await?;
-    if caller == Party::Issuer {
-        let replaced = node.replica.read(|state| state.directory.unlogged_replacements());
-        powers::append_withdrawals(&node, &replaced.map_err(unavailable)?).await?;
-    }
-    directory_copy(&node)
-}
-
-/// A compare-and-set, so that of two drains that each rely on the other's group, only the first is made.
-async fn amend_checked(node: Shared, Path(withdrawals): Path<u64>, body: Body) -> Result<Vec<u8>, Problem> {
-    let changes = read_changes(body).await?;
-    require_in_touch(&node)?;
-    let command = Command::AmendChecked { withdrawals, changes: changes.clone() };
-    let is_made = node.replica.propose(command).await.map_err(unavailable)?;
-    if is_made {
-        log_withdrawals(&node, &changes).await?;
-    }
-    Ok(encode(&is_made))
-}
-
-async fn read_changes(body: Body) -> Result<Directory, Problem> {
-    decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
-        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))
-}
-
-async fn log_withdrawals(node: &Node, changes: &Directory) -> Result<(), Problem> {
-    let entries: Vec<Bytes> =
-        changes.withdrawals().map(|it| encode(&protocol::Entry::Withdrawal(it)).into()).collect();
-    if entries.is_empty() {
-        return Ok(());
-    }
-    commit(node, entries.iter().map(|entry| Hash::leaf(entry)).collect(), Command::Append(entries)).await
-}
-
-async fn take_back(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
-    let copy = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?).map_err(|_| {
-        Problem::bad_request("malformed", "the body must be an encoded copy of the directory")
-    })?;
-    let forged = || caller.may_not("give back a directory that did not come from this ledger");
-    let directory = node.copy_key.check(copy).ok_or_else(forged)?;
-    require_in_touch(&node)?;
-    merge(&node, directory).await
-}
-
-async fn merge(node: &Node, changes: Directory) -> Result<(), Problem> {
-    node.replica.propose(Command::Amend(changes)).await.map_err(unavailable)?;
-    // So that the caller finds its change here.
-    node.replica.barrier().await.map_err(unavailable)
+    Ok(encode(&configuring::confirmed(&node).await?.document.endorsers))
 }
 
 async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), Problem> {
@@ -443,7 +330,7 @@ fn json(value: impl serde::Serialize) -> impl IntoResponse {
 }
 
 /// A replica that is cut off, or that gets no entries, would go on serving an old checkpoint, and its callers would never move on.
-fn require_in_touch(node: &Node) -> Result<(), Problem> {
+pub(crate) fn require_in_touch(node: &Node) -> Result<(), Problem> {
     let status = node.replica.status();
     if status.in_touch {
         return Ok(());

@@ -1,10 +1,10 @@
-//! What the replicas agree on: the entries, the newest witnessed checkpoint, the blobs and the directory.
+//! What the replicas agree on: the entries, the newest witnessed checkpoint and the blobs.
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use ledger_client::Directory;
-use protocol::{Catalog, Entry, GroupId, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode, encode};
+use configuration::{Configuration, History, v0_1::Directory};
+use protocol::{Catalog, Endorsers, Entry, GroupId, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
@@ -28,6 +28,10 @@ pub(crate) struct State {
     pub published_at: Instant,
     pub gate: Gate,
     pub blobs: Blobs,
+    /// It follows from the entries.
+    pub config: History,
+    config_key: Arc<configuration::Key>,
+    /// What release 0.1 kept beside the log. The first version of the configuration is made from it.
     pub directory: Directory,
     pub clocks: Clocks,
     /// A time that the operator says has come, or zero.
@@ -39,6 +43,7 @@ pub(crate) struct State {
 #[derive(Clone)]
 pub(crate) struct Context {
     pub trust: Arc<Trust>,
+    pub config_key: Arc<configuration::Key>,
     /// Wakes this process's waiters when anything but the blobs has changed.
     pub changes: watch::Sender<()>,
 }
@@ -116,11 +121,16 @@ pub(crate) enum Command {
     Store(blobs::Command),
     /// Frees these pieces, unless a blob has come to need them.
     Free(BTreeSet<Hash>),
+    /// Only release 0.1 proposed this and the next.
     Amend(Directory),
-    /// The same for changes that were checked against a directory with so many withdrawals, unless it has gained another, or a schema.
     AmendChecked {
         withdrawals: u64,
         changes: Directory,
+    },
+    /// Appends a version of the configuration and its withdrawals, unless `previous` is no longer the current one.
+    Swap {
+        previous: Hash,
+        entries: Vec<Bytes>,
     },
 }
 
@@ -157,6 +167,18 @@ impl State {
     /// How many entries the published checkpoint covers.
     pub fn published_size(&self) -> u64 {
         self.published.as_ref().map_or(0, |published| published.size)
+    }
+
+    /// The current configuration, or why there is none to go by.
+    pub fn configuration(&self) -> Result<&Configuration, String> {
+        self.config.require_readable().map_err(|why| why.to_string())?;
+        let none = || self.gate.refusal().unwrap_or("no configuration is logged yet").to_owned();
+        Some(self.config.current()).filter(|it| it.exists()).ok_or_else(none)
+    }
+
+    /// Whose endorsements offers need. Until there is a configuration, they are the deployment's first.
+    pub fn endorsers(&self) -> &Endorsers {
+        self.configuration().map_or(&self.catalog.trust().chip_endorsers, |it| &it.document.endorsers)
     }
 
     /// The slot of witnessed time, once there is one.
@@ -206,15 +228,8 @@ impl State {
             // No witness would keep an entry of another length, and the log could never be signed again.
             if self.catalog.index_of(&id).is_none() && (1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
                 self.tree.push(id);
-                match decode(&entry) {
-                    Ok(Entry::Withdrawal(withdrawal)) => self.directory.withdraw(withdrawal),
-                    // Once the directory has been lost, an issuer with a newer seed would give these runs a second key.
-                    Ok(Entry::Offer(offer)) => {
-                        for (run, key) in offer.issuer_keys(self.catalog.trust().days_per_token) {
-                            self.directory.issuers.entry(run).or_insert_with(|| key.clone());
-                        }
-                    }
-                    _ => {}
+                if let Ok(entry) = decode(&entry) {
+                    self.config.apply(&self.config_key, id, &entry);
                 }
                 if let Err(reason) = self.catalog.push(entry) {
                     tracing::debug!("entry {} is logged, and has no effect: {reason}", id.short());
@@ -227,6 +242,8 @@ impl State {
         let kept = self.catalog.entries().iter().take(from as usize).cloned().collect();
         let time = self.catalog.position().time();
         (self.catalog, self.tree) = (Catalog::new(self.catalog.trust().clone()), Tree::default());
+        self.config = History::default();
+        self.amend(Directory::default());
         self.append(kept);
         self.catalog.witness(time);
     }
@@ -244,16 +261,17 @@ impl State {
     /// Whether a job among `entries` is no longer due in the slot `now`, as when a successor has been logged for its hours.
     fn has_stale_renewal(&self, now: Slot, entries: &[Bytes]) -> bool {
         let mut due = None;
-        let renewals_due = || admission::renewals_due(&self.catalog, &self.directory.retired, now.day());
+        let renewals_due =
+            || admission::renewals_due(&self.catalog, &self.config.current().retired, now.day());
         entries.iter().any(|entry| {
             matches!(decode(entry), Ok(Entry::Job(job)) if !due.get_or_insert_with(renewals_due).contains(&job))
         })
     }
 
-    /// Whether `changes` bring a schema that was checked against another than the present one.
-    fn has_other_schema(&self, changes: &Directory) -> bool {
-        let present = self.directory.schema.as_ref().map(|it| it.serial);
-        changes.schema.as_ref().is_some_and(|new| new.replaces != present)
+    /// Its withdrawals took effect before they were logged, and later commands were judged by them.
+    fn amend(&mut self, changes: Directory) {
+        self.directory.amend(changes);
+        self.directory.withdrawals().into_iter().for_each(|withdrawal| self.config.withdraw(withdrawal));
     }
 
     /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.
@@ -287,7 +305,10 @@ impl State {
     pub(crate) fn accept(&mut self, command: Command) -> bool {
         let Ok(quotas) = self.admit(&command) else { return false };
         match command {
-            Command::Append(_) | Command::AppendWithin(_) | Command::AppendPlanned { .. }
+            Command::Append(_)
+            | Command::AppendWithin(_)
+            | Command::AppendPlanned { .. }
+            | Command::Swap { .. }
                 if self.gate != Gate::Open =>
             {
                 return false;
@@ -329,13 +350,14 @@ impl State {
             Command::Store(command) => return self.blobs.apply(command),
             Command::Free(pieces) => self.blobs.free(&pieces),
             Command::AmendChecked { withdrawals, changes }
-                if (withdrawals != self.directory.withdrawals().count() as u64
-                    || self.has_other_schema(&changes))
-                    && !self.directory.includes(&changes) =>
+                if withdrawals != self.config.current().withdrawals().count() as u64
+                    || !self.directory.has_schema_behind(&changes) =>
             {
                 return false;
             }
-            Command::Amend(changes) | Command::AmendChecked { changes, .. } => self.directory.merge(changes),
+            Command::Amend(changes) | Command::AmendChecked { changes, .. } => self.amend(changes),
+            Command::Swap { previous, .. } if previous != self.config.current().version => return false,
+            Command::Swap { entries, .. } => self.append(entries),
         }
         self.quotas = quotas;
         self.changes.send_replace(());
@@ -357,6 +379,8 @@ impl StateMachine for State {
             published_at: Instant::now(),
             gate: Gate::Unchecked,
             blobs: Blobs::default(),
+            config: History::default(),
+            config_key: context.config_key.clone(),
             directory: Directory::default(),
             clocks: Clocks::new(),
             confirmed: 0,
@@ -402,12 +426,12 @@ impl StateMachine for State {
         let mut state = Self {
             gate: saved.gate,
             blobs,
-            directory: saved.directory,
             clocks: saved.clocks,
             confirmed: saved.confirmed,
             quotas: saved.quotas,
             ..Self::new(context)
         };
+        state.amend(saved.directory);
         state.append(saved.entries);
         if let Some(published) = saved.published {
             state.publish(published);

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger_client::{Power, Visibility};
+use ledger_client::Visibility;
 use platform::ClockReading;
 use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Group,
     node::Node,
     retired_on_offer, settled_lineup, slots_ahead,
     state::{Gate, State},
@@ -31,10 +30,6 @@ pub struct Status {
     pub clock: ClockReading,
     /// The groups that phones are offered now.
     pub weights: BTreeMap<GroupId, Weight>,
-    /// The groups that its configuration names. Later ones are in the directory.
-    pub first_groups: Vec<GroupId>,
-    /// Whose endorsements it demands before it offers a key.
-    pub endorsers: Endorsers,
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
@@ -65,7 +60,7 @@ impl Status {
         };
         let look = |state: &State| {
             let published = state.published.as_ref().map(|published| (published.size, published.time));
-            let lacks = || lacking(state, &node.groups(state), |_| true, &node.endorsers(state));
+            let lacks = || lacking(state, |_| true);
             (published, stalled.clone().or_else(lacks))
         };
         let (published, waiting_for) =
@@ -74,29 +69,20 @@ impl Status {
         let waiting_for =
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let is_whole = |state: &State| {
-            let is_due = |group: &GroupId| !only_waits(state, *group, &node.endorsers(state));
-            lacking(state, &node.groups(state), is_due, &node.endorsers(state)).is_none()
+            let is_due = |group: &GroupId| !only_waits(state, *group, state.endorsers());
+            lacking(state, is_due).is_none()
         };
         let is_offer_whole =
             stalled.is_none() && replica.waiting_for.is_none() && node.replica.read(is_whole) == Ok(true);
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
         let retired = node.replica.read(retired_warning).ok().flatten();
-        let is_all_drained = node.replica.read(|state| node.groups(state).is_empty()).unwrap_or(false);
-        let drained = is_all_drained.then(|| ALL_DRAINED.to_owned());
+        let drained = (node.replica.read(is_all_drained) == Ok(true)).then(|| ALL_DRAINED.to_owned());
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.replica.read(pause_warning).ok().flatten();
-        let ignored = |state: &State| {
-            let configured = Power::of_endorsers(&node.configured_endorsers);
-            let ignored = configured.filter_map(|power| node.powers.problem(&power, &state.directory));
-            let unrecorded = crate::powers::bound_problem(&node.powers, &state.directory);
-            Vec::from_iter(ignored.chain(node.powers.quorum_problem(&state.directory)).chain(unrecorded))
-        };
-        let ignored = node.replica.read(ignored).unwrap_or_default();
+        let ignored = node.replica.read(|state| config_warning(node, state)).ok().flatten();
         let problems =
             retired.into_iter().chain(paused).chain(drained).chain(expiring).chain(ignored).collect();
-        let endorsers = node.replica.read(|state| node.endorsers(state));
-        let endorsers = endorsers.unwrap_or_else(|_| node.configured_endorsers.clone());
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
@@ -114,18 +100,31 @@ impl Status {
             log_size,
             witnessed_time,
             weights,
-            first_groups: node.first_groups.iter().map(|group| group.id).collect(),
-            endorsers,
         }
     }
 }
 
 /// Of all that the newest offer relies on, what will first lack endorsements, and in how many days.
 pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
-    let look = |state: &State| {
-        endorsing::first_to_expire(&state.catalog, &node.endorsers(state), state.slot()?.day())
-    };
+    let look =
+        |state: &State| endorsing::first_to_expire(&state.catalog, state.endorsers(), state.slot()?.day());
     node.replica.read(look).ok()?
+}
+
+fn is_all_drained(state: &State) -> bool {
+    state.configuration().is_ok_and(|config| config.undrained_groups().next().is_none())
+}
+
+fn config_warning(node: &Node, state: &State) -> Option<String> {
+    if let Err(why) = state.config.require_readable() {
+        return Some(why.to_string());
+    }
+    let config = state.configuration().ok()?;
+    (node.config.own_endorsers(config)? != config.document.endorsers).then(|| {
+        "it ignores the [endorsers] in ledger.toml, which differ from the configuration's; see `tally config show`, \
+         and delete them from the file"
+            .to_owned()
+    })
 }
 
 fn missing_builds(state: &State) -> BTreeSet<Hash> {
@@ -134,7 +133,7 @@ fn missing_builds(state: &State) -> BTreeSet<Hash> {
 }
 
 fn retired_warning(state: &State) -> Option<String> {
-    let build = retired_on_offer(&state.catalog, &state.directory, slots_ahead(state.slot()?))?.short();
+    let build = retired_on_offer(&state.catalog, state.config.current(), slots_ahead(state.slot()?))?.short();
     Some(format!(
         "build {build} is retired, but phones are still offered it, because no other group has given a usable key: \
          see `tally group list`"
@@ -159,13 +158,8 @@ fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
     (days < endorsing::WARN_BELOW_DAYS).then(|| format!("the endorsements of {subject} {when}: {advice}"))
 }
 
-/// Of the undrained `groups`, the offer need name only those that are due.
-fn lacking(
-    state: &State,
-    groups: &[Group],
-    is_due: impl Fn(&GroupId) -> bool,
-    endorsers: &Endorsers,
-) -> Option<String> {
+/// Of the undrained groups, the offer need name only those that are due.
+fn lacking(state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
@@ -173,17 +167,22 @@ fn lacking(
     if let Some(warning) = retired_warning(state).or_else(|| pause_warning(state)) {
         return Some(warning);
     }
-    if groups.is_empty() {
+    let config = match state.configuration() {
+        Ok(config) => config,
+        Err(why) => return Some(why),
+    };
+    if is_all_drained(state) {
         return Some(ALL_DRAINED.to_owned());
     }
     let offer = state.catalog.current_offer(now);
     let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));
     let has_key = |group| state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
-    let missing = groups.iter().map(|group| group.id).filter(|&group| !offered(group)).filter(is_due);
+    let missing = config.undrained_groups().map(|(id, _)| id).filter(|&group| !offered(group)).filter(is_due);
     // One that has given no key comes first, since it may be what holds the others up.
     if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
         return Some(
-            unendorsed(state, group, now, endorsers).unwrap_or_else(|| why_not_offered(state, group, now)),
+            unendorsed(state, group, now, state.endorsers())
+                .unwrap_or_else(|| why_not_offered(state, group, now)),
         );
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
@@ -195,7 +194,7 @@ fn only_waits(state: &State, group: GroupId, endorsers: &Endorsers) -> bool {
     let is_endorsed = |it| endorsers.require(it, now.day(), catalog.endorsements().values()).is_ok();
     let is_logged = |reader: &Hash| catalog.builds().values().any(|build| build.measurement == *reader);
     let mut keys = catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
-    settled_lineup(catalog, &state.directory, now.day())
+    settled_lineup(catalog, state.config.current(), now.day())
         .is_some_and(|all| all.iter().all(|(id, _)| *id != group))
         && catalog.current_offer(now).is_some_and(|offer| state.is_witnessed(&offer.id()))
         && keys.any(|key| key.readers.iter().all(is_logged) && key.subjects().all(is_endorsed))
@@ -219,7 +218,7 @@ fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
     let keys = state.catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
     let is_logged = |reader| state.catalog.builds().values().any(|build| build.measurement == reader);
     let has_key = state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
-    let settled = settled_lineup(&state.catalog, &state.directory, now.day());
+    let settled = settled_lineup(&state.catalog, state.config.current(), now.day());
     let is_left_out = settled.is_some_and(|lineup| lineup.iter().all(|(id, _)| *id != group));
     match keys.flat_map(|key| &key.readers).find(|&&reader| !is_logged(reader)) {
         Some(build) => {

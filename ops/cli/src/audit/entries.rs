@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
-use ledger_client::Powers;
+use configuration::v0_1::is_marker;
 use protocol::{Catalog, Endorsement, Entry, Hash, Slots, Withdrawal, decode};
 use serde_json::{Value, json};
 
@@ -119,11 +119,14 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         }
         Entry::Withdrawal(Withdrawal::Drained(group)) => ("withdrawal", format!("group {group} is drained")),
         Entry::Withdrawal(Withdrawal::Retired(id)) => ("withdrawal", format!("{} is retired", id.short())),
-        Entry::Withdrawal(Withdrawal::Revoked(id)) => match Powers::gained(id) {
-            Some(power) => {
-                ("withdrawal", format!("only a marker: a node gained the power {}", power.short()))
-            }
-            None => ("withdrawal", format!("{} is revoked", id.short())),
+        Entry::Withdrawal(Withdrawal::Revoked(id)) if is_marker(id) => {
+            ("withdrawal", "only a marker of release 0.1: a node gained a power".to_owned())
+        }
+        Entry::Withdrawal(Withdrawal::Revoked(id)) => ("withdrawal", format!("{} is revoked", id.short())),
+        Entry::Config(config) => match config.previous {
+            Some(previous) if previous == Hash::default() => ("config", "the first version".to_owned()),
+            Some(previous) => ("config", format!("the version after {}", previous.short())),
+            None => ("config", "a part".to_owned()),
         },
         Entry::Nonce(nonce) => ("nonce", nonce.short()),
         Entry::Watermark(watermark) => ("watermark", format!("group {}", watermark.group)),

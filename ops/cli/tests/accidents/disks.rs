@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use deployment::{Process, Role, Service};
-use ledger_client::{Directory, Visibility};
+use ledger_client::Visibility;
 use phone::Verdict;
 use protocol::{
     Entry, Hash, Key, ReleaseEntry, decode, encode,
@@ -78,19 +78,18 @@ async fn f10_a_restored_ledger_gets_back_an_entry_that_no_group_read_and_a_relea
     stored(&stage, 3).await;
     eventually("a spare copy", async || fs::metadata(spare(&stage, &unread))).await;
     cut_power(stage.all(Role::Aggregator));
-    let retired = [stage.publish(&job(8, 2, 2)).await].into();
-    let (ledger, changes) =
-        (stage.cluster.deployment().ledger().unwrap(), Directory { retired, ..Directory::default() });
-    eventually("a retirement", async || ledger.amend(&changes).await).await;
-    let directory = stage.all(Role::Front)[0].data_folder().join("directory");
-    eventually("a spare copy of the directory", async || fs::metadata(&directory)).await;
+    let retired = stage.publish(&job(8, 2, 2)).await;
+    let ledger = stage.cluster.deployment().ledger().unwrap();
+    eventually("a retirement", async || ledger.edit(|config| _ = config.retired.insert(retired)).await).await;
+    let changed = eventually("the configuration", async || ledger.configuration().await).await;
+    assert_eq!(changed.retired, [retired].into());
     let witnessed = eventually("the log", async || stage.log().await).await;
 
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Ledger, "old");
     stage.go_to(6).await;
     assert_eq!(stored(&stage, 1).await, unread);
-    assert_eq!(eventually("the directory", async || ledger.directory().await).await, changes);
+    assert_eq!(eventually("the configuration", async || ledger.configuration().await).await, changed);
     stage.assert_whole(1).await;
     let log = eventually("the log", async || stage.log().await).await;
     assert!(log.entries().starts_with(witnessed.entries()));

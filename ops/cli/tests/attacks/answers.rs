@@ -10,7 +10,7 @@ use std::{
 use attest::Identity;
 use axum::{Router, extract::Request, response::IntoResponse};
 use cli::door::Door;
-use deployment::{Deployment, Role};
+use deployment::Deployment;
 use front::api::{self, ReleaseStanding};
 use ledger_client::Visibility;
 use phone::{Expr, Question, Value, WARNINGS};
@@ -144,25 +144,30 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
 #[test]
 fn a_genuine_release_that_lacks_one_fronts_endorsers_is_not_said_to_be_gone() {
     let (operator, job) = (released(&[census()]), census());
-    let (deployment, front) = (operator.cluster.deployment(), operator.cluster.process("front-1").unwrap());
-    let (api, path) =
-        (deployment.api(api::Role::Reader).unwrap(), deployment.machine("front-1").config(Role::Front));
-    let first: toml::Table = deployment::read_toml(&path).unwrap();
-    let standing_with = |revision: i64, change: fn(&mut toml::Value)| {
-        let mut config = first.clone();
-        config["powers"]["revision"] = revision.into();
-        change(&mut config["endorsers"]);
-        fs::write(&path, config.to_string()).unwrap();
-        front.restart().unwrap();
+    let deployment = operator.cluster.deployment();
+    let (api, ledger) = (deployment.api(api::Role::Reader).unwrap(), deployment.ledger().unwrap());
+    let standing_with = |change: fn(&mut protocol::Endorsers)| {
+        let mut endorsers = deployment.endorsers().unwrap();
+        change(&mut endorsers);
+        let give = |config: &mut configuration::Configuration| {
+            config.document.fronts.as_mut().unwrap().endorsers = endorsers.clone();
+        };
+        persist("the change", || wait(ledger.edit(give)));
+        // It is not restarted, so it has to forget the checks that it has made.
+        let heeded = || {
+            let record = operator.front(&phone::Request::get("/api/transparency".into(), 0))?;
+            let record: serde_json::Value = serde_json::from_slice(&record).ok()?;
+            Some((record["endorsers_needed"].as_u64()? as usize, record["endorsers"].as_array()?.len()))
+        };
+        until("the front to hear of it", || heeded() == Some((endorsers.quorum, endorsers.keys.len())));
         persist("the list", || wait(api.releases(id(&job))))[0].standing
     };
-    let changes: [fn(&mut toml::Value); 2] =
-        [|it| it["quorum"] = 4.into(), |it| it["keys"].as_table_mut().unwrap().clear()];
-    for (revision, change) in (1..).zip(changes) {
-        assert_eq!(standing_with(revision, change), ReleaseStanding::Pending);
+    let changes: [fn(&mut protocol::Endorsers); 2] = [|it| it.quorum = 4, |it| it.keys.clear()];
+    for change in changes {
+        assert_eq!(standing_with(change), ReleaseStanding::Pending);
         assert_eq!(wait(api.raw_release(id(&job), job.slots)).unwrap_err().code(), Some("pending"));
     }
-    assert_eq!(standing_with(3, |_| ()), ReleaseStanding::Released);
+    assert_eq!(standing_with(|_| ()), ReleaseStanding::Released);
 }
 
 #[test]
@@ -573,8 +578,7 @@ fn a_namesake_that_was_retired_after_phones_answered_both_does_not_share_that_ho
     let operator = Setup { jobs: jobs.to_vec(), ..Setup::default() }.start();
     operator.group().save(&operator.uploads([1]));
     let ledger = operator.cluster.deployment().ledger().unwrap();
-    let retirement = ledger_client::Directory { retired: [id(&jobs[1])].into(), ..Default::default() };
-    persist("the retirement", || wait(ledger.amend(&retirement)));
+    persist("the retirement", || wait(ledger.edit(|config| _ = config.retired.insert(id(&jobs[1])))));
     until("an offer without it", || !operator.offer().jobs.contains(&id(&jobs[1])));
     operator.end_first_hour();
     jobs.iter().for_each(|job| drop(operator.release(job, job.slots).ok().unwrap()));
@@ -594,8 +598,7 @@ fn a_namesake_that_took_a_retired_jobs_place_is_exported_with_it() {
     operator.group().save(&operator.uploads([1]));
     let api = operator.cluster.deployment().api(api::Role::Reader).unwrap();
     let ledger = operator.cluster.deployment().ledger().unwrap();
-    let retirement = ledger_client::Directory { retired: [id(&jobs[0])].into(), ..Default::default() };
-    persist("the retirement", || wait(ledger.amend(&retirement)));
+    persist("the retirement", || wait(ledger.edit(|config| _ = config.retired.insert(id(&jobs[0])))));
     operator.append(&[Entry::Job(jobs[1].clone())]);
     until("an offer with it", || operator.offer().jobs.contains(&id(&jobs[1])));
     operator.end_first_hour();

@@ -258,9 +258,11 @@ fn junk_for_a_removed_group_is_not_counted_as_an_outage() {
         Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
     let junk = operator.uploads_to(1, [vec![1]]).remove(0);
     let gone = [protocol::GroupId(1)];
-    let removal =
-        ledger_client::Directory { drained: gone.into(), removed: gone.into(), ..Default::default() };
-    persist("the removal", || wait(operator.cluster.deployment().ledger().unwrap().amend(&removal)));
+    let removal = |config: &mut configuration::Configuration| {
+        (config.drained, config.document.removed) = (gone.into(), gone.into());
+        config.document.groups.remove(&gone[0]);
+    };
+    persist("the removal", || wait(operator.cluster.deployment().ledger().unwrap().edit(removal)));
     find("the relay", || at_relay(&operator, &view()));
     let bundle =
         Request { path: BUNDLE_PATH.into(), body: Some(encode(&vec![junk.clone()]).into()), ..view() };

@@ -234,10 +234,9 @@ fn an_upload_that_was_sealed_earlier_does_not_reach_a_retired_build() {
     let upload = operator.show(&mut phone, &log, offer.id()).unwrap();
     // This one is saved in time, but its receipt is lost.
     operator.group().save(&[operator.show(&mut saved, &log, offer.id()).unwrap()]);
-    let changes =
-        ledger_client::Directory { retired: [offer.keys()[0].build()].into(), ..Default::default() };
+    let build = offer.keys()[0].build();
     let ledger = operator.cluster.deployment().ledger().unwrap();
-    persist("the retirement", || wait(ledger.amend(&changes)));
+    persist("the retirement", || wait(ledger.edit(|config| _ = config.retired.insert(build))));
     let log = operator.log();
     until("the front to know of it", || {
         _ = phone.refresh_with(operator.now(), |request| operator.front(request));

@@ -214,7 +214,7 @@ async fn tokens_come_and_go_while_fronts_run_and_stay_gone() {
     assert!(has_row(&list, "dashboard reader revoked") && has_row(&list, "robot publisher active"), "{list}");
     assert!(!site.ok("token list --json").contains(&robot));
 
-    // The front's configuration still grants the first reader's token, and it must not believe that alone.
+    // The configuration still grants the first reader's token, and a restarted front must believe none unconfirmed.
     cluster.with_role(Role::Ledger).chain(cluster.with_role(Role::Front)).for_each(|process| process.kill());
     let is_in_doubt = |line: &str| {
         eventually(|| match site.run(line) {
@@ -234,7 +234,7 @@ async fn tokens_come_and_go_while_fronts_run_and_stay_gone() {
     is_in_doubt("job list");
     let (stranger, front) = to_front(&site);
     let engineer = stranger.clone().with_token(site.deployment().token(api::Role::Engineer).unwrap());
-    for (client, status) in [(engineer, 200), (stranger, 401)] {
+    for (client, status) in [(engineer, 503), (stranger, 401)] {
         let health = client.call(Method::GET, &front, "/api/health", Bytes::new(), PATIENCE).await.unwrap();
         assert_eq!(health.status.as_u16(), status);
     }

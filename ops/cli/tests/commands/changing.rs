@@ -82,7 +82,7 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let release = site.ok(&format!("release get what-people-did {}", weekly.split(' ').next().unwrap()));
     assert!(release.contains("of these 168 hours, phones were not offered the job"), "{release}");
 
-    // The front gives the directory back to a ledger that has lost every disk. With its spare copies gone too, so are
+    // The ledger loses every disk, and gets its configuration back with the log. With the front's spare copies gone too, so are
     // the old group's releases that nobody asked for, which must not keep that group from finishing.
     let ledgers = (1..=3).map(|number| format!("machines/ledger-{number}/"));
     let pids: Vec<_> = ledgers.clone().flat_map(|folder| site.processes(&folder)).collect();
@@ -192,10 +192,10 @@ fn without_tokens_a_retired_build_that_no_other_can_replace_fails_the_status() {
     wait_for_row(&site, "group list", "0 serving");
     let ledger = Deployment::open(site.path("tally-local")).unwrap().ledger().unwrap();
     // The command would refuse to retire the only build that is left.
-    let retired = [Hash::of(&fs::read(Binaries::beside(TALLY).aggregator).unwrap())].into();
-    let (changes, runtime) =
-        (ledger_client::Directory { retired, ..Default::default() }, tokio::runtime::Runtime::new().unwrap());
-    eventually(|| runtime.block_on(ledger.amend(&changes)).map_err(|error| error.to_string()));
+    let build = Hash::of(&fs::read(Binaries::beside(TALLY).aggregator).unwrap());
+    let (retire, runtime) =
+        (|| ledger.edit(|it| _ = it.retired.insert(build)), tokio::runtime::Runtime::new().unwrap());
+    eventually(|| runtime.block_on(retire()).map_err(|error| error.to_string()));
     eventually(|| match site.run("status") {
         Err(said) if said.contains("is retired, but phones are still offered it") => Ok(()),
         Ok(said) | Err(said) => Err(said),

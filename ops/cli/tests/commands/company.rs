@@ -69,20 +69,21 @@ async fn a_company_brings_its_own_certificates_sign_in_and_prometheus() {
     site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
     company.issue(&site, &[NAME], &KeyPair::generate_for(&rcgen::PKCS_RSA_SHA256).unwrap());
     fs::write(site.path("root.pem"), &company.root_pem).unwrap();
-    configure(&site);
+    let examples = configure(&site);
     let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
     open(&cluster).await;
+    change_sign_in(&site, |fronts| _ = fronts.insert("oidc".into(), examples["fronts"]["oidc"].clone()));
     let phones = Newcomers::of(site.deployment());
 
     certificates_are_chosen_by_name_and_renewed(&site, &cluster, &company, &phones).await;
     with_the_provider(&site, "oidc.test.js");
     prometheus_sees_a_spike(&site, &phones).await;
     a_role_that_was_taken_out_stays_out(&site, &cluster);
-    a_provider_that_demands_a_secret_signs_people_in(&site, &cluster);
+    a_provider_that_demands_a_secret_signs_people_in(&site);
 }
 
-/// Edits the configurations as the document says, with its own examples.
-fn configure(site: &Site) {
+/// Edits the files as the document says, with its own examples, and returns those.
+fn configure(site: &Site) -> toml::Table {
     let manual = fs::read_to_string(repository("docs/company.md")).unwrap();
     let manual = manual.replace("/etc/tally", site.folder.path().to_str().unwrap());
     let manual = manual.replace("https://login.example.com", &issuer(site));
@@ -92,11 +93,20 @@ fn configure(site: &Site) {
         let path = site.deployment().machine(&node.machine).config(node.role);
         let mut config: toml::Table = read_toml(&path).unwrap();
         config["certificates"].as_array_mut().unwrap().insert(0, examples["certificates"][0].clone());
-        if node.role == Role::Front {
-            config.insert("oidc".into(), examples["oidc"].clone());
-        }
         fs::write(path, config.to_string()).unwrap();
     }
+    examples
+}
+
+/// Returns once the front has it: a front reads the configuration when it is shown a token that it does not know.
+fn change_sign_in(site: &Site, change: impl Fn(&mut toml::Table)) {
+    site.configure(|settings| change(settings["fronts"].as_table_mut().unwrap()));
+    eventually(|| {
+        site.run("job list --token one-that-no-front-has-ever-accepted")
+            .err()
+            .filter(|it| it.contains("HTTP 401"))
+            .ok_or("no".into())
+    });
 }
 
 async fn certificates_are_chosen_by_name_and_renewed(
@@ -136,25 +146,21 @@ async fn certificates_are_chosen_by_name_and_renewed(
 }
 
 fn a_role_that_was_taken_out_stays_out(site: &Site, cluster: &Cluster) {
+    let old = site.ok("config show");
+    change_sign_in(site, |fronts| _ = fronts["oidc"]["roles"].as_table_mut().unwrap().remove("dashboards"));
+    fs::write(site.path("old.toml"), &old).unwrap();
+    site.fails("config apply old.toml", "has changed since");
     let path = site.deployment().machine("front-1").config(Role::Front);
-    let old: toml::Table = read_toml(&path).unwrap();
-    let mut new = old.clone();
-    new["oidc"]["roles"].as_table_mut().unwrap().remove("dashboards").unwrap();
-    for config in [new, old] {
-        fs::write(&path, config.to_string()).unwrap();
-        cluster.process("front-1").unwrap().restart().unwrap();
-        eventually(|| site.run("job list"));
-    }
+    let mut file: toml::Table = read_toml(&path).unwrap();
+    file.insert("oidc".into(), old.parse::<toml::Table>().unwrap()["fronts"]["oidc"].clone());
+    fs::write(&path, file.to_string()).unwrap();
+    cluster.process("front-1").unwrap().restart().unwrap();
+    eventually(|| site.run("job list"));
     with_the_provider(site, "old-roles.test.js");
 }
 
-fn a_provider_that_demands_a_secret_signs_people_in(site: &Site, cluster: &Cluster) {
-    let path = site.deployment().machine("front-1").config(Role::Front);
-    let mut config: toml::Table = read_toml(&path).unwrap();
-    config["oidc"].as_table_mut().unwrap().insert("implicit_flow".into(), true.into());
-    fs::write(&path, config.to_string()).unwrap();
-    cluster.process("front-1").unwrap().restart().unwrap();
-    eventually(|| site.run("job list"));
+fn a_provider_that_demands_a_secret_signs_people_in(site: &Site) {
+    change_sign_in(site, |fronts| fronts["oidc"]["implicit_flow"] = true.into());
     with_the_provider(site, "implicit-flow.test.js");
 }
 

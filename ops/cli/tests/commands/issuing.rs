@@ -72,7 +72,7 @@ impl Office {
     }
 
     /// Stops the issuer, the front and the ledger, and empties their disks.
-    fn lose_the_directory(&self) {
+    fn lose_the_disks(&self) {
         for process in
             [Role::Issuer, Role::Front, Role::Ledger].into_iter().flat_map(|it| self.cluster.with_role(it))
         {
@@ -82,7 +82,11 @@ impl Office {
     }
 
     async fn keys(&self) -> BTreeMap<Day, IssuerKey> {
-        self.cluster.deployment().ledger().unwrap().directory().await.unwrap().issuers
+        self.settings().await.keys
+    }
+
+    async fn settings(&self) -> configuration::Issuer {
+        self.cluster.deployment().configuration().await.unwrap().document.issuer.unwrap()
     }
 
     /// The signature, or the status of a refusal, or 0 for no answer.
@@ -397,7 +401,7 @@ async fn a_seed_that_was_replaced_makes_no_more_keys_when_an_old_configuration_c
         leaked = seeds.clone();
         [vec![new.clone()], seeds].concat()
     });
-    until(async || (ledger.directory().await.ok()?.issuer_seeds.len() == 2).then_some(())).await;
+    until(async || (office.settings().await.replaced == 1).then_some(())).await;
 
     // The new seed has made no key yet. The old one comes back on the day that the next key is due.
     office.issuer().kill();
@@ -421,10 +425,9 @@ async fn a_seed_that_was_replaced_makes_no_more_keys_when_an_old_configuration_c
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_directory_that_has_forgotten_a_replaced_seed_learns_of_it_from_the_issuer() {
+async fn a_seed_that_is_listed_behind_a_new_one_counts_as_replaced() {
     let office = Office::open().await;
-    let ledger = office.cluster.deployment().ledger().unwrap();
-    let known = async || Some(ledger.directory().await.ok()?.issuer_seeds.len());
+    let known = async || Some(office.settings().await).map(|it| usize::from(it.seed.is_some()) + it.replaced);
     until(async || known().await.filter(|count| *count == 1)).await;
     let (new, leaked) = (Seed::generate(), Seed::generate());
     office.restart_with(|seeds| [vec![new.clone(), leaked.clone()], seeds].concat());
@@ -463,7 +466,7 @@ async fn accounts_that_were_replaced_earn_no_token_when_an_old_configuration_com
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_is_lost() {
+async fn replaced_accounts_and_seeds_stay_out_after_the_ledgers_disks_are_lost() {
     let office = Office::open().await;
     // So that the log has an offer, which names today's key.
     until(async || office.site.run("build publish --commit one").ok()).await;
@@ -481,7 +484,7 @@ async fn replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_
     })
     .await;
 
-    office.lose_the_directory();
+    office.lose_the_disks();
     fs::write(&path, operators_copy).unwrap();
     office.cluster.start_all().unwrap();
     office.refuses_replaced_accounts(&first).await;
@@ -495,7 +498,7 @@ async fn replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_
 
 /// The first seed and the trial's accounts are replaced before the issuer's first start.
 #[tokio::test(flavor = "multi_thread")]
-async fn settings_that_never_ran_stay_out_after_every_copy_of_the_directory_is_lost() {
+async fn settings_that_never_ran_stay_out_after_the_ledgers_disks_are_lost() {
     let office = Office::made(RunLength::ONE_DAY);
     let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
     let (operators_copy, mut config) =
@@ -506,10 +509,9 @@ async fn settings_that_never_ran_stay_out_after_every_copy_of_the_directory_is_l
     office.start().await;
     let first = request(&office.keys().await[&DAY], 0);
     // Whatever was appended before this is witnessed once it is.
-    let later = ledger_client::Directory { revoked: [Default::default()].into(), ..Default::default() };
-    until(async || office.cluster.deployment().ledger().unwrap().amend(&later).await.ok()).await;
+    until(async || office.cluster.deployment().ledger().unwrap().edit(|_| ()).await.ok()).await;
 
-    office.lose_the_directory();
+    office.lose_the_disks();
     fs::write(&path, operators_copy).unwrap();
     office.cluster.start_all().unwrap();
     office.refuses_replaced_accounts(&first).await;
@@ -646,7 +648,7 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     // The ledger's disks show that the change was committed only once something follows it.
     let ledger = office.cluster.deployment().ledger().unwrap();
     for _ in 0..2 {
-        until(async || ledger.amend(&Default::default()).await.ok()).await;
+        until(async || ledger.confirm_time(0).await.ok()).await;
     }
 
     let others = [replicas[0], replicas[1], witnesses[0], witnesses[1], witnesses[3]];

@@ -2,10 +2,10 @@
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
+use configuration::Configuration;
 use deployment::{Binaries, Cluster, Options, Phase, Role, Shape, Survey, Topology, init, read_toml};
 use endorsing::Signer;
 use front::api;
-use ledger_client::{Directory, LedgerError, Power, Powers, PowersConfig, SchemaVersion};
 use platform::{ClockPlan, Seed};
 use protocol::{Day, Endorsers, Entry, GroupId, Hash, Model, Subject, chip_id};
 use rustix::process::Signal;
@@ -27,7 +27,7 @@ struct Stage {
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_drains_at_once_the_second_is_refused() {
     let stage = Stage::serving(2);
-    // Both have read the directory before either changes it.
+    // Both have read the configuration before either changes it.
     let (mut one, mut other) = (stage.survey().await, stage.survey().await);
     let groups = one.groups().unwrap();
     let outcomes = tokio::join!(one.drain(&groups[..1]), other.drain(&groups[1..]));
@@ -40,8 +40,7 @@ async fn a_deployment_whose_groups_are_all_drained_says_so_and_can_be_brought_ba
     let stage = Stage::serving(1);
     let ledger = stage.site.deployment().ledger().unwrap();
     for (group, line) in [(0, "group add --now"), (1, "upgrade new --commit two --now")] {
-        let drain = Directory { drained: [GroupId(group)].into(), ..Directory::default() };
-        persist(async || ledger.amend(&drain).await).await;
+        persist(async || ledger.edit(|config| _ = config.drained.insert(GroupId(group))).await).await;
         stage.wait_for("status", "every group is drained");
         let said = stage.finish(stage.begin(line));
         assert!(said.contains(&format!("Group {} is ready", group + 1)), "{said}");
@@ -110,10 +109,10 @@ async fn a_group_whose_keys_await_the_witnesses_is_not_taken_for_finished() {
     silent.iter().for_each(|witness| witness.kill());
     stage.start_new_machines();
     // It takes effect, but is not answered until it has been witnessed.
-    let drain = Directory { drained: [GroupId(1)].into(), ..Directory::default() };
     persist(async || {
-        _ = tokio::time::timeout(Duration::from_secs(1), ledger.amend(&drain)).await;
-        anyhow::ensure!(ledger.directory().await?.includes(&drain), "it is not drained");
+        let drain = ledger.edit(|config| _ = config.drained.insert(GroupId(1)));
+        _ = tokio::time::timeout(Duration::from_secs(1), drain).await;
+        anyhow::ensure!(ledger.configuration().await?.drained.contains(&GroupId(1)), "it is not drained");
         Ok(())
     })
     .await;
@@ -175,12 +174,8 @@ async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
     let stage = Stage::made(1, Some(Endorsers { quorum: 2, keys }));
     let (site, deployment) = (&stage.site, stage.site.deployment());
     // As from step 2 of "Replace an endorser" until step 4, while `public/endorsers.toml` still says 2.
-    for ledger in stage.cluster.with_role(Role::Ledger) {
-        edit(&deployment.machine(&ledger.node().machine).config(Role::Ledger), |config| {
-            config["endorsers"]["quorum"] = 3.into();
-        });
-    }
     stage.cluster.start_all().unwrap();
+    site.configure(|config| config["endorsers"]["quorum"] = 3.into());
     eventually(|| site.run("build publish --commit one"));
     let (api, trust) = (deployment.api(api::Role::Reader).unwrap(), deployment.trust().unwrap());
     let endorse = async |parties: &[Signer], subjects: &[Subject]| {
@@ -211,23 +206,23 @@ async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ledger_that_has_forgotten_that_a_first_group_was_removed_can_be_told_again() {
-    // The folder is as `tally group remove 1` leaves it, and the directory as the loss of the ledger's disks does.
+async fn a_ledger_that_has_lost_its_disks_still_knows_that_a_first_group_was_removed() {
     let stage = Stage::made(2, None);
-    edit(&stage.site.path("tally-local/admin/topology.toml"), |topology| {
-        let is_kept = |machine: &toml::Value| !machine["name"].as_str().unwrap().starts_with("aggregator-1");
-        topology["machine"].as_array_mut().unwrap().retain(is_kept);
-    });
-    let cluster = Cluster::start(stage.site.deployment(), Binaries::beside(TALLY)).unwrap();
+    stage
+        .cluster
+        .present()
+        .filter(|it| it.node().group != Some(GroupId(1)))
+        .for_each(|it| it.start().unwrap());
+    let ledger = stage.site.deployment().ledger().unwrap();
+    persist(async || ledger.edit(|config| _ = config.drained.insert(GroupId(1))).await).await;
     eventually(|| stage.site.run("build publish --commit one"));
+    eventually(|| stage.site.run("group remove 1"));
+    stage.lose_the_disks();
     assert!(stage.site.ok("group drain 1").contains("removed already"));
-    let ledger = cluster.deployment().ledger().unwrap();
-    persist(async || {
-        let Directory { drained, removed, .. } = ledger.directory().await?;
-        anyhow::ensure!(drained == removed && removed == [GroupId(1)].into(), "{drained:?}, {removed:?}");
-        Ok(())
-    })
-    .await;
+    let Configuration { drained, document, .. } = persist(async || ledger.configuration().await).await;
+    assert!(drained == document.removed && drained == [GroupId(1)].into(), "{drained:?}, {document:?}");
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
     stage.site.fails("group drain 2", "there is no group 2");
     stage.wait_for("group list", "0 serving");
     let _waiting = stage.begin("group add");
@@ -263,6 +258,7 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
         config["seeds"].as_array_mut().unwrap().insert(0, toml::Value::try_from(Seed::generate()).unwrap());
     });
     let seeds = read_toml::<toml::Table>(&site.path("issuer-1/issuer.toml")).unwrap()["seeds"].clone();
+    let _cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
     for line in ["role-tokens add", "gateway add"] {
         assert!(site.ok(line).contains("tally machine update"));
     }
@@ -294,258 +290,136 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
 }
 
 #[test]
-fn a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_replaced() {
+fn a_grant_that_was_taken_out_stays_out_when_an_old_file_gives_it() {
     let stage = Stage::serving(1);
     let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
-    let (path, token) = (
-        site.deployment().machine("front-1").config(Role::Front),
-        site.deployment().token(api::Role::Reader),
-    );
-    let (operators_copy, line) =
-        (fs::read(&path).unwrap(), format!("job list --token {}", token.unwrap().reveal()));
-    let is_accepted = || {
-        eventually(|| match site.run(&line) {
-            Ok(_) => Ok(true),
-            Err(said) => {
-                if said.contains("HTTP 401") {
-                    Ok(false)
-                } else {
-                    Err(said)
-                }
-            }
-        })
-    };
-    edit(&path, |config| config["grants"].as_array_mut().unwrap().clear());
+    let token = site.deployment().token(api::Role::Reader).unwrap();
+    let grants = site.ok("config show").parse::<toml::Table>().unwrap()["fronts"]["grants"].clone();
+    assert!(stage.accepts(token.reveal()));
+    site.configure(|config| config["fronts"]["grants"].as_array_mut().unwrap().clear());
     front.restart().unwrap();
-    assert!(!is_accepted());
+    assert!(!stage.accepts(token.reveal()));
 
     front.kill();
-    fs::write(&path, operators_copy).unwrap();
+    edit(&site.deployment().machine("front-1").config(Role::Front), |file| {
+        _ = file.insert("grants".into(), grants.clone())
+    });
     site.ok("machine replace front-1");
     front.start().unwrap();
-    assert!(!is_accepted(), "the token works again");
-    stage.wait_for("status", "it ignores the reader's grant");
+    assert!(!stage.accepts(token.reveal()), "the token works again");
+    stage.wait_for("status", "it ignores the `grants`,");
 
-    eventually(|| {
-        let entries = site.run("audit entries")?;
-        (entries.matches("is revoked").count() == 3).then_some(()).ok_or(entries)
-    });
-    stage.lose_the_directory();
+    stage.lose_the_disks();
     front.start().unwrap();
-    assert!(!is_accepted(), "the token works again once the directory is lost");
+    assert!(!stage.accepts(token.reveal()), "the token works again once the ledger's disks are lost");
 
-    edit(&path, |config| config["powers"]["revision"] = 1.into());
-    front.restart().unwrap();
-    assert!(is_accepted(), "the operator cannot give it again on purpose");
+    site.configure(|config| config["fronts"]["grants"] = grants.clone());
+    assert!(stage.accepts(token.reveal()), "the operator cannot give it again on purpose");
 }
 
 #[test]
-fn a_later_grant_that_was_taken_out_while_the_directory_was_lost_stays_out() {
-    let stage = Stage::made(1, None);
-    let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
-    let path = site.deployment().machine("front-1").config(Role::Front);
-    // As if every power had been added since `tally init`.
-    edit(&path, |config| config["powers"]["first"].as_array_mut().unwrap().clear());
-    let (old_copy, token) = (fs::read(&path).unwrap(), site.deployment().token(api::Role::Reader).unwrap());
-    let is_accepted = || {
-        eventually(|| match site.run(&format!("job list --token {}", token.reveal())) {
-            Err(said) if !said.contains("HTTP 401") => Err(said),
-            outcome => Ok(outcome.is_ok()),
-        })
+fn a_restarted_front_honours_no_token_until_the_witnesses_have_confirmed_the_ledgers_log() {
+    let stage = Stage::serving(1);
+    let (site, token) = (&stage.site, stage.site.ok("token create later --role reader"));
+    assert!(stage.accepts(token.trim()));
+    let nodes = || [Role::Front, Role::Ledger].into_iter().flat_map(|role| stage.cluster.with_role(role));
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success())
     };
+    nodes().for_each(|node| node.kill());
+    nodes().for_each(|node| copy(&node.data_folder(), &site.path(&node.node().name)));
     stage.cluster.start_all().unwrap();
-    assert!(is_accepted());
-    // Once this is witnessed, so is all that was logged before it.
-    eventually(|| site.run("build publish --commit one"));
-    let entries = eventually(|| site.run("audit entries"));
-    assert!(entries.contains("gained the power") && !entries.contains("is revoked"), "{entries}");
+    site.ok("token revoke later");
 
-    stage.lose_the_directory();
-    edit(&path, |config| config["grants"].as_array_mut().unwrap().clear());
-    front.start().unwrap();
-    assert!(!is_accepted());
-    fs::write(&path, old_copy).unwrap();
-    front.restart().unwrap();
-    assert!(!is_accepted(), "the token works again");
+    nodes().chain(stage.cluster.with_role(Role::Witness)).for_each(|node| node.kill());
+    for node in nodes() {
+        fs::remove_dir_all(node.data_folder()).unwrap();
+        copy(&site.path(&node.node().name), &node.data_folder());
+        node.start().unwrap();
+    }
+    stage.wait_for("status", "waits to hear what its witnesses hold");
+    site.fails(&format!("job list --token {}", token.trim()), "does not know which tokens are revoked");
+    stage.cluster.start_all().unwrap();
+    assert!(!stage.accepts(token.trim()), "the token works again");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_endorser_that_was_taken_out_only_on_the_machines_stays_out_when_their_folders_are_copied_over() {
-    let stage = Stage::made(1, None);
-    let deployment = stage.site.deployment();
+async fn an_endorser_that_was_taken_out_stays_out_when_old_files_name_it() {
+    let stage = Stage::serving(1);
+    let (site, deployment) = (&stage.site, stage.site.deployment());
     let ousted = deployment.trial_endorsers().unwrap().remove(0);
-    let mut operators_copies = Vec::new();
-    for process in [Role::Ledger, Role::Front].into_iter().flat_map(|role| stage.cluster.with_role(role)) {
-        let path = deployment.machine(&process.node().machine).config(process.node().role);
-        operators_copies.push((process, fs::read(&path).unwrap(), path.clone()));
-        edit(&path, |config| {
-            let keys = config["endorsers"]["keys"].as_table_mut().unwrap();
-            keys.retain(|_, key| key.as_str() != Some(&ousted.key().0.to_string()));
-        });
-    }
-    stage.cluster.start_all().unwrap();
+    site.configure(|config| {
+        let oust = |it: &mut toml::Value| {
+            it["keys"]
+                .as_table_mut()
+                .unwrap()
+                .retain(|_, key| key.as_str() != Some(&ousted.key().0.to_string()))
+        };
+        oust(&mut config["endorsers"]);
+        oust(&mut config["fronts"]["endorsers"]);
+    });
+    stage.restart_with_first_endorsers();
     let (api, ledger) = (deployment.api(api::Role::Reader).unwrap(), deployment.ledger().unwrap());
     let signed = ousted.endorse(&deployment.trust().unwrap(), [Subject::Build(Hash::default())].into(), DAY);
     let is_heeded_by_the_front = async || match api.log_endorsement(&signed).await {
         Err(error) if error.is_transient() => Err(error),
         outcome => Ok(outcome.is_ok()),
     };
-    assert!(!persist(is_heeded_by_the_front).await);
-    persist(async || {
-        anyhow::ensure!(
-            ledger.directory().await?.powers.len() == operators_copies.len(),
-            "not all are recorded"
-        );
-        Ok(())
-    })
-    .await;
-
-    for (process, copy, path) in &operators_copies {
-        fs::write(path, copy).unwrap();
-        process.restart().unwrap();
-    }
     assert!(
         !persist(async || ledger.endorsers().await).await.includes(&ousted.key()),
         "the ledger heeds it again"
     );
     assert!(!persist(is_heeded_by_the_front).await, "the front heeds it again");
-    stage.wait_for("status", "it ignores the endorser");
+    stage.wait_for("status", "it ignores the [endorsers] in ledger.toml,");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_quorum_that_was_raised_only_on_the_machines_stays_until_the_revision_is_raised() {
-    let stage = Stage::made(1, None);
-    let deployment = stage.site.deployment();
-    let nodes =
-        Vec::from_iter([Role::Ledger, Role::Front].into_iter().flat_map(|it| stage.cluster.with_role(it)));
-    let set = |revision: i64, quorum: i64| {
-        for node in nodes.iter().map(|process| process.node()) {
-            edit(&deployment.machine(&node.machine).config(node.role), |config| {
-                config["powers"]["revision"] = revision.into();
-                config["endorsers"]["quorum"] = quorum.into();
-            });
-        }
+async fn a_quorum_that_was_raised_stays_until_the_operator_lowers_it() {
+    let stage = Stage::serving(1);
+    let set = |quorum: i64| {
+        stage.site.configure(|config| {
+            config["endorsers"]["quorum"] = quorum.into();
+            config["fronts"]["endorsers"]["quorum"] = quorum.into();
+        })
     };
-    let ledger = deployment.ledger().unwrap();
-    let restart_with = async |revision, quorum| {
-        set(revision, quorum);
-        nodes.iter().for_each(|process| process.kill());
-        nodes.iter().for_each(|process| process.start().unwrap());
-        // The front has read the directory once it answers a token.
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let after_a_restart = async || {
+        stage.restart_with_first_endorsers();
+        // The front has read the configuration once it answers a token.
         eventually(|| stage.site.run("job list"));
         let record = persist(async || fetch(&stage.site, "/api/transparency").await).await;
         let at_the_front =
             serde_json::from_slice::<serde_json::Value>(&record).unwrap()["endorsers_needed"].as_u64();
         (persist(async || ledger.endorsers().await).await.quorum, at_the_front.unwrap())
     };
-    set(0, 3);
-    stage.cluster.start_all().unwrap();
-    eventually(|| {
-        let entries = stage.site.run("audit entries")?;
-        (entries.matches("is revoked").count() == nodes.len()).then_some(()).ok_or(entries)
-    });
-
-    assert_eq!(restart_with(0, 2).await, (3, 3), "an old file lowered it");
-    stage.wait_for("status", "it demands 3 endorsers");
-    stage.lose_the_directory();
-    assert_eq!(restart_with(0, 2).await, (3, 3), "it is forgotten with the directory");
-    assert_eq!(restart_with(1, 2).await, (2, 2), "the operator cannot lower it on purpose");
+    set(3);
+    assert_eq!(after_a_restart().await, (3, 3), "an old file lowered it");
+    stage.wait_for("status", "it ignores the [endorsers] in ledger.toml,");
+    stage.lose_the_disks();
+    assert_eq!(after_a_restart().await, (3, 3), "it is forgotten with the ledger's disks");
+    set(2);
+    assert_eq!(after_a_restart().await, (2, 2), "the operator cannot lower it on purpose");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_status_names_a_ledger_replica_whose_powers_can_no_longer_be_recorded() {
+#[test]
+fn settings_that_are_old_or_unusable_are_refused_and_change_nothing() {
     let stage = Stage::serving(1);
-    let (deployment, replica) = (stage.site.deployment(), stage.cluster.process("ledger-1").unwrap());
-    let path = deployment.machine("ledger-1").config(Role::Ledger);
-    // In the course of its life, it has lost 1,024 endorsers.
-    let config: ledger::Config = read_toml(&path).unwrap();
-    let first = (0..1024u32).map(|number| Hash::of(&number.to_be_bytes())).collect();
-    let (powers, ledger) =
-        (Powers::new(PowersConfig { first, ..config.powers }, []), deployment.ledger().unwrap());
-    persist(async || ledger.record_powers(&powers).await).await;
-
-    edit(&path, |config| config["endorsers"]["quorum"] = 3.into());
-    replica.restart().unwrap();
-    stage.wait_for("status", "its endorsers and quorum are not remembered");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_own() {
-    let stage = Stage::serving(1);
-    let config: front::Config =
-        read_toml(&stage.site.deployment().machine("front-1").config(Role::Front)).unwrap();
-    let ledger = ledger_client::Ledger::new(config.ledger, &config.token);
-    let refusal = async |config| {
-        let powers = Powers::new(config, []);
-        persist(async || match ledger.record_powers(&powers).await {
-            Err(LedgerError::Refused(why)) if why.status.is_client_error() => Ok(why.status.as_u16()),
-            outcome => outcome.map(|_| 200),
-        })
-        .await
-    };
-    assert_eq!(refusal(PowersConfig { node: "ledger-1/ledger".into(), ..config.powers.clone() }).await, 403);
-    for (numbers, status) in [(0..1000u32, 200), (1000..1100, 409)] {
-        let first = numbers.map(|number| Hash::of(&number.to_be_bytes())).collect();
-        assert_eq!(refusal(PowersConfig { first, ..config.powers.clone() }).await, status);
+    let (site, old) = (&stage.site, stage.site.ok("config show"));
+    site.configure(|config| config["fronts"]["relay_tokens"].as_array_mut().unwrap().clear());
+    let current = site.ok("config show");
+    // It may be repeated, as after it was interrupted.
+    site.ok("config apply config.toml");
+    let without_fronts = current.split("[fronts]").next().unwrap();
+    for (text, refusal) in [
+        (&*old, "has changed since"),
+        (&current.replace("quorum = 2", "quorum = 1"), "at least 2"),
+        (&current.replace("relay_tokens", "relays"), "unknown field"),
+        (without_fronts, "leaves a front with no settings"),
+    ] {
+        fs::write(site.path("config.toml"), text).unwrap();
+        site.fails("config apply config.toml", refusal);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_broken_front_that_hangs_up_early_revokes_no_more_than_one_that_waits() {
-    let stage = Stage::serving(1);
-    let config: front::Config =
-        read_toml(&stage.site.deployment().machine("front-1").config(Role::Front)).unwrap();
-    let ledger = ledger_client::Ledger::new(config.ledger, &config.token);
-    // It waits a little longer each time, until it has had an answer.
-    let mut patience = Duration::from_micros(500);
-    for round in 0u32.. {
-        let first = (0..600u32).map(|it| Hash::of_parts(&[&round.to_be_bytes(), &it.to_be_bytes()]));
-        let powers = Powers::new(PowersConfig { first: first.collect(), ..config.powers.clone() }, []);
-        if tokio::time::timeout(patience, ledger.record_powers(&powers)).await.is_ok() {
-            break;
-        }
-        patience = patience.mul_f64(1.05);
-    }
-    let operator = stage.site.deployment().ledger().unwrap();
-    let Directory { revoked, powers, .. } =
-        persist(async || operator.amend(&Directory::default()).await).await.directory;
-    let uncounted = revoked.iter().filter(|id| !powers.values().any(|all| all.contains(id)));
-    assert_eq!(uncounted.count(), 0, "revocations were logged that its bound does not count");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_file_from_before_the_revision_was_raised_keeps_every_power_that_was_never_taken_out() {
-    let stage = Stage::serving(1);
-    let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
-    let path = site.deployment().machine("front-1").config(Role::Front);
-    let (operators_copy, config) = (fs::read(&path).unwrap(), read_toml::<front::Config>(&path).unwrap());
-    let ledger = site.deployment().ledger().unwrap();
-    let ignored = async || {
-        let config: front::Config = read_toml(&path).unwrap();
-        let powers = Powers::new(config.powers.clone(), config.given_powers());
-        let directory = persist(async || {
-            let directory = ledger.amend(&Directory::default()).await?.directory;
-            anyhow::ensure!(powers.news_for(&directory).is_none(), "its powers are not recorded yet");
-            Ok(directory)
-        })
-        .await;
-        Vec::from_iter(config.given_powers().into_iter().filter(|it| !powers.heeds(it, &directory)))
-    };
-    // The relay's token is left out by mistake, and put back as `tally status` says.
-    edit(&path, |config| config["relay_tokens"].as_array_mut().unwrap().clear());
-    front.restart().unwrap();
-    assert_eq!(ignored().await, []);
-    fs::write(&path, &operators_copy).unwrap();
-    front.restart().unwrap();
-    stage.wait_for("status", "it ignores the relay token");
-    edit(&path, |config| config["powers"]["revision"] = 1.into());
-    front.restart().unwrap();
-    assert_eq!(ignored().await, []);
-
-    fs::write(&path, &operators_copy).unwrap();
-    front.restart().unwrap();
-    assert_eq!(ignored().await, [Power(format!("the relay token {}", config.relay_tokens[0]))]);
-    eventually(|| site.run("job list"));
+    assert_eq!(site.ok("config show"), current);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -648,19 +522,20 @@ fn a_replica_that_loses_its_disk_after_an_installation_runs_its_groups_build() {
 async fn of_two_drains_from_two_copies_of_the_folder_the_second_is_refused() {
     let stage = Stage::serving(2);
     let (mut one, mut other) = (stage.survey().await, stage.survey_from_a_copy().await);
+    let before = stage.site.deployment().configuration().await.unwrap();
     let groups = one.groups().unwrap();
     let outcomes = tokio::join!(one.drain(&groups[..1]), other.drain(&groups[1..]));
     assert!(outcomes.0.is_err() || outcomes.1.is_err(), "every group was drained");
     let refusals: Vec<_> = [outcomes.0, outcomes.1].into_iter().filter_map(Result::err).collect();
     assert!(matches!(&refusals[..], [why] if why.to_string().contains("nowhere to upload")), "{refusals:?}");
 
-    // However the two were timed, the ledger refuses the other drain from one who has not seen this, and takes a repeat.
+    // However the two were timed, the ledger refuses either drain from one who has not seen this, and logs nothing of it.
     let ledger = stage.site.deployment().ledger().unwrap();
-    let drained = persist(async || ledger.amend(&Directory::default()).await).await.directory.drained;
     for id in [0, 1].map(GroupId) {
-        let drain = Directory { drained: [id].into(), ..Directory::default() };
-        assert_eq!(persist(async || ledger.amend_checked(0, &drain).await).await, drained.contains(&id));
+        let swap = before.swap_for(Configuration { drained: [id].into(), ..before.clone() }, Hash::default());
+        assert!(!persist(async || ledger.swap(&swap).await).await);
     }
+    assert_eq!(persist(async || ledger.configuration().await).await.drained.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -724,7 +599,7 @@ async fn a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows() {
     let stage = Stage::serving(1);
     drop(stage.survey_from_a_copy().await);
     stage.finish(stage.begin("group add"));
-    stage.lose_the_directory();
+    stage.lose_the_disks();
     stage.cluster.process("front-1").unwrap().start().unwrap();
     eventually(|| stage.site.run("build publish --commit one"));
     let old = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
@@ -734,33 +609,15 @@ async fn a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_group_that_was_removed_holds_up_nothing_once_an_earlier_directory_is_back() {
+async fn a_group_that_was_removed_holds_up_nothing_once_the_ledgers_disks_are_lost() {
     let stage = Stage::serving(1);
     drop(stage.begin("group add"));
-    let ledger = stage.site.deployment().ledger().unwrap();
-    let earlier = persist(async || ledger.amend(&Directory::default()).await).await;
     stage.site.ok("group drain 1");
     eventually(|| stage.site.run("group remove 1"));
-    stage.lose_the_directory();
-    persist(async || ledger.give_back(&earlier).await).await;
+    stage.lose_the_disks();
     stage.cluster.process("front-1").unwrap().start().unwrap();
     eventually(|| stage.site.run("build publish --commit one"));
     stage.survey().await.require_every_group().unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_removal_that_only_the_directory_has_holds_up_nothing() {
-    let stage = Stage::serving(1);
-    let nowhere = ledger_client::Addresses { hosts: Vec::new(), partials: Vec::new() };
-    let (added, gone) = ([(GroupId(7), nowhere)].into(), [GroupId(7)]);
-    let changes = Directory { added, drained: gone.into(), removed: gone.into(), ..Directory::default() };
-    let ledger = stage.site.deployment().ledger().unwrap();
-    persist(async || ledger.amend(&changes).await).await;
-    let survey = persist(async || {
-        anyhow::ensure!(ledger.directory().await?.includes(&changes), "this replica is behind");
-        Survey::of(&stage.site.deployment()).await
-    });
-    survey.await.require_every_group().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -783,7 +640,6 @@ async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_replaced() {
     change_key().await;
     drop(stage.survey_from_a_copy().await);
     change_key().await;
-    // It can tell only while a replica of the ledger shows it the log.
     eventually(|| match site.run("gateway offer --dir copy/tally-local") {
         Err(said) if said.contains("has been replaced") => Ok(()),
         Ok(said) | Err(said) => Err(said),
@@ -792,9 +648,7 @@ async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue O7v"]
-#[should_panic(expected = "the abandoned key was taken")]
-async fn known_issue_o7v_a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_abandoned() {
+async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_abandoned() {
     let stage = Stage::serving(1);
     let (site, deployment) = (&stage.site, stage.site.deployment());
     let restart = |role| stage.cluster.with_role(role).for_each(|process| process.restart().unwrap());
@@ -814,24 +668,28 @@ async fn known_issue_o7v_a_copy_of_the_folder_cannot_offer_a_gateway_key_that_wa
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_revocation_that_only_a_fronts_copy_kept_is_logged_again() {
+async fn a_revocation_is_acknowledged_only_once_it_would_outlive_the_ledgers_disks() {
     let stage = Stage::serving(1);
     let (ledger, trust) =
         (stage.site.deployment().ledger().unwrap(), stage.site.deployment().trust().unwrap());
     stage.cluster.with_role(Role::Witness).for_each(|witness| witness.kill());
     let token = Hash::of(b"stolen");
-    let revocation = Directory { revoked: [token].into(), ..Directory::default() };
-    let copy = persist(async || {
-        _ = tokio::time::timeout(Duration::from_secs(1), ledger.amend(&revocation)).await;
-        let copy = ledger.directory_copy().await?;
-        anyhow::ensure!(copy.directory.includes(&revocation), "it is not revoked");
-        Ok(copy)
+    let revoke = async || ledger.edit(|config| _ = config.revoked.insert(token)).await;
+    persist(async || {
+        assert!(revoke().await.is_err(), "no witness has heard of it");
+        anyhow::ensure!(ledger.configuration().await?.revoked.contains(&token), "it is not revoked");
+        Ok(())
     })
     .await;
-    // No witness has heard of its entry.
-    stage.lose_the_directory();
+    assert!(revoke().await.is_err(), "a repeat was acknowledged, since it changes nothing");
+    stage.lose_the_disks();
     stage.cluster.with_role(Role::Witness).for_each(|witness| witness.start().unwrap());
-    persist(async || ledger.give_back(&copy).await).await;
+    persist(revoke).await;
+    for replica in stage.cluster.with_role(Role::Ledger) {
+        replica.kill();
+        fs::remove_dir_all(replica.data_folder()).unwrap();
+    }
+    stage.cluster.with_role(Role::Ledger).for_each(|replica| replica.start().unwrap());
 
     let entry = Entry::Withdrawal(protocol::Withdrawal::Revoked(token)).id();
     persist(async || {
@@ -848,9 +706,8 @@ async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
     let stage = Stage::serving(1);
     drop(stage.begin("upgrade new --commit two"));
     // Now its group is in the topology alone, as when the upgrade is killed just after it has written that.
-    stage.lose_the_directory();
-    stage.cluster.process("front-1").unwrap().start().unwrap();
-    eventually(|| stage.site.run("build publish --commit one"));
+    let ledger = stage.site.deployment().ledger().unwrap();
+    persist(async || ledger.edit(|config| _ = config.document.groups.remove(&GroupId(1))).await).await;
     stage.wait_for("group list", "0 serving");
     let group = stage.survey().await.add_group(&[], "3".parse().unwrap()).await.unwrap();
     assert_eq!((group.id, group.build), (GroupId(2), Some(Hash::of(&old_build()))));
@@ -864,8 +721,8 @@ async fn a_group_keeps_its_weight_although_the_topology_does_not_name_it() {
     edit(&stage.site.path("tally-local/admin/topology.toml"), |topology| drop(topology.remove("weights")));
     drop(stage.begin("group add"));
     let ledger = stage.site.deployment().ledger().unwrap();
-    let directory = persist(async || ledger.amend(&Directory::default()).await).await.directory;
-    assert_eq!(directory.weights[&GroupId(1)].weight.to_string(), "5");
+    let document = persist(async || ledger.configuration().await).await.document;
+    assert_eq!(document.groups[&GroupId(1)].weight.to_string(), "5");
 }
 
 #[test]
@@ -901,12 +758,12 @@ fn a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_folder_restored() {
+async fn a_groups_number_is_not_given_again_after_the_ledgers_disks_are_lost_and_the_folder_restored() {
     let stage = Stage::serving(1);
     drop(stage.survey_from_a_copy().await);
     // Its machines have not started, so the log has no key of it.
     assert_eq!(stage.survey().await.add_group(&[], Default::default()).await.unwrap().id, GroupId(1));
-    stage.lose_the_directory();
+    stage.lose_the_disks();
     stage.cluster.process("front-1").unwrap().start().unwrap();
     eventually(|| stage.site.run("build publish --commit one"));
     let restored = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
@@ -915,16 +772,7 @@ async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_schema_that_was_applied_after_the_directory_was_lost_outlasts_the_old_copy() {
-    apply_a_schema_after_a_loss(false).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_schema_that_follows_an_early_one_that_was_given_back_keeps_the_later_columns() {
-    apply_a_schema_after_a_loss(true).await;
-}
-
-async fn apply_a_schema_after_a_loss(early_one_returns: bool) {
+async fn no_column_is_lost_with_the_ledgers_disks_or_by_an_old_folder() {
     let stage = Stage::serving(1);
     let (site, ledger) = (&stage.site, stage.site.deployment().ledger().unwrap());
     let apply = |columns: &[&str]| {
@@ -935,41 +783,37 @@ async fn apply_a_schema_after_a_loss(early_one_returns: bool) {
     };
     let columns = ["one", "two", "three", "four"];
     eventually(|| apply(&columns[..1]));
-    let older = persist(async || ledger.amend(&Directory::default()).await).await;
+    let older = fs::read(site.deployment().schema_path()).unwrap();
     (2..=3).for_each(|count| drop(eventually(|| apply(&columns[..count]))));
-    let old = persist(async || ledger.amend(&Directory::default()).await).await;
-    stage.lose_the_directory();
+    stage.lose_the_disks();
     stage.cluster.process("front-1").unwrap().start().unwrap();
     eventually(|| site.run("build publish --commit one"));
 
     let refusal =
         eventually(|| apply(&columns[3..]).err().filter(|it| it.contains("column one")).ok_or("no".into()));
     assert!(refusal.contains("cannot be removed"), "{refusal}");
-    if early_one_returns {
-        persist(async || ledger.give_back(&older).await).await;
-        eventually(|| match apply(&["one", "four"]) {
-            Ok(said) => panic!("two columns were taken away: {said}"),
-            Err(said) => said.contains("column two cannot be removed").then_some(()).ok_or(said),
-        });
-    }
+    fs::write(site.deployment().schema_path(), older).unwrap();
+    eventually(|| match apply(&["one", "four"]) {
+        Ok(said) => panic!("two columns were taken away: {said}"),
+        Err(said) => said.contains("column two cannot be removed").then_some(()).ok_or(said),
+    });
     eventually(|| apply(&columns));
-    persist(async || ledger.give_back(&old).await).await;
-    let current = persist(async || ledger.amend(&Directory::default()).await).await.directory;
-    assert!(current.schema.unwrap().text.contains("name = 'four'"), "the old schema came back");
+    stage.lose_the_disks();
+    let current = persist(async || ledger.configuration().await).await.document;
+    assert!(current.schema.contains("name = 'four'"), "the old schema came back");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_schemas_that_were_checked_against_the_same_one_the_second_is_refused() {
     let stage = Stage::serving(1);
     let ledger = stage.site.deployment().ledger().unwrap();
-    let count =
-        persist(async || ledger.amend(&Directory::default()).await).await.directory.withdrawals().count();
-    for (serial, replaces, is_taken) in
-        [(1, None, true), (2, None, false), (1, None, true), (3, Some(1), true)]
-    {
-        let schema = Some(SchemaVersion { serial, text: query::Schema::EXAMPLE.into(), replaces });
-        let changes = Directory { schema, ..Directory::default() };
-        assert_eq!(persist(async || ledger.amend_checked(count, &changes).await).await, is_taken, "{serial}");
+    let mut read = Vec::new();
+    for (serial, replaces, is_taken) in [(1, 0, true), (2, 0, false), (1, 0, true), (3, 3, true)] {
+        read.push(persist(async || ledger.configuration().await).await);
+        let mut edited = read[replaces].clone();
+        edited.document.schema += &format!("# {serial}\n");
+        let swap = read[replaces].swap_for(edited, Hash::default());
+        assert_eq!(persist(async || ledger.swap(&swap).await).await, is_taken, "{serial}");
     }
 }
 
@@ -1065,12 +909,32 @@ impl Stage {
     }
 
     /// Every disk of the ledger and of the front is emptied. The ledger starts again, and the front does not.
-    fn lose_the_directory(&self) {
+    fn lose_the_disks(&self) {
         for process in [Role::Front, Role::Ledger].into_iter().flat_map(|role| self.cluster.with_role(role)) {
             process.kill();
             fs::remove_dir_all(process.data_folder()).unwrap();
         }
         self.cluster.with_role(Role::Ledger).for_each(|process| process.start().unwrap());
+    }
+
+    /// Restarts the ledger and the front with files that name the first endorsers, as those of release 0.1 did.
+    fn restart_with_first_endorsers(&self) {
+        let (deployment, roles) = (self.site.deployment(), [Role::Ledger, Role::Front]);
+        let first = toml::Value::try_from(deployment.endorsers().unwrap()).unwrap();
+        for process in roles.into_iter().flat_map(|role| self.cluster.with_role(role)) {
+            process.kill();
+            let path = deployment.machine(&process.node().machine).config(process.node().role);
+            edit(&path, |file| _ = file.insert("endorsers".into(), first.clone()));
+        }
+        self.cluster.start_all().unwrap();
+    }
+
+    /// The front's first verdict on `token`.
+    fn accepts(&self, token: &str) -> bool {
+        eventually(|| match self.site.run(&format!("job list --token {token}")) {
+            Err(said) if !said.contains("HTTP 401") => Err(said),
+            outcome => Ok(outcome.is_ok()),
+        })
     }
 
     fn groups(&self) -> Vec<u64> {

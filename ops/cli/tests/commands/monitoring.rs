@@ -218,7 +218,7 @@ async fn a_front_whose_disk_hangs_goes_on_serving_and_revoking_and_the_status_na
         Ok(said) | Err(said) => Err(said),
     });
 
-    // A front that has stopped following the directory reads it once a minute.
+    // A front that has stopped following the configuration reads it once a minute.
     site.ok(&list);
     site.ok("token revoke stolen");
     let revoked = std::time::Instant::now();

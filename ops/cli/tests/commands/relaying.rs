@@ -116,7 +116,10 @@ fn the_relay_can_be_turned_off() {
     site.ok("init --relay off");
     let ledger: ledger::Config =
         deployment::read_toml(&site.deployment().machine("ledger-1").config(Role::Ledger)).unwrap();
-    assert_eq!((site.deployment().relays().unwrap().len(), ledger.gateway), (0, None));
+    assert_eq!(
+        (site.deployment().relays().unwrap().len(), ledger.first_config.unwrap().gateway.offered),
+        (0, None)
+    );
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use std::fs;
 
+use configuration::{Access, Change, Configuration, Grant, IssuerReport, to_wire, v0_1::FrontImport};
 use deployment::{Binaries, Cluster, Role, Service, read_toml};
-use ledger_client::{Addresses, Directory, DirectoryCopy, Grant, Visibility};
+use ledger_client::Visibility;
 use privacy::Fraction;
 use protocol::{
     Build, Close, Closing, Day, Entry, GroupId, Hash, Model, PublicKey, ReleaseEntry, Slots, View, decode,
@@ -115,19 +116,25 @@ fn append(entries: &[&Entry], allowed: &'static [Party]) -> Case {
     post(Ledger, "/v1/entries", encode(&Vec::from_iter(entries.iter().map(encode))), allowed)
 }
 
-fn amend(change: impl FnOnce(&mut Directory), allowed: &'static [Party]) -> Case {
-    let mut changes = Directory::default();
-    change(&mut changes);
-    post(Ledger, "/v1/directory", encode(&changes), allowed)
+fn ask(change: &Change, allowed: &'static [Party]) -> Case {
+    post(Ledger, "/v1/config/changes", to_wire(change), allowed)
 }
 
-fn grant_a_role(directory: &mut Directory) {
-    directory
-        .tokens
-        .insert(Hash::of(b"his own"), Grant { name: "intruder".into(), role: "publisher".into() });
+fn swap(current: &Configuration, edit: impl FnOnce(&mut Configuration)) -> Case {
+    let mut edited = current.clone();
+    edit(&mut edited);
+    Case {
+        method: Method::PUT,
+        ..post(Ledger, "/v1/config", to_wire(&current.swap_for(edited, Hash::default())), &[])
+    }
 }
 
-/// Every route that takes a token, and every kind of entry and of change to the directory.
+fn grant_a_role(config: &mut Configuration) {
+    let grant = Grant { name: "intruder".into(), role: configuration::Role::Publisher };
+    config.document.tokens.insert(Hash::of(b"his own"), grant);
+}
+
+/// Every route that takes a token, and every kind of entry and of change to the configuration.
 async fn cases(site: &Site) -> Vec<Case> {
     let (ledger, trust) = (site.deployment().ledger().unwrap(), site.deployment().trust().unwrap());
     let log = persist(async || ledger.follow(Default::default(), &trust.ledger).await).await.0;
@@ -146,21 +153,28 @@ async fn cases(site: &Site) -> Vec<Case> {
         numbers: nothing,
         is_too_large: false,
     });
-    let issuers = persist(async || ledger.directory().await).await.issuers;
-    let addresses = Addresses { hosts: vec!["intruder:1".into()], partials: Vec::new() };
+    let config = persist(async || ledger.configuration().await).await;
+    let issuer = config.document.issuer.clone().unwrap();
+    let (seed, accounts) = (issuer.seed.unwrap(), issuer.accounts.unwrap());
+    let report = IssuerReport { seed, accounts, keys: issuer.keys, ..IssuerReport::default() };
+    let import = FrontImport {
+        node: "front-1/front".into(),
+        key: nothing,
+        access: Access::default(),
+        schema: String::new(),
+    };
+    let intruders = configuration::Group { hosts: vec!["intruder:1".into()], ..Default::default() };
     let blob = |method, path: String, allowed| Case { method, ..post(Ledger, &path, Vec::new(), allowed) };
 
     let mut cases = vec![
         get(Ledger, "/v1/follow/0/0", &[Front, Aggregator, Issuer]),
-        get(Ledger, "/v1/directory", &[Front, Aggregator, Issuer]),
+        get(Ledger, "/v1/config", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/unstored", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/chips/none", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
         get(Ledger, "/v1/registers", &[Issuer]),
         post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),
-        post(Ledger, "/v1/withdrawals/0", encode(&Directory::default()), &[]),
-        get(Ledger, "/v1/latest", &[Front]),
         post(Ledger, "/v1/jobs/1", encode(job), &[Front]),
         append(&[&build], &[Front]),
         append(&[&Entry::Model(Model { version: 1, files: [].into() })], &[Front]),
@@ -174,23 +188,19 @@ async fn cases(site: &Site) -> Vec<Case> {
         append(&[job], &[]),
         append(&[&build, &close], &[]),
         post(Ledger, "/v1/entries", encode(&vec![b"no entry at all".to_vec()]), &[]),
-        amend(|changes| changes.issuers = issuers.clone(), &[Issuer]),
-        amend(|changes| changes.retired = [job.id()].into(), &[Front]),
-        amend(|changes| changes.retired = [job.id(), nothing].into(), &[]),
-        amend(
-            |changes| {
-                changes.schema =
-                    Some(ledger_client::SchemaVersion { serial: 1, text: String::new(), replaces: None })
-            },
-            &[],
-        ),
-        amend(|changes| changes.revoked = [nothing].into(), &[]),
-        amend(|changes| changes.drained = [GroupId(9)].into(), &[]),
-        amend(|changes| changes.removed = [GroupId(9)].into(), &[]),
-        amend(|changes| changes.added = [(GroupId(9), addresses)].into(), &[]),
-        amend(grant_a_role, &[]),
-        amend(|changes| _ = (changes.issuers = issuers.clone(), grant_a_role(changes)), &[]),
-        amend(|changes| _ = (changes.retired.insert(job.id()), grant_a_role(changes)), &[]),
+        append(&[first(|entry| matches!(entry, Entry::Config(_)))], &[]),
+        ask(&Change::Issuer(report), &[Issuer]),
+        ask(&Change::RetireJobs([job.id()].into()), &[Front]),
+        ask(&Change::RetireJobs([job.id(), nothing].into()), &[]),
+        ask(&Change::ImportFront(import.into()), &[]),
+        swap(&config, |_| ()),
+        swap(&config, |config| config.document.schema.clear()),
+        swap(&config, |config| config.revoked = [nothing].into()),
+        swap(&config, |config| config.drained = [GroupId(9)].into()),
+        swap(&config, |config| config.document.removed = [GroupId(9)].into()),
+        swap(&config, |config| _ = config.document.groups.insert(GroupId(9), intruders)),
+        swap(&config, grant_a_role),
+        swap(&config, |config| _ = (config.retired.insert(job.id()), grant_a_role(config))),
         blob(Method::PUT, "/v1/blobs/public".into(), &[Front]),
         blob(Method::PUT, "/v1/blobs/private".into(), &[Front, Aggregator]),
         post(Aggregator, UPLOADS_PATH, Vec::new(), &[Front]),
@@ -238,37 +248,23 @@ async fn each_role_s_token_allows_that_role_s_requests_and_no_others() {
     assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
 
     let ledger = intruder.site.deployment().ledger().unwrap();
-    let directory = persist(async || ledger.directory().await).await;
-    assert!(directory.tokens.is_empty() && directory.added.is_empty(), "what was refused had an effect");
+    let document = persist(async || ledger.configuration().await).await.document;
+    assert!(document.tokens.is_empty() && document.groups.len() == 1, "what was refused had an effect");
 }
 
-/// Fronts keep copies of the directory, for a ledger that has lost its disks.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_front_can_give_back_only_a_directory_that_the_ledger_gave_it() {
+async fn a_granted_role_outlives_the_ledgers_disks_with_no_help_from_a_front() {
     let intruder = Intruder::in_a_default_deployment().await;
     let ledger = intruder.site.deployment().ledger().unwrap();
-    let genuine = persist(async || ledger.directory_copy().await).await;
-    let mut forged = genuine.clone();
-    grant_a_role(&mut forged.directory);
-    let give_back = async |role, copy: &DirectoryCopy| {
-        let case = post(Ledger, "/v1/directory/copies", encode(copy), &[]);
-        intruder.send(intruder.bearer(role, Ledger), &case).await
-    };
-
-    assert_eq!(give_back(Front, &genuine).await, StatusCode::OK);
-    assert_eq!(give_back(Issuer, &genuine).await, StatusCode::FORBIDDEN);
-    assert_eq!(give_back(Front, &forged).await, StatusCode::FORBIDDEN);
-    assert!(persist(async || ledger.directory().await).await.tokens.is_empty());
-
-    // A role that the operator did grant comes back by way of the front, which has learnt of it by being shown it.
     let token = intruder.site.ok("token create notebook --role reader");
     eventually(|| intruder.site.run(&format!("job list --token {}", token.trim())));
+    intruder.cluster.with_role(Role::Front).for_each(|front| front.kill());
     let replicas = || intruder.cluster.with_role(Role::Ledger);
     replicas().for_each(|replica| replica.kill());
     replicas().for_each(|replica| fs::remove_dir_all(replica.data_folder()).unwrap());
     replicas().for_each(|replica| replica.start().unwrap());
     persist(async || {
-        let tokens = ledger.directory().await?.tokens;
+        let tokens = ledger.configuration().await?.document.tokens;
         anyhow::ensure!(tokens.values().map(|grant| &grant.name).eq(["notebook"]), "{tokens:?}");
         Ok(())
     })
@@ -313,8 +309,26 @@ async fn stolen_tokens_are_rotated_away_while_phones_check_in() {
     eventually(|| site.run("role-tokens switch"));
     roll_out().await;
     assert_eq!(how_many_are_known().await, stolen.len());
+    let files =
+        intruder.cluster.with_role(Role::Ledger).map(|it| site.deployment().machine(&it.node().machine));
+    let old_files =
+        Vec::from_iter(files.map(|it| it.config(Role::Ledger)).map(|it| (fs::read(&it).unwrap(), it)));
     site.ok("role-tokens retire");
     roll_out().await;
     assert_eq!(how_many_are_known().await, 0);
     eventually(|| site.run("model publish --version 1 @models/1"));
+
+    // The ledger comes back on empty disks, with files that still know the stolen operator's token.
+    for (replica, (old, path)) in intruder.cluster.with_role(Role::Ledger).zip(old_files) {
+        replica.kill();
+        fs::remove_dir_all(replica.data_folder()).unwrap();
+        fs::write(path, old).unwrap();
+    }
+    intruder.cluster.start_all().unwrap();
+    for path in ["/v1/config".to_owned(), format!("/v1/blobs/private/{}", Hash::default())] {
+        assert_eq!(
+            intruder.send(stolen[0].1.clone(), &get(Ledger, &path, &[])).await,
+            StatusCode::UNAUTHORIZED
+        );
+    }
 }

@@ -27,6 +27,17 @@ pub struct Up {
 }
 
 impl Site {
+    /// Edits what `tally config show` prints, and applies it.
+    #[track_caller]
+    pub fn configure(&self, change: impl Fn(&mut toml::Table)) {
+        eventually(|| {
+            let mut settings = self.run("config show")?.parse().unwrap();
+            change(&mut settings);
+            std::fs::write(self.path("config.toml"), settings.to_string()).unwrap();
+            self.run("config apply config.toml")
+        });
+    }
+
     pub fn empty() -> Self {
         Self { folder: TempDir::new().unwrap(), loopback: Loopback::reserve().unwrap() }
     }

@@ -1,5 +1,5 @@
-//! Lets a request through if its token's role is enough. The first tokens are in the configuration; later ones,
-//! and all revocations, are in the ledger's directory. A token can also come from the company's [sign-in](crate::oidc).
+//! Lets a request through if its token's role is enough. The operator's tokens are in the deployment's configuration.
+//! A token can also come from the company's [sign-in](crate::oidc).
 
 use std::{
     sync::Arc,
@@ -12,23 +12,23 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use configuration::Access;
 use ledger_client::Ledger;
 use protocol::Hash;
 use tokio::{sync::Mutex, time::timeout};
 use transport::{HeaderMap, Problem, StatusCode};
 
 use crate::{
-    api::{Role, TokenGrant},
-    config::power_of_grant,
-    groups::Groups,
-    oidc::{Person, Provider},
+    api::Role,
+    oidc::{Person, SignIn},
+    settings::Settings,
 };
 
 /// The longest that a front cut off from the ledger goes on accepting a token, which may have been revoked.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What a route does while the front does not know which tokens are revoked.
+/// What a route does once the front has been cut off from the ledger for that long.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum InDoubt {
     Refuse,
@@ -41,10 +41,9 @@ pub(super) enum InDoubt {
 pub(super) struct Caller(pub String);
 
 pub(super) struct Tokens {
-    first: Vec<TokenGrant>,
-    provider: Option<Arc<Provider>>,
-    groups: Arc<Groups>,
-    /// Strangers can cause a read of the directory, so there is one at a time, which serves all who waited.
+    sign_in: Arc<SignIn>,
+    settings: Arc<Settings>,
+    /// Strangers can cause a read of the configuration, so there is one at a time, which serves all who waited.
     ledger: Mutex<Ledger>,
 }
 
@@ -64,13 +63,8 @@ pub(super) async fn require(
 }
 
 impl Tokens {
-    pub fn new(
-        first: Vec<TokenGrant>,
-        provider: Option<Arc<Provider>>,
-        groups: Arc<Groups>,
-        ledger: Ledger,
-    ) -> Self {
-        Self { first, provider, groups, ledger: ledger.into() }
+    pub fn new(sign_in: Arc<SignIn>, settings: Arc<Settings>, ledger: Ledger) -> Self {
+        Self { sign_in, settings, ledger: ledger.into() }
     }
 
     async fn check(
@@ -81,10 +75,10 @@ impl Tokens {
     ) -> Result<(Caller, Option<Person>), Problem> {
         let shown = bearer(headers)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
-        match &self.provider {
-            // The provider's tokens have three parts with dots between them, and ours are in hex.
-            Some(provider) if shown.contains('.') => {
-                self.learn_powers(in_doubt).await?;
+        self.require_confirmed().await?;
+        // The provider's tokens have three parts with dots between them, and ours are in hex.
+        match if shown.contains('.') { self.sign_in.provider()? } else { None } {
+            Some(provider) => {
                 let person = provider.identify(shown).await?;
                 if person.role < needed {
                     let (name, has, needed) = (&person.name, person.role.name(), needed.name());
@@ -93,7 +87,7 @@ impl Tokens {
                 }
                 Ok((Caller(person.name.clone()), Some(person)))
             }
-            _ => Ok((self.check_own(shown, needed, in_doubt).await?, None)),
+            None => Ok((self.check_own(shown, needed, in_doubt).await?, None)),
         }
     }
 
@@ -105,7 +99,7 @@ impl Tokens {
             // It may have been made a moment ago.
             timeout(CATCH_UP_TIMEOUT, self.catch_up()).await.ok();
         }
-        if self.groups.directory().revoked.contains(&shown) {
+        if self.settings.current().revoked.contains(&shown) {
             return Err(refuse("revoked_token", "that token was revoked; ask the operator for another"));
         }
         if !self.is_current() && (in_doubt == InDoubt::Refuse || self.role(&shown).is_none()) {
@@ -122,39 +116,47 @@ impl Tokens {
             return Err(Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail));
         }
         // The first tokens are named after their roles.
-        Ok(Caller(self.groups.directory().tokens.get(&shown).map_or(role.name(), |grant| &grant.name).into()))
+        Ok(Caller(
+            self.settings
+                .current()
+                .document
+                .tokens
+                .get(&shown)
+                .map_or(role.name(), |grant| &grant.name)
+                .into(),
+        ))
     }
 
     fn role(&self, token: &Hash) -> Option<Role> {
-        let later = self.groups.directory().tokens.get(token).and_then(|grant| grant.role.parse().ok());
-        let is_its =
-            |grant: &&TokenGrant| grant.sha256 == *token && self.groups.heeds(&power_of_grant(grant));
-        self.first.iter().filter(is_its).map(|grant| grant.role).chain(later).max()
+        let named = self.settings.current().document.tokens.get(token).map(|grant| grant.role);
+        let first =
+            |access: &Access| access.grants.iter().filter(|it| it.sha256 == *token).map(|it| it.role).max();
+        named.max(self.settings.access(first).flatten())
     }
 
-    /// Waits until this front has learnt, once since it started, which powers of its configuration are revoked.
-    pub async fn learn_powers(&self, in_doubt: InDoubt) -> Result<(), Problem> {
-        if self.groups.read_at().is_none() {
+    /// Waits until the ledger has confirmed the configuration, once since this front started.
+    pub async fn require_confirmed(&self) -> Result<(), Problem> {
+        if self.settings.confirmed_at().is_none() {
             timeout(CATCH_UP_TIMEOUT, self.catch_up()).await.ok();
         }
-        if self.groups.read_at().is_none() && in_doubt == InDoubt::Refuse {
-            let detail = "this front has not reached the ledger since it started, so it does not know which of its \
-                          settings are revoked; `tally status` shows what is missing";
-            return Err(Problem::unavailable("ledger_unavailable", detail));
-        }
-        Ok(())
+        let detail = "this front has not reached the ledger since it started, so it does not know which tokens are \
+                      revoked; `tally status` shows what is missing";
+        self.settings
+            .confirmed_at()
+            .map(drop)
+            .ok_or_else(|| Problem::unavailable("ledger_unavailable", detail))
     }
 
     fn is_current(&self) -> bool {
-        self.groups.read_at().is_some_and(|time| time.elapsed() < TRUSTED_FOR)
+        self.settings.confirmed_at().is_some_and(|time| time.elapsed() < TRUSTED_FOR)
     }
 
-    /// Reads the directory, unless a read has begun since this was called.
+    /// Reads the configuration, unless a read has begun since this was called.
     pub async fn catch_up(&self) {
         let asked = Instant::now();
         let ledger = self.ledger.lock().await;
-        if self.groups.read_at() < Some(asked) {
-            self.groups.exchange(&ledger).await.ok();
+        if self.settings.confirmed_at() < Some(asked) {
+            self.settings.read(&ledger).await.ok();
         }
     }
 }

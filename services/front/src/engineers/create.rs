@@ -164,7 +164,7 @@ impl Shared {
             |job: &&Arc<CheckedJob>| job.slots.end > now.day().slots().start && !self.groups.is_retired(job);
         let jobs = jobs.filter(counts).cloned().collect();
         let renewing =
-            admission::renewing(catalog, &self.groups.directory().retired).into_iter().cloned().collect();
+            admission::renewing(catalog, &self.groups.configuration().retired).into_iter().cloned().collect();
         let earliest = admission::earliest_start(catalog.position().time());
         Neighbours {
             trust: catalog.trust().clone(),

@@ -6,7 +6,7 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use ledger_client::Directory;
+use configuration::Change;
 use protocol::{Catalog, Hash, Job, LoggedJob, Slot};
 use question::Notes;
 use transport::{Problem, StatusCode};
@@ -43,7 +43,7 @@ pub(super) async fn retire(
         let current = series.current().job.id();
         let mut retired: BTreeSet<_> = live.map(|job| job.id()).chain([current]).collect();
         // Nor may one that has ended take their place as the last of the name.
-        let mut all = &shared.groups.directory().retired | &retired;
+        let mut all = &shared.groups.configuration().retired | &retired;
         let is_own = |id: &Hash| series.jobs.iter().any(|logged| logged.job.id() == *id);
         while let Some(id) = admission::renewing(catalog, &all).iter().map(|job| job.id()).find(is_own) {
             all.insert(id);
@@ -55,27 +55,27 @@ pub(super) async fn retire(
         Ok((current, retired, catalog.position().size()))
     })?;
     loop {
-        let changes = Directory { retired: retired.clone(), ..Directory::default() };
+        let asked = retired.clone();
         let turn = super::ASKING.acquire().await;
-        shared.groups.learn(shared.ledger.amend(&changes).await.map_err(ledger_down)?);
+        shared.ledger.change(&Change::RetireJobs(asked.clone())).await.map_err(ledger_down)?;
         // Catching up takes another.
         drop(turn);
         // The planner may have logged a further term just before the retirement, and would go on to renew that one.
         shared.catch_up().await?;
         shared.read(|catalog| {
-            let jobs = changes.retired.iter().filter_map(|id| catalog.jobs().get(id));
+            let jobs = asked.iter().filter_map(|id| catalog.jobs().get(id));
             let terms = jobs.flat_map(|logged| admission::terms_of(catalog, &logged.job)).map(|job| job.id());
             retired.extend(terms.filter(|id| catalog.index_of(id).is_some_and(|index| index >= known)));
             Ok(())
         })?;
-        if retired == changes.retired {
+        if retired == asked {
             break;
         }
     }
     tracing::info!(job, token = caller.0, "retired a job");
     // A successor ends the renewals before it, and frees their room. So they can go on only if they are admitted again.
     let resumed = |catalog: &Catalog| {
-        Ok(admission::term_to_resume(catalog, &shared.groups.directory().retired, &current))
+        Ok(admission::term_to_resume(catalog, &shared.groups.configuration().retired, &current))
     };
     if let Some(term) = shared.read(resumed)? {
         let unrenewed = |why: Problem| {
@@ -123,7 +123,7 @@ impl Shared {
         catalog: &Catalog,
         jobs: impl Iterator<Item = &'a LoggedJob>,
     ) -> Vec<JobSummary> {
-        let renewing = admission::renewing(catalog, &self.groups.directory().retired);
+        let renewing = admission::renewing(catalog, &self.groups.configuration().retired);
         let terms = renewing.into_iter().flat_map(|job| admission::terms_of(catalog, job));
         let renewing: BTreeSet<_> = terms.map(|job| job.id()).collect();
         jobs.map(|logged| self.summary(catalog, logged, renewing.contains(&logged.job.id()))).collect()

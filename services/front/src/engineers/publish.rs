@@ -13,7 +13,7 @@ use tokio::{
 };
 use transport::{Problem, StatusCode, read_body};
 
-use super::{ASKING, BODY_TIMEOUT, Shared, auth::InDoubt, ledger_down, read_document};
+use super::{ASKING, BODY_TIMEOUT, Shared, ledger_down, read_document};
 use crate::api::{NewBuild, Published, Stored};
 
 /// Long enough to outlast an election in the ledger.
@@ -53,8 +53,8 @@ pub(super) async fn endorsement(
     let bad = |why: &dyn Display| Problem::bad_request("bad_endorsement", why);
     let body = read_body(body, MAX_ENTRY_BYTES, BODY_TIMEOUT).await?;
     let endorsement: Endorsement = decode(&body).map_err(|why| bad(&why))?;
-    shared.tokens.learn_powers(InDoubt::Refuse).await?;
-    if !shared.endorsers().includes(&endorsement.terms.endorser) {
+    shared.tokens.require_confirmed().await?;
+    if !shared.endorsers()?.includes(&endorsement.terms.endorser) {
         let detail = "that key is not among this deployment's endorsers; ask its operator to add it";
         return Err(Problem::new(StatusCode::FORBIDDEN, "unknown_endorser", detail));
     }
@@ -87,7 +87,7 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
 
 impl Shared {
     /// Waits until this front knows all that the ledger had acknowledged, through any front, before the call. Without it, a
-    /// change would be worked out from a log and a directory that may be of any age.
+    /// change would be worked out from a log and a configuration that may be of any age.
     pub(super) async fn catch_up(&self) -> Result<(), Problem> {
         let mut obstacle = Problem::unavailable(
             "ledger_unavailable",
@@ -96,11 +96,9 @@ impl Shared {
         let catching_up = async {
             let latest = loop {
                 let turn = ASKING.acquire().await;
-                match self.ledger.latest().await {
-                    Ok((size, time, directory)) => {
-                        self.groups.learn(directory);
-                        break (size, time);
-                    }
+                match self.groups.settings.read(&self.ledger).await {
+                    Ok(Some(witnessed)) => break witnessed,
+                    Ok(None) => {}
                     Err(error) => obstacle = ledger_down(error),
                 }
                 drop(turn);
@@ -121,7 +119,7 @@ impl Shared {
         self.catch_up().await?;
         let refusal =
             || Problem::new(StatusCode::CONFLICT, "retired", format!("the operator has retired {what}"));
-        (!self.groups.directory().retired.contains(id)).then_some(()).ok_or_else(refusal)
+        (!self.groups.configuration().retired.contains(id)).then_some(()).ok_or_else(refusal)
     }
 
     /// A file that an entry is about to name. The ledger is for good, so it must not name what is not there.

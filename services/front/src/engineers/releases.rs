@@ -16,8 +16,8 @@ use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Visibility;
 use protocol::{
-    AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Entry, Hash, ReleaseEntry, ReleaseStatus, Slot,
-    Slots, coordinator, decode,
+    AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, ReleaseStatus, Slot, Slots,
+    coordinator, decode, encode,
 };
 use query::Caveat;
 use tokio::sync::Semaphore;
@@ -136,7 +136,7 @@ impl Shared {
     }
 
     async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
-        if self.known_releases().contains(&Entry::Release(*entry).id()) {
+        if self.known_releases().contains(&Hash::of(&encode(&(entry, self.endorsers()?)))) {
             return Ok(if entry.is_too_large {
                 ReleaseStanding::TooLarge
             } else {
@@ -172,14 +172,15 @@ impl Shared {
         })
     }
 
-    /// Whether an endorsed build produced `blob` for `entry`. A yes is remembered by the entry's id, and not by the
+    /// Whether an endorsed build produced `blob` for `entry`. A yes is remembered by the whole entry, and not by the
     /// blob's hash, since a forged entry may name the genuine numbers of another release.
     async fn is_attested(&self, entry: &ReleaseEntry, blob: Bytes) -> Result<bool, Problem> {
-        let id = Entry::Release(*entry).id();
+        let endorsers = self.endorsers()?;
+        let id = Hash::of(&encode(&(entry, &endorsers)));
         if self.known_releases().contains(&id) {
             return Ok(true);
         }
-        let is_attested = self.holds_for(entry, blob, |_| self.endorsers()).await?;
+        let is_attested = self.holds_for(entry, blob, |_| endorsers).await?;
         if is_attested {
             self.known_releases().insert(id);
         }

@@ -1,4 +1,4 @@
-//! The schema that jobs are compiled against: the newest that the operator applied, or else the configuration's.
+//! The schema that jobs are compiled against: the configuration's.
 
 use std::time::Duration;
 
@@ -30,6 +30,6 @@ impl Shared {
     }
 
     pub(super) fn schema_text(&self) -> String {
-        self.groups.directory().schema.as_ref().map_or(&*self.first_schema, |newest| &newest.text).to_owned()
+        self.groups.configuration().document.schema.clone()
     }
 }

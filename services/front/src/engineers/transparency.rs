@@ -12,7 +12,7 @@ use axum::{
 };
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use protocol::{Entry, Job, Slot, Subject, decode, encode};
+use protocol::{Endorsers, Entry, Job, Slot, Subject, decode, encode};
 use tlog::{Ed25519, Signed, VerifierKey};
 use transport::Problem;
 
@@ -25,12 +25,13 @@ use crate::{
 /// Anyone can ask, so a record serves for this long, or until the next checkpoint. A retirement makes no checkpoint.
 const KEEP: Duration = Duration::from_secs(1);
 
-/// How many endorsements and endorsers there were when the endorsements were last listed, and that list.
-pub(super) type Listed = ([usize; 2], Bytes);
+/// How many endorsements there were when they were last listed, by which endorsers, and that list.
+pub(super) type Listed = ((usize, Endorsers), Bytes);
 
 /// The last record that was worked out.
 pub(super) struct Kept {
     note: String,
+    endorsers: Endorsers,
     made: Instant,
     json: Bytes,
     /// It depends on the entries alone, and can be slow to work out, so it lasts as long as the checkpoint.
@@ -38,15 +39,25 @@ pub(super) struct Kept {
 }
 
 pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Problem> {
+    let endorsers = shared.endorsers()?;
     let json = shared.mirror.look(|log| {
         let mut last = shared.last_record.lock().unwrap_or_else(PoisonError::into_inner);
-        last.take_if(|kept| kept.note != log.note);
+        last.take_if(|kept| kept.note != log.note || kept.endorsers != endorsers);
         let review = last.take_if(|kept| kept.made.elapsed() > KEEP).map(|kept| kept.review);
         let work_out = || {
-            let record =
-                shared.record(log, review.unwrap_or_else(|| Review::of(&log.catalog, &shared.endorsers())));
+            let record = shared.record(
+                log,
+                review.unwrap_or_else(|| Review::of(&log.catalog, &endorsers)),
+                &endorsers,
+            );
             let json = serde_json::to_vec(&record).expect("the record has only plain values");
-            Kept { note: log.note.clone(), made: Instant::now(), json: json.into(), review: record.review }
+            Kept {
+                note: log.note.clone(),
+                endorsers: endorsers.clone(),
+                made: Instant::now(),
+                json: json.into(),
+                review: record.review,
+            }
         };
         last.get_or_insert_with(work_out).json.clone()
     });
@@ -59,9 +70,9 @@ pub(super) async fn endorsements(State(shared): State<Shared>) -> Result<Bytes, 
     shared.read(|catalog| {
         // Anyone can ask, so the list is made once for all.
         let mut last = shared.last_endorsements.lock().unwrap_or_else(PoisonError::into_inner);
-        let endorsers = shared.endorsers();
-        let counts = [catalog.endorsements().len(), endorsers.keys.len()];
-        if let Some((_, list)) = last.as_ref().filter(|(then, _)| *then == counts) {
+        let endorsers = shared.endorsers()?;
+        let inputs = (catalog.endorsements().len(), endorsers.clone());
+        if let Some((_, list)) = last.as_ref().filter(|(then, _)| *then == inputs) {
             return Ok(list.clone());
         }
         let known = catalog.endorsements().iter().filter(|(_, it)| endorsers.includes(&it.endorser));
@@ -70,7 +81,7 @@ pub(super) async fn endorsements(State(shared): State<Shared>) -> Result<Bytes, 
                 Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
                 _ => None,
             });
-        Ok(last.insert((counts, encode(&entries.collect::<Vec<_>>()).into())).1.clone())
+        Ok(last.insert((inputs, encode(&entries.collect::<Vec<_>>()).into())).1.clone())
     })
 }
 
@@ -89,18 +100,17 @@ pub(super) fn witnesses(log: &Log) -> Vec<Witness> {
 }
 
 impl Shared {
-    fn record(&self, log: &Log, review: Review) -> PublicRecord {
+    fn record(&self, log: &Log, review: Review, endorsers: &Endorsers) -> PublicRecord {
         let (catalog, trust) = (&log.catalog, log.catalog.trust());
         let (size, witnessed_time) = (catalog.position().size(), catalog.position().time());
         let offer = catalog.current_offer(Slot::at(witnessed_time)).map(|offer| offer.offer());
         let offered = |id| offer.is_some_and(|offer| offer.builds.contains(id) || offer.models.contains(id));
         let root = log.tree.root(size).unwrap_or_default();
         let today = Slot::at(witnessed_time).day();
-        let endorsers = self.endorsers();
         let endorsed_days =
-            |build| endorsing::days_endorsed(catalog, &endorsers, Subject::Build(build), today);
+            |build| endorsing::days_endorsed(catalog, endorsers, Subject::Build(build), today);
         PublicRecord {
-            endorsers: Endorser::all(catalog, &endorsers, today),
+            endorsers: Endorser::all(catalog, endorsers, today),
             endorsers_needed: endorsers.quorum,
             deployment: trust.deployment.clone(),
             no_noise_jobs: trust.no_noise_jobs,

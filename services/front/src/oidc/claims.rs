@@ -7,7 +7,6 @@ use jsonwebtoken::{
     errors::ErrorKind,
     jwk::{Jwk, PublicKeyUse},
 };
-use ledger_client::Power;
 use serde_json::Value;
 use transport::{Problem, StatusCode};
 
@@ -49,12 +48,7 @@ impl Keys {
 }
 
 /// Checks the signature, issuer, audience and lifetime of `token`, and then reads whose it is.
-pub(super) fn verify(
-    token: &str,
-    key: &DecodingKey,
-    config: &OidcConfig,
-    is_heeded: impl Fn(&Power) -> bool,
-) -> Result<Person, Problem> {
+pub(super) fn verify(token: &str, key: &DecodingKey, config: &OidcConfig) -> Result<Person, Problem> {
     // The key decides which algorithms are allowed. The token's own header is not yet to be believed.
     let mut rules = Validation::new_for_family(key.family());
     rules.set_required_spec_claims(&["iss", "aud", "exp", "sub"]);
@@ -71,14 +65,10 @@ pub(super) fn verify(
         ErrorKind::InvalidIssuer => unauthorized("wrong_token", "that token is from another provider"),
         _ => unauthorized("wrong_token", format!("that is not a valid token of the provider's: {error}")),
     })?;
-    person(&token.claims, config, is_heeded)
+    person(&token.claims, config)
 }
 
-fn person(
-    claims: &Value,
-    config: &OidcConfig,
-    is_heeded: impl Fn(&Power) -> bool,
-) -> Result<Person, Problem> {
+fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
     let OidcConfig { name_claim, groups_claim, roles, .. } = config;
     let name = claims[name_claim].as_str().filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()));
     let name = name.ok_or_else(|| {
@@ -96,8 +86,7 @@ fn person(
     }
     let groups =
         claims[groups_claim].as_array().map_or(std::slice::from_ref(&claims[groups_claim]), |all| all);
-    let role_of = |group| roles.get(group).filter(|role| is_heeded(&config.power(group, **role)));
-    let role = groups.iter().filter_map(|group| role_of(group.as_str()?)).max().ok_or_else(|| {
+    let role = groups.iter().filter_map(|group| roles.get(group.as_str()?)).max().ok_or_else(|| {
         let detail = format!("{name} is in no group that has a role here; ask the operator which to join");
         Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail)
     })?;

@@ -21,7 +21,6 @@ use super::{
     OidcConfig, Person,
     claims::{Keys, unauthorized, verify},
 };
-use crate::groups::Groups;
 
 /// So a key that the provider withdraws stops working within this time.
 const REFRESH_EVERY: Duration = Duration::from_secs(60);
@@ -34,7 +33,6 @@ const MAX_ANSWER_BYTES: usize = 1 << 20;
 
 pub struct Provider {
     pub config: OidcConfig,
-    groups: Arc<Groups>,
     https: Client,
     published: Mutex<Option<Arc<Published>>>,
     /// When the last refresh began, and why it failed if it did.
@@ -67,23 +65,20 @@ struct KeySet {
 }
 
 impl Provider {
-    /// Starts a task that keeps the keys fresh. A provider that is down does not keep the front from starting.
-    pub fn follow(config: OidcConfig, groups: Arc<Groups>) -> Result<Arc<Self>> {
+    /// It has keys only while something [keeps refreshing](Self::keep_refreshing) them.
+    pub fn new(config: OidcConfig) -> Result<Arc<Self>> {
         parse_https(&config.issuer).context("the `issuer` of [oidc] is unusable")?;
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(platform::system_authorities(config.ca.as_deref())?)
             .with_no_client_auth();
-        let provider = Arc::new(Self {
+        Ok(Arc::new(Self {
             config,
-            groups,
             https: Client::tls(tls.into()).with_response_limit(MAX_ANSWER_BYTES),
             published: Mutex::default(),
             last_refresh: watch::Sender::new(None),
             wanted: Notify::new(),
-        });
-        tokio::spawn(provider.clone().keep_refreshing());
-        Ok(provider)
+        }))
     }
 
     /// Whose `token` is.
@@ -96,9 +91,7 @@ impl Provider {
             None => self.refreshed().await?,
         };
         let unknown_key = || unauthorized("wrong_token", "the provider has no such key as signed that token");
-        verify(token, published.keys.get(&header.kid).ok_or_else(unknown_key)?, &self.config, |role| {
-            self.groups.heeds(role)
-        })
+        verify(token, published.keys.get(&header.kid).ok_or_else(unknown_key)?, &self.config)
     }
 
     pub(super) async fn published(&self) -> Result<Arc<Published>, Problem> {
@@ -127,14 +120,16 @@ impl Provider {
         let (asked, mut refreshes) = (Instant::now(), self.last_refresh.subscribe());
         self.wanted.notify_one();
         let later = refreshes.wait_for(|last| last.as_ref().is_some_and(|(began, _)| *began >= asked));
-        let failure = later.await.ok().and_then(|last| last.clone()?.1);
+        // None comes if the configuration names another provider meanwhile.
+        let later = timeout(4 * TIMEOUT + LEAST_PAUSE, later).await;
+        let failure = later.ok().and_then(|last| last.ok()?.clone()?.1);
         match failure {
             Some(why) => Err(unreachable(&why)),
             None => self.current().ok_or_else(|| unreachable("its keys are out of date")),
         }
     }
 
-    async fn keep_refreshing(self: Arc<Self>) {
+    pub async fn keep_refreshing(self: Arc<Self>) {
         loop {
             let began = Instant::now();
             let fetched = self.fetch().await.map_err(|error| format!("{error:#}"));

@@ -9,14 +9,14 @@ use axum::{Json, Router, extract::State, routing::get};
 use serde_json::{Value, json};
 use transport::Problem;
 
-use super::{OidcConfig, Provider};
+use super::{OidcConfig, SignIn};
 
-pub fn router(provider: Option<Arc<Provider>>) -> Router {
-    Router::new().route("/api/sign-in", get(describe)).with_state(provider)
+pub fn router(sign_in: Arc<SignIn>) -> Router {
+    Router::new().route("/api/sign-in", get(describe)).with_state(sign_in)
 }
 
-async fn describe(State(provider): State<Option<Arc<Provider>>>) -> Result<Json<Value>, Problem> {
-    let Some(provider) = provider else { return Ok(Json(json!({ "oidc": null }))) };
+async fn describe(State(sign_in): State<Arc<SignIn>>) -> Result<Json<Value>, Problem> {
+    let Some(provider) = sign_in.provider()? else { return Ok(Json(json!({ "oidc": null }))) };
     let (OidcConfig { client_id, scope, name_claim, implicit_flow, .. }, published) =
         (&provider.config, provider.published().await?);
     let oidc = json!({

@@ -8,8 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledger_client::{Directory, Lineup};
+use configuration::Configuration;
 use protocol::{Catalog, CheckedOffer, Day, GroupId, Hash, Slot, Slots, Weight};
+
+/// The groups that an offer names, in its order, each with its weight.
+pub type Lineup = Vec<(GroupId, Weight)>;
 
 /// How long a day's first offer waits for a group that has given no key.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -20,20 +23,20 @@ const LEAD_SLOTS: u32 = 12;
 
 /// The groups of the lineup of `day` that stay in their places. `None` if no offer for that day needs tokens yet.
 ///
-/// A retired build's groups leave, so one change to the directory is all that a retirement takes, and no interruption
+/// A retired build's groups leave, so one change to the configuration is all that a retirement takes, and no interruption
 /// can leave it half done. Groups that were drained in a hurry leave too, unless no other would be left.
-pub fn settled_lineup(catalog: &Catalog, directory: &Directory, day: Day) -> Option<Lineup> {
+pub fn settled_lineup(catalog: &Catalog, config: &Configuration, day: Day) -> Option<Lineup> {
     let (first, latest) = (catalog.first_token_offer(day)?, catalog.offers_during(day.slots()).next_back()?);
     let runs_retired =
-        |group| catalog.keys().any(|key| key.group == group && directory.retired.contains(&key.build()));
-    // It stays out, even if the ledger has forgotten the hurry.
+        |group| catalog.keys().any(|key| key.group == group && config.retired.contains(&key.build()));
+    // It stays out, even if the configuration no longer has the hurry.
     let has_left = |group| {
-        directory.drained.contains(&group)
+        config.drained.contains(&group)
             && latest.offer().keys.iter().any(|place| place.vacated_by() == Some(group))
     };
     let mut staying: Lineup =
         first.weights().filter(|(id, _)| !runs_retired(*id) && !has_left(*id)).collect();
-    let is_unhurried = |(group, _): &(GroupId, Weight)| !directory.hurried.contains(group);
+    let is_unhurried = |(group, _): &(GroupId, Weight)| !config.document.hurried.contains(group);
     if staying.iter().any(is_unhurried) {
         staying.retain(is_unhurried);
     }
@@ -41,8 +44,8 @@ pub fn settled_lineup(catalog: &Catalog, directory: &Directory, day: Day) -> Opt
 }
 
 /// A retired build to which phones send in some of `slots`, by the offers that are current for them.
-pub fn retired_on_offer(catalog: &Catalog, directory: &Directory, slots: Slots) -> Option<Hash> {
-    slots.iter().find_map(|slot| retired_in(catalog.current_offer(slot)?, directory))
+pub fn retired_on_offer(catalog: &Catalog, config: &Configuration, slots: Slots) -> Option<Hash> {
+    slots.iter().find_map(|slot| retired_in(catalog.current_offer(slot)?, config))
 }
 
 /// All that may be on offer in the slot `now`: the rest of today, and tomorrow.
@@ -50,8 +53,8 @@ pub fn slots_ahead(now: Slot) -> Slots {
     Slots { start: now, end: now.day().slots().end.day().slots().end }
 }
 
-fn retired_in(offer: &CheckedOffer, directory: &Directory) -> Option<Hash> {
-    offer.keys().iter().map(|key| key.build()).find(|build| directory.retired.contains(build))
+fn retired_in(offer: &CheckedOffer, config: &Configuration) -> Option<Hash> {
+    offer.keys().iter().map(|key| key.build()).find(|build| config.retired.contains(build))
 }
 
 /// Since when each day's offer has been waiting for some group's key.

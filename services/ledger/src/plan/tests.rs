@@ -10,6 +10,8 @@ use tokio::sync::watch;
 
 mod endorsements;
 
+use configuration::v0_1::{Directory, LedgerFile};
+
 use super::*;
 use crate::state::{Command, Context, Gate, Published, State};
 
@@ -32,11 +34,10 @@ struct World {
     catalog: Catalog,
     now: Slot,
     groups: Vec<Group>,
-    directory: Directory,
+    config: Configuration,
     overdue: BTreeSet<Day>,
     answers: Answers,
     gateway: Option<PublicKey>,
-    gateway_replaces: Vec<PublicKey>,
     issuers: Option<BTreeMap<Day, IssuerKey>>,
     endorsers: [Signer; 3],
     quorum: usize,
@@ -70,11 +71,10 @@ impl World {
             catalog,
             now,
             groups: Vec::new(),
-            directory: Directory::default(),
+            config: Configuration::default(),
             overdue: BTreeSet::new(),
             answers: Answers::new(),
             gateway: None,
-            gateway_replaces: Vec::new(),
             issuers: None,
             endorsers,
             quorum: 2,
@@ -129,16 +129,15 @@ impl World {
     }
 
     fn plan(&self) -> Plan {
-        let undrained = self.groups.iter().filter(|group| !self.directory.drained.contains(&group.id));
+        let undrained = self.groups.iter().filter(|group| !self.config.drained.contains(&group.id));
         let groups: Vec<_> = undrained.map(|group| (group.id, group.weight)).collect();
         let admission = Admission {
             gateway: self.gateway,
-            gateway_replaces: &self.gateway_replaces,
             issuers: self.issuers.as_ref(),
             endorsers: &Endorsers { quorum: self.quorum, ..endorsing::policy_of(&self.endorsers) },
             trial_endorsers: if self.is_trial { &self.endorsers } else { &[] },
         };
-        plan(&self.catalog, self.now, &groups, &self.directory, &self.answers, admission, &self.overdue)
+        plan(&self.catalog, self.now, &groups, &self.config, &self.answers, admission, &self.overdue)
     }
 
     fn answer(&self, group: &Group, request: &KeyRequest) -> Key {
@@ -236,7 +235,11 @@ fn offers_the_rest_of_today_and_tomorrow_and_then_rests() {
 #[test]
 fn a_checkpoint_that_makes_a_slot_due_is_not_published_without_an_offer_logged_while_it_was_cosigned() {
     let mut world = World::new(&[OLD]);
-    let context = Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) };
+    let context = Context {
+        config_key: configuration::Key::new(&[0; 32]).into(),
+        trust: world.catalog.trust().clone(),
+        changes: watch::Sender::new(()),
+    };
     let mut state = State::new(&context);
     state.accept(Command::SetGate(Gate::Open));
     // Returns whether the first `size` entries, cosigned at the start of `slot`, are published.
@@ -408,7 +411,7 @@ fn what_is_retired_is_left_out_from_this_slot_on() {
     let jobs = ["kept", "retired"].map(|name| world.log(entry(job(name, Slots::starting(hour(0), 96), 24))));
     let models = [1, 2].map(|version| world.log(Entry::Model(Model { version, files: BTreeMap::new() })));
     world.settle();
-    (world.now, world.directory.retired) = (hour(7), BTreeSet::from([jobs[1], models[1], OLD]));
+    (world.now, world.config.retired) = (hour(7), BTreeSet::from([jobs[1], models[1], OLD]));
     assert_eq!(world.settle(), 2, "an offer for each day");
     for slot in [hour(7), hour(24)] {
         assert_eq!((&world.offer(slot).jobs[..], &world.offer(slot).models[..]), (&jobs[..1], &models[..1]));
@@ -456,7 +459,7 @@ fn with_tokens_on_a_day_is_offered_only_with_its_issuer_key_and_names_those_that
     assert_eq!(world.offer(TOMORROW.slots().start).issuers, [1, 2, 3].map(key));
     assert_eq!(world.offer(hour(5)).gateway, world.gateway);
 
-    // A key that has been offered stays, even if the directory loses it.
+    // A key that has been offered stays, even if the configuration loses it.
     world.issuers = keys(&[0]);
     assert_eq!((world.settle(), world.plan().lacks_issuer), (0, None));
 }
@@ -485,7 +488,7 @@ fn with_tokens_every_change_of_the_lineup_waits_for_a_day_that_has_not_been_offe
 
     // Nor does one slip into an offer that is made for another reason.
     world.add_group(NEW);
-    world.directory.drained.insert(GroupId(0));
+    world.config.drained.insert(GroupId(0));
     let job = world.log(entry(job("new", Slots::starting(hour(0), 96), 24)));
     world.settle();
     assert_eq!(world.offer(hour(5)).jobs, [job]);
@@ -532,8 +535,8 @@ fn an_upgrade_in_a_hurry_moves_no_token_and_leaves_no_day_without_a_group() {
     let mut world = World::with_tokens(&[OLD, OLD]);
     world.settle();
     (0..2).for_each(|_| world.add_group(NEW));
-    world.directory.drained.extend([0, 1].map(GroupId));
-    world.directory.hurried.extend([0, 1].map(GroupId));
+    world.config.drained.extend([0, 1].map(GroupId));
+    world.config.document.hurried.extend([0, 1].map(GroupId));
     world.settle();
     assert_eq!([0, 1].map(|ahead| world.lineups(ahead)), [[[(0, 50), (1, 50)]]; 2]);
     assert!(world.has_coordinator(TODAY.slots()));
@@ -553,7 +556,11 @@ fn a_new_weight_that_overtakes_a_days_first_offer_does_not_give_its_tokens_a_sec
     // The planner starts again with the new weight, while its last proposal is still on its way.
     world.groups[1].weight = Weight::new(7).unwrap();
     let second = encode(&world.plan().entries[0]).into();
-    let context = Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) };
+    let context = Context {
+        config_key: configuration::Key::new(&[0; 32]).into(),
+        trust: world.catalog.trust().clone(),
+        changes: watch::Sender::new(()),
+    };
     let mut state = State::new(&context);
     state.accept(Command::SetGate(Gate::Open));
     state.accept(Command::Append(entries));
@@ -591,7 +598,7 @@ fn a_job_is_renewed_a_day_ahead_until_it_is_retired_or_replaced() {
     };
     assert_eq!(terms(&world, hour(48)), [None, Some(kept), Some(retired)].map(|earlier| (hour(48), earlier)));
     // The engineer had not seen the renewal when he retired the job.
-    world.directory.retired.insert(retired);
+    world.config.retired.insert(retired);
     world.settle();
     assert_eq!((world.offer(hour(48)).jobs.len(), world.offer(hour(48)).jobs[0]), (2, successor));
 
@@ -612,7 +619,11 @@ fn a_renewal_that_a_successor_overtakes_is_not_logged_beside_it() {
     }
     world.settle();
     world.now = hour(24);
-    let context = Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) };
+    let context = Context {
+        config_key: configuration::Key::new(&[0; 32]).into(),
+        trust: world.catalog.trust().clone(),
+        changes: watch::Sender::new(()),
+    };
     let mut state = State::new(&context);
     state.accept(Command::SetGate(Gate::Open));
     state.accept(Command::Append(world.catalog.entries().to_vec()));
@@ -643,7 +654,7 @@ fn a_term_that_was_logged_and_retired_ahead_of_its_job_holds_up_no_offer() {
         entry(Job { notes, ..job("lasting", Slots::starting(hour(start), 24), 24) })
     };
     let second = world.log(term(24, Some(term(0, None).id())));
-    world.directory.retired.insert(second);
+    world.config.retired.insert(second);
     let first = world.log(term(0, None));
     world.settle();
     assert_eq!((&world.offer(hour(5)).jobs[..], &world.offer(hour(24)).jobs[..]), (&[first][..], &[][..]));
@@ -655,10 +666,10 @@ fn a_retired_build_leaves_its_places_vacant_on_the_days_that_are_settled() {
     world.settle();
     (0..2).for_each(|_| world.add_group(NEW));
     world.groups[2].silent = true;
-    world.directory.drained.insert(GroupId(0));
+    world.config.drained.insert(GroupId(0));
     world.settle();
-    world.directory.retired.insert(OLD);
-    let retired = |world: &World| retired_on_offer(&world.catalog, &world.directory, slots_ahead(world.now));
+    world.config.retired.insert(OLD);
+    let retired = |world: &World| retired_on_offer(&world.catalog, &world.config, slots_ahead(world.now));
     assert_eq!(retired(&world), Some(OLD));
     world.settle();
     assert_eq!(retired(&world), None);
@@ -746,26 +757,24 @@ fn a_third_gateway_key_waits_for_a_day_that_has_not_had_two() {
     assert_eq!(world.offer(world.now).gateway, world.gateway);
 }
 
+/// Each case is the key in an old or a new file, and what release 0.1 would have offered by it.
 #[test]
-fn a_leader_with_an_old_configuration_does_not_offer_a_gateway_key_that_was_replaced() {
-    let mut world = World::new(&[OLD]);
-    for (configured, day, offered) in [(2, 0, 2), (1, 1, 1), (2, 1, 1), (2, 6, 1), (3, 6, 3), (1, 9, 3)] {
-        (world.gateway, world.now) = (Some(PublicKey([configured; 32])), hour(24 * day + 5));
-        world.settle();
-        for slot in [world.now, world.now.plus(24)] {
-            assert_eq!(world.offer(slot).gateway, Some(PublicKey([offered; 32])), "day {day}");
-        }
-    }
-}
-
-#[test]
-fn a_gateway_key_that_was_abandoned_before_it_was_offered_does_not_pass_for_the_newest() {
+fn a_file_from_release_0_1_brings_no_gateway_key_that_was_replaced_or_abandoned() {
     let (mut world, key) = (World::new(&[OLD]), |byte| PublicKey([byte; 32]));
-    for (configured, day, offered) in [(1, 0, 1), (3, 1, 3), (2, 6, 3), (3, 7, 3), (4, 9, 4), (3, 12, 4)] {
-        (world.gateway, world.now) = (Some(key(configured)), hour(24 * day + 5));
-        world.gateway_replaces = (1..configured).map(key).collect();
+    for (offered, day) in [(1, 0), (3, 1)] {
+        (world.gateway, world.now) = (Some(key(offered)), hour(24 * day + 5));
         world.settle();
-        assert_eq!(world.offer(world.now).gateway, Some(key(offered)), "day {day}");
+    }
+    for (configured, imported) in [(1, 3), (2, 3), (3, 3), (4, 4)] {
+        let file = LedgerFile {
+            tokens: false,
+            gateway: Some(key(configured)),
+            gateway_replaces: &Vec::from_iter((1..configured).map(key)),
+            groups: BTreeMap::new(),
+            endorsers: Endorsers::default(),
+        };
+        let first = Directory::default().import(file, &world.config, &world.catalog);
+        assert_eq!(first.document.gateway.offered, Some(key(imported)), "from key {configured}");
     }
 }
 
@@ -774,7 +783,11 @@ fn a_gateway_key_that_was_abandoned_before_it_was_offered_does_not_pass_for_the_
 fn what_the_ledger_appends_does_not_depend_on_whether_earlier_entries_had_an_effect() {
     let mut world = World::new(&[OLD]);
     world.settle();
-    let context = Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) };
+    let context = Context {
+        config_key: configuration::Key::new(&[0; 32]).into(),
+        trust: world.catalog.trust().clone(),
+        changes: watch::Sender::new(()),
+    };
     let mut state = State::new(&context);
     state.accept(Command::SetGate(Gate::Open));
     state.accept(Command::Append(world.catalog.entries().to_vec()));
@@ -803,12 +816,12 @@ fn what_the_ledger_appends_does_not_depend_on_whether_earlier_entries_had_an_eff
 fn a_drain_that_was_applied_at_once_outlives_the_loss_of_all_that_is_not_logged() {
     let mut world = World::with_tokens(&[OLD, OLD]);
     world.settle();
-    world.directory.drained.insert(GroupId(0));
-    world.directory.hurried.insert(GroupId(0));
+    world.config.drained.insert(GroupId(0));
+    world.config.document.hurried.insert(GroupId(0));
     world.settle();
     assert_eq!(world.lineups(0), [vec![(0, 50), (1, 50)], vec![(1, 50)]]);
     assert_eq!(world.places(0), [vec![(0, 50), (1, 50)]].into());
-    world.directory.hurried.clear();
+    world.config.document.hurried.clear();
     assert_eq!(world.settle(), 0);
 }
 

@@ -665,10 +665,19 @@ async fn f10_a_fork_that_is_longer_than_the_witnessed_log_is_not_signed() {
 
 #[tokio::test]
 async fn f10_no_drain_retirement_or_revocation_is_undone_by_the_loss_of_every_disk() {
-    let mut cluster = Cluster::new().started();
-    let (drained, retired, revoked) = ([GroupId(3)].into(), [Hash([1; 32])].into(), [Hash([2; 32])].into());
-    let changes = ledger_client::Directory { drained, retired, revoked, ..Default::default() };
-    eventually("a change", async || cluster.ledger().amend(&changes).await.ok()).await;
+    let mut cluster = Cluster::new();
+    cluster.is_configured = true;
+    let mut cluster = cluster.started();
+    let change = |config: &mut configuration::Configuration| {
+        (config.drained, config.retired) = ([GroupId(3)].into(), [Hash([1; 32])].into());
+        (config.revoked, config.document.last_group) = ([Hash([2; 32])].into(), 7);
+    };
+    let mut changed =
+        eventually("a configuration", async || cluster.ledger().configuration().await.ok()).await;
+    change(&mut changed);
+    eventually("a change", async || cluster.ledger().edit(change).await.ok()).await;
     cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
-    assert_eq!(eventually("a directory", async || cluster.ledger().directory().await.ok()).await, changes);
+    let recovered = eventually("a configuration", async || cluster.ledger().configuration().await.ok()).await;
+    changed.version = recovered.version;
+    assert_eq!(recovered, changed);
 }

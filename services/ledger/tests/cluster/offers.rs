@@ -56,6 +56,7 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
         weight: Default::default(),
         addresses: vec![port.address.clone()],
     });
+    cluster.is_configured = true;
     cluster.groups = groups.collect();
     let frozen = transport::listen(&ports[0].address).await.unwrap();
     let second = start_group(&cluster, &ports[1], 1, 0);
@@ -119,6 +120,7 @@ async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
     (0..4).for_each(|n| cluster.start_witness(n));
     for (n, port) in ports.iter().enumerate() {
         let addresses = vec![port.address.clone()];
+        cluster.is_configured = true;
         cluster.groups = vec![Group { id: GroupId(0), weight: Default::default(), addresses }];
         cluster.start_replica(n);
     }

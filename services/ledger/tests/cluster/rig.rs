@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use configuration::Document;
 use ledger::{Config, Group, Status};
 use ledger_client::Ledger;
 use platform::{ClockPlan, Seed};
@@ -47,6 +48,8 @@ pub struct Cluster {
     /// The operator's.
     pub token: RoleToken,
     pub groups: Vec<Group>,
+    /// Whether it logs a configuration of those. If not, the log holds only what a test appends.
+    pub is_configured: bool,
     pub replicas: [Option<ReplicaProcess>; 3],
     pub witnesses: [Option<Process>; 4],
     pub witness_ports: [Port; 4],
@@ -119,6 +122,7 @@ impl Cluster {
             vendor,
             token: RoleToken::generate(),
             groups: Vec::new(),
+            is_configured: false,
             replicas: Default::default(),
             witnesses: Default::default(),
             witness_ports: std::array::from_fn(|_| Port::reserve()),
@@ -148,10 +152,10 @@ impl Cluster {
     pub fn config(&self, n: usize) -> Config {
         let machine =
             |(n, port): (_, &Port)| Machine { name: format!("ledger-{n}"), address: port.address.clone() };
+        let group = |it: &Group| {
+            (it.id, configuration::Group { weight: it.weight.unwrap_or_default(), ..Default::default() })
+        };
         Config {
-            tokens: false,
-            gateway: None,
-            gateway_replaces: Vec::new(),
             machine: format!("ledger-{n}"),
             folder: self.path(&format!("disks/{n}")),
             listen: self.ports[n].address.clone(),
@@ -168,14 +172,17 @@ impl Cluster {
             machines: self.peer_ports.iter().enumerate().map(machine).collect(),
             groups: self.groups.clone(),
             trust: self.trust.clone(),
-            endorsers: endorsing::policy_of(&endorsers()),
             trial_endorsers: Vec::new(),
-            powers: ledger_client::PowersConfig {
-                first: ledger_client::Power::of_endorsers(&endorsing::policy_of(&endorsers()))
-                    .map(|it| it.hash())
-                    .collect(),
-                ..Default::default()
-            },
+            first_config: self.is_configured.then(|| Document {
+                groups: self.groups.iter().map(group).collect(),
+                endorsers: endorsing::policy_of(&endorsers()),
+                ..Document::default()
+            }),
+            tokens: None,
+            gateway: None,
+            gateway_replaces: None,
+            endorsers: None,
+            powers: None,
         }
     }
 

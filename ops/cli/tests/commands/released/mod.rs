@@ -2,6 +2,7 @@
 #![cfg(target_arch = "x86_64")]
 
 pub mod fixture;
+mod settings;
 
 use std::fs;
 

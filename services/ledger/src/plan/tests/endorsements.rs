@@ -125,7 +125,7 @@ fn a_release_that_spans_an_upgrade_keeps_its_coordinator_when_an_endorser_is_rep
             world.log(entry(job("weekly", week, 7 * 24)));
             world.settle();
             world.add_group(NEW);
-            world.directory.drained.insert(GroupId(0));
+            world.config.drained.insert(GroupId(0));
             (1..4).for_each(|day| world.go_to_day(day));
 
             // The new build has its quorum under the new list, and the old one lacks it.
@@ -178,8 +178,11 @@ fn no_entry_is_planned_or_logged_that_witnesses_would_refuse_to_keep() {
     let longest = world.catalog.entries().iter().map(|entry| entry.len()).max().unwrap();
     assert!(longest <= protocol::MAX_ENTRY_BYTES, "an entry of {longest} bytes");
 
-    let mut state =
-        State::new(&Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) });
+    let mut state = State::new(&Context {
+        config_key: configuration::Key::new(&[0; 32]).into(),
+        trust: world.catalog.trust().clone(),
+        changes: watch::Sender::new(()),
+    });
     state.accept(Command::SetGate(Gate::Open));
     state.accept(Command::Append(vec![vec![1; protocol::MAX_ENTRY_BYTES + 1].into()]));
     assert_eq!(state.tree.size(), 0);
@@ -239,7 +242,7 @@ fn offer_the_new_build_by_hand(world: &mut World) {
     world.quorum = 2;
     world.settle();
     world.quorum = 3;
-    world.directory.drained.insert(GroupId(1));
+    world.config.drained.insert(GroupId(1));
 }
 
 #[test]
@@ -278,16 +281,11 @@ fn known_issue_o2d_an_offer_that_no_phone_accepted_holds_up_no_later_one_though_
 
 /// Endorser 0 is being replaced by endorser 2. Both apps also heed endorser 1, and another who has not signed.
 #[test]
-fn both_apps_are_served_though_an_old_file_comes_back_while_an_endorser_is_replaced() {
-    use ledger_client::{Power, Powers, PowersConfig};
-
+fn both_apps_are_served_while_an_endorser_is_replaced() {
     let mut world = World::new(&[OLD]);
     world.endorse(2, &[OLD]);
-    for (day, quorum) in [(0, 2), (3, 3), (6, 2)] {
-        let file = Endorsers { quorum, ..endorsing::policy_of(&world.endorsers) };
-        let powers = Powers::new(PowersConfig::default(), Power::of_endorsers(&file)).demanding(quorum);
-        world.directory.merge(powers.news_for(&world.directory).unwrap_or_default());
-        world.quorum = powers.endorsers(&file, &world.directory).quorum;
+    for (day, quorum) in [(0, 2), (3, 3), (6, 3)] {
+        world.quorum = quorum;
         world.go_to_day(day);
         let named = world.offer(world.now).endorsements.iter().map(|id| &world.catalog.endorsements()[id]);
         let is_served = |app: &[Signer]| {

@@ -1,0 +1,137 @@
+//! The document's versions as entries of the log: sealing one, and replaying them all.
+//!
+//! An entry has at most 64 KiB, so a version may name parts, which are logged before it. The schema always goes into parts.
+//! Equal parts are equal entries, so a schema is logged once however many versions have it.
+
+use std::collections::{HashMap, HashSet};
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::Bytes;
+use protocol::{ConfigEntry, Entry, Hash, Withdrawal, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{Configuration, Document, FORMAT, Swap, Unreadable};
+
+/// Leaves a version's entry room to name hundreds of parts.
+const PART_BYTES: usize = 48 << 10;
+/// The document is padded to a multiple of this, so that its length says little about an edit.
+const PADDED_TO: usize = 1 << 10;
+
+/// Seals and opens the configuration's entries.
+pub struct Key(LessSafeKey);
+
+/// What a version's entry encrypts.
+#[derive(Serialize, Deserialize)]
+struct Sealed {
+    salt: Hash,
+    /// The ids of the parts that make up the schema.
+    schema: Vec<Hash>,
+    /// How the JSON of all else begins.
+    start: Bytes,
+    /// The ids of the parts that make up its rest.
+    rest: Vec<Hash>,
+}
+
+/// The log's configuration, replayed.
+#[derive(Default)]
+pub struct History {
+    current: Configuration,
+    /// Set while the current version is from a later release.
+    newer_format: Option<u32>,
+    /// Every version that has taken effect.
+    versions: HashSet<Hash>,
+    parts: HashMap<Hash, Vec<u8>>,
+}
+
+impl Key {
+    /// Follows from a secret that all the ledger's machines have, and that outlives their disks.
+    pub fn new(secret: &[u8; 32]) -> Self {
+        let key = Hash::of_parts(&[b"tally configuration key v1\n", secret]);
+        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &key.0).expect("it has 32 bytes")))
+    }
+
+    /// The entries that make `swap`, to be logged in one commit, and the id of its version. A retry gives the same.
+    pub fn seal(&self, swap: &Swap) -> (Vec<Entry>, Hash) {
+        let rest = Document { schema: String::new(), ..swap.document.clone() };
+        let mut json = serde_json::to_vec(&rest).expect("strings and numbers always encode");
+        json.resize(json.len().next_multiple_of(PADDED_TO), b' ');
+        let (start, rest) = json.split_at(json.len().min(PART_BYTES));
+        let [schema, rest] = [swap.document.schema.as_bytes(), rest].map(|bytes| {
+            Vec::from_iter(bytes.chunks(PART_BYTES).map(|part| self.encrypt(None, part.into())))
+        });
+        let ids = |parts: &[Entry]| parts.iter().map(Entry::id).collect();
+        let sealed =
+            Sealed { salt: swap.salt, schema: ids(&schema), start: start.to_vec().into(), rest: ids(&rest) };
+        let version = self.encrypt(Some(swap.previous), encode(&sealed));
+        let id = version.id();
+        let withdrawals = swap.withdrawals.iter().copied().map(Entry::Withdrawal);
+        (withdrawals.chain(schema).chain(rest).chain([version]).collect(), id)
+    }
+
+    /// With a fixed nonce, AES-GCM-SIV (RFC 8452) shows which texts are equal, as we want, and nothing more.
+    fn encrypt(&self, previous: Option<Hash>, mut text: Vec<u8>) -> Entry {
+        let (nonce, header) = (Nonce::assume_unique_for_key([0; NONCE_LEN]), encode(&(FORMAT, previous)));
+        self.0.seal_in_place_append_tag(nonce, Aad::from(header), &mut text).expect("the text is short");
+        Entry::Config(ConfigEntry { format: FORMAT, previous, ciphertext: text.into() })
+    }
+
+    fn decrypt(&self, entry: &ConfigEntry) -> Option<Vec<u8>> {
+        let (nonce, header) =
+            (Nonce::assume_unique_for_key([0; NONCE_LEN]), encode(&(entry.format, entry.previous)));
+        Some(self.0.open_in_place(nonce, Aad::from(header), &mut entry.ciphertext.to_vec()).ok()?.to_vec())
+    }
+}
+
+impl History {
+    /// Takes in the log's next entry, whose id is `id`.
+    pub fn apply(&mut self, key: &Key, id: Hash, entry: &Entry) {
+        match entry {
+            Entry::Withdrawal(withdrawal) => self.withdraw(*withdrawal),
+            Entry::Config(part @ ConfigEntry { previous: None, .. }) => {
+                self.parts.extend(key.decrypt(part).map(|text| (id, text)));
+            }
+            Entry::Config(version) if version.previous == Some(self.current.version) => {
+                if version.format > FORMAT {
+                    (self.current.document, self.newer_format) = (Document::default(), Some(version.format));
+                } else if let Some(document) = self.open(key, version) {
+                    (self.current.document, self.newer_format) = (document, None);
+                } else {
+                    return;
+                }
+                self.current.version = id;
+                self.versions.insert(id);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes something out of use.
+    pub fn withdraw(&mut self, withdrawal: Withdrawal) {
+        self.current.withdraw(withdrawal);
+    }
+
+    /// As the log has it. The document is empty if there is none yet, or if it is [unreadable](Self::require_readable).
+    pub fn current(&self) -> &Configuration {
+        &self.current
+    }
+
+    /// Fails if a later release wrote the current version.
+    pub fn require_readable(&self) -> Result<(), Unreadable> {
+        self.newer_format.map_or(Ok(()), |format| Err(Unreadable::Newer(format)))
+    }
+
+    /// Whether `version` is the current one, or once was.
+    pub fn took_effect(&self, version: &Hash) -> bool {
+        self.versions.contains(version)
+    }
+
+    fn open(&self, key: &Key, version: &ConfigEntry) -> Option<Document> {
+        let Sealed { schema, start, rest, .. } = decode(&key.decrypt(version)?).ok()?;
+        let joined = |ids: &[Hash]| {
+            let parts: Option<Vec<_>> = ids.iter().map(|id| self.parts.get(id).map(Vec::as_slice)).collect();
+            parts.map(|parts| parts.concat())
+        };
+        let document = serde_json::from_slice(&[&start[..], &joined(&rest)?].concat()).ok()?;
+        Some(Document { schema: String::from_utf8(joined(&schema)?).ok()?, ..document })
+    }
+}

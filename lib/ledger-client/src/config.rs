@@ -1,0 +1,71 @@
+//! Reading and changing the deployment's configuration.
+
+use bytes::Bytes;
+use configuration::{Change, Configuration, Swap, from_wire, to_wire};
+use http::Method;
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+use transport::Problem;
+
+use crate::{APPEND_WAIT, Ledger, LedgerError, MARGIN};
+
+/// The configuration, with all that any replica had acknowledged before it was asked for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reading {
+    /// As the ledger's log has it.
+    pub configuration: Configuration,
+    /// How many entries that log has.
+    pub log_size: u64,
+    /// The size and time of its newest witnessed checkpoint.
+    pub witnessed: Option<(u64, u64)>,
+    /// Why that log may have been rolled back, until a quorum has said that it was not. Meanwhile the configuration is
+    /// good for finding groups, and not for judging tokens.
+    pub doubt: Option<String>,
+}
+
+impl Reading {
+    /// Fails if the configuration may be an old one.
+    pub fn require_confirmed(&self) -> Result<(), Problem> {
+        self.doubt.as_ref().map_or(Ok(()), |why| Err(Problem::unavailable("unchecked", why)))
+    }
+}
+
+impl Ledger {
+    /// The configuration, confirmed or not.
+    pub async fn reading(&self) -> Result<Reading, LedgerError> {
+        Ok(from_wire(&self.0.call(Method::GET, "/v1/config", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// The current configuration.
+    pub async fn configuration(&self) -> Result<Configuration, LedgerError> {
+        let reading = self.reading().await?;
+        reading.require_confirmed()?;
+        Ok(reading.configuration)
+    }
+
+    /// Returns true once `swap` is witnessed. False, and nothing has changed, if another version came first. After an
+    /// error it may have taken effect or not, and a repeat says which. Only the operator may.
+    pub async fn swap(&self, swap: &Swap) -> Result<bool, LedgerError> {
+        let answer = self.0.call(Method::PUT, "/v1/config", to_wire(swap).into(), APPEND_WAIT + MARGIN);
+        Ok(from_wire(&answer.await?.ok()?.body)?)
+    }
+
+    /// Reads the configuration, makes `edit` and [swaps](Self::swap) it, again if another version comes first. For an edit
+    /// that cannot fail, and is harmless to repeat after an error.
+    pub async fn edit(&self, edit: impl Fn(&mut Configuration)) -> Result<(), LedgerError> {
+        loop {
+            let current = self.configuration().await?;
+            let mut edited = current.clone();
+            edit(&mut edited);
+            if self.swap(&current.swap_for(edited, Hash(rand::random()))).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Asks for a named change. A retirement is witnessed when this returns. The others are only committed, since those
+    /// who ask for them must be able to start while the witnesses are down, and ask again if they are lost.
+    pub async fn change(&self, change: &Change) -> Result<Reading, LedgerError> {
+        Ok(from_wire(&self.post("/v1/config/changes", to_wire(change)).await?)?)
+    }
+}

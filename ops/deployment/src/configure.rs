@@ -1,0 +1,34 @@
+//! Changing the configuration of a running deployment.
+
+use anyhow::Result;
+use configuration::Configuration;
+use protocol::Hash;
+
+use crate::{Deployment, survey::persist};
+
+impl Deployment {
+    /// Its current configuration. This waits out a short outage of the ledger.
+    pub async fn configuration(&self) -> Result<Configuration> {
+        let ledger = self.ledger()?;
+        persist(|| ledger.configuration()).await
+    }
+
+    /// Makes `edit` to the current configuration, unless that fails, and returns once it is witnessed. If another version
+    /// comes first, `edit` is given that one, so whatever it has checked holds when it takes effect.
+    pub async fn configure<T>(&self, mut edit: impl FnMut(&mut Configuration) -> Result<T>) -> Result<T> {
+        loop {
+            let current = self.configuration().await?;
+            let mut edited = current.clone();
+            let outcome = edit(&mut edited)?;
+            if self.swap(&current, edited).await? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// False, and nothing has changed, if `read` is no longer the current version.
+    pub(crate) async fn swap(&self, read: &Configuration, edited: Configuration) -> Result<bool> {
+        let (ledger, swap) = (self.ledger()?, read.swap_for(edited, Hash(rand::random())));
+        persist(|| ledger.swap(&swap)).await
+    }
+}

@@ -1,0 +1,201 @@
+//! Serving and changing the deployment's configuration. Its rules are in the crate `configuration`.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use axum::{
+    Extension,
+    body::Body,
+    extract::{self, Request},
+};
+use bytes::Bytes;
+use configuration::{Change, Configuration, Swap, from_wire, to_wire};
+use ledger_client::{APPEND_WAIT, FOLLOW_WAIT, Reading};
+use protocol::{Entry, Hash, encode};
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+use transport::{Party, Problem, StatusCode, TokenHash, read_body};
+
+use crate::{
+    node::Node,
+    permissions::may_ask,
+    server::{not_witnessed, require_in_touch, unavailable},
+    state::{Command, Gate, State},
+};
+
+const MAX_BODY_BYTES: usize = 4 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+type Shared = extract::State<Arc<Node>>;
+
+pub(crate) async fn read(node: Shared) -> Result<Vec<u8>, Problem> {
+    Ok(to_wire(&reading(&node).await?))
+}
+
+pub(crate) async fn swap(node: Shared, body: Body) -> Result<Vec<u8>, Problem> {
+    let swap: Swap = parse(body).await?;
+    let Configuration { version, document, .. } = confirmed(&node).await?;
+    let changes_nothing =
+        swap.previous == version && swap.document == document && swap.withdrawals.is_empty();
+    let took_effect = changes_nothing || commit(&node, &swap).await?;
+    if took_effect {
+        // Even for a repeat, whose first try may have ended before the witnesses had signed.
+        until_witnessed(&node).await?;
+    }
+    Ok(to_wire(&took_effect))
+}
+
+pub(crate) async fn change(
+    extract::State(node): Shared,
+    Extension(caller): Extension<Party>,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let change: Change = parse(body).await?;
+    if !may_ask(caller, &change, &node.config.peer_seed) {
+        return Err(caller.may_not("ask for that change to the configuration"));
+    }
+    let is_retirement = matches!(change, Change::RetireJobs(_));
+    // A version that loses a race is still logged. So there is one at a time, even if callers hang up.
+    let (turn, worker) = (node.changing.clone().lock_owned().await, node.clone());
+    let work = tokio::spawn(async move {
+        let _turn = turn;
+        make(&worker, caller, &change).await
+    });
+    work.await.map_err(|error| Problem::unavailable("stopping", error))??;
+    if is_retirement {
+        until_witnessed(&node).await?;
+    }
+    Ok(to_wire(&reading(&node).await?))
+}
+
+async fn make(node: &Node, caller: Party, change: &Change) -> Result<(), Problem> {
+    loop {
+        let current = confirmed(node).await?;
+        let next =
+            node.replica.read(|state| change.applied_to(&current, &state.catalog)).map_err(unavailable)?;
+        let swap = current.swap_for(next.map_err(|why| caller.may_not(&why.to_string()))?, Hash::default());
+        let is_made = match (swap.document == current.document, &swap.withdrawals[..]) {
+            (true, []) => true,
+            (true, withdrawals) => {
+                let entries = encoded(withdrawals.iter().copied().map(Entry::Withdrawal));
+                node.replica.propose(Command::Append(entries)).await.map_err(unavailable)?
+            }
+            (false, _) => commit(node, &swap).await?,
+        };
+        if is_made {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns whether `swap` has taken effect, now or at an earlier try. If not, it never will.
+async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
+    let (entries, version) = node.config_key.seal(swap);
+    let (previous, entries) = (swap.previous, encoded(entries));
+    if node.replica.read(|state| state.config.current().version == previous).map_err(unavailable)? {
+        // A version checks its own `previous`, and replicas of release 0.1 can apply this command during an upgrade.
+        let command = if swap.withdrawals.is_empty() {
+            Command::Append(entries)
+        } else {
+            Command::Swap { previous, entries }
+        };
+        // Commit point.
+        node.replica.propose(command).await.map_err(unavailable)?;
+    }
+    confirmed(node).await?;
+    node.replica.read(|state| state.config.took_effect(&version)).map_err(unavailable)
+}
+
+/// Logs the first version, from this replica's file, if a log that is known to be whole has none.
+pub(crate) async fn keep_first_version(node: &Node) -> Infallible {
+    let first = |state: &State| {
+        let is_due = state.gate == Gate::Open && !state.config.current().exists();
+        is_due.then(|| node.config.first_version(state))?
+    };
+    loop {
+        if node.wait_for(first).await.is_ok()
+            && node.replica.barrier().await.is_ok()
+            && let Ok(Some(first)) = node.replica.read(first)
+        {
+            // Every replica may do this, and the first holds. Withdrawals that the log has are not logged again.
+            let swap = Configuration::default().swap_for(first, Hash::default());
+            _ = node.replica.propose(Command::Append(encoded(node.config_key.seal(&swap).0))).await;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// A replica's file may be an old copy, which still knows an operator's token that has been rotated away.
+pub(crate) async fn refuse_revoked(
+    node: Shared,
+    Extension(TokenHash(hash)): Extension<TokenHash>,
+    request: Request,
+) -> Result<Request, Problem> {
+    let is_revoked =
+        |state: &State| hash.parse().is_ok_and(|it| state.config.current().revoked.contains(&it));
+    if node.replica.read(is_revoked) == Ok(true) {
+        let detail = "that token was rotated away; use the newest copy of `admin/`";
+        return Err(Problem::new(StatusCode::UNAUTHORIZED, "revoked_token", detail));
+    }
+    Ok(request)
+}
+
+/// Holds the operator's request until this replica has every revocation, and refuses it while the log may be rolled back.
+pub(crate) async fn confirm_for_operator(
+    node: Shared,
+    Extension(caller): Extension<Party>,
+    request: Request,
+) -> Result<Request, Problem> {
+    if caller == Party::Operator {
+        require_in_touch(&node)?;
+        _ = timeout(FOLLOW_WAIT, node.wait_for(|state| (state.gate != Gate::Unchecked).then_some(()))).await;
+        node.replica.barrier().await.map_err(unavailable)?;
+        if let Some(why) =
+            node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)?
+        {
+            return Err(Problem::unavailable("unchecked", why));
+        }
+    }
+    Ok(request)
+}
+
+async fn reading(node: &Node) -> Result<Reading, Problem> {
+    require_in_touch(node)?;
+    // The first version is logged a moment after the gate has opened.
+    let is_settled =
+        |state: &State| (state.config.current().exists() || state.gate != Gate::Open).then_some(());
+    _ = timeout(FOLLOW_WAIT, node.wait_for(is_settled)).await;
+    node.replica.barrier().await.map_err(unavailable)?;
+    let look = |state: &State| {
+        let configuration = state.configuration().map_err(|why| Problem::unavailable("unconfigured", why))?;
+        Ok(Reading {
+            configuration: configuration.clone(),
+            log_size: state.tree.size(),
+            witnessed: state.published.as_ref().map(|it| (it.size, it.time)),
+            doubt: state.gate.refusal().map(str::to_owned),
+        })
+    };
+    node.replica.read(look).map_err(unavailable)?
+}
+
+pub(crate) async fn confirmed(node: &Node) -> Result<Configuration, Problem> {
+    let reading = reading(node).await?;
+    reading.require_confirmed().map(|()| reading.configuration)
+}
+
+/// Waits until all that this replica has applied is witnessed.
+async fn until_witnessed(node: &Node) -> Result<(), Problem> {
+    let head = node.replica.read(State::head).map_err(unavailable)?;
+    let covered = node.wait_for(|state| (state.published_size() >= head.size).then(|| state.holds(&head)));
+    let is_witnessed = timeout(APPEND_WAIT, covered).await.unwrap_or(Ok(false)).map_err(unavailable)?;
+    is_witnessed.then_some(()).ok_or_else(not_witnessed)
+}
+
+async fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+    let body = read_body(body, MAX_BODY_BYTES, BODY_TIMEOUT).await?;
+    from_wire(&body).map_err(|why| Problem::bad_request("malformed", why))
+}
+
+fn encoded(entries: impl IntoIterator<Item = Entry>) -> Vec<Bytes> {
+    entries.into_iter().map(|entry| encode(&entry).into()).collect()
+}
