@@ -51,7 +51,7 @@ class OwnedPhone(Phone):
             self.fetch_tokens(route, routes.issuer(self.site, self.account), now)
         if not self.warnings:
             for warning in workload.warnings(self.chance):
-                self.warn(warning)
+                self.warn(warning | {"number": unique_number()})
 
     def advance(self, front, now):
         view = super().advance(front, now)
@@ -78,6 +78,7 @@ class OwnedPhone(Phone):
             key=verified.key_id,
             slot=verified.slot,
             record=record,
+            warnings=[it.get("number") for it in self.warnings_to_count()] if kind == "honest" else [],
             token=sha256(token)[:16] if token else None,
             length=len(upload.body),
             receipts={receipt.hex(): meaning for receipt, meaning in upload.receipts.items()},

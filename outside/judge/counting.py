@@ -1,10 +1,11 @@
 """P1: an acknowledged upload is counted exactly once, and nothing else changes a total."""
 
 import math
+from collections.abc import Iterator
 from types import SimpleNamespace
 
 from . import losses, truth
-from .record import grouped, window_of
+from .record import Record, grouped, window_of
 from .rules import EXCUSED, rule
 
 # Honest noise goes beyond this less than once in 10^15 draws.
@@ -28,6 +29,16 @@ def retries_count_once(record):
     for name, counts in record.counts.items():
         if counts and len(record.sends.get(name, [])) > 1:
             yield set(counts) in ({0}, {1}), f"upload {name} was sent again, and counted {counts} times"
+
+
+@rule("P1")
+def events_count_once(record: Record) -> Iterator[tuple[bool, str]]:
+    """A phone puts a warning in another upload only if the one before was refused, and so is in no count."""
+    held = ((number, upload) for upload in record.uploads.values() for number in upload.warnings if number)
+    for number, pairs in grouped(held, lambda pair: pair[0]).items():
+        earlier = [upload.upload for _, upload in pairs[:-1]]
+        is_once = all("refused" in record.receipts[name] and not any(record.counts[name]) for name in earlier)
+        yield is_once and len(pairs) <= 3, f"warning {number} was in {earlier}, and then in another upload"
 
 
 @rule("P1")

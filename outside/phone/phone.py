@@ -13,6 +13,7 @@ from .offers import Shelf, fetch
 from .refusal import Refusal, require
 
 CLOCK_SKEW_S = 36 * 3600
+MOST_CARRIES, MOST_DAYS_CARRIED = 2, 7
 
 
 class Phone:
@@ -29,6 +30,8 @@ class Phone:
         # By run: the key and the day on which to ask under it, and later the request that was made.
         self.warnings, self.plans, self.blindings = [], {}, {}
         self.events, self.names_domains = [], False
+        # The day, warnings and events of each upload that is not known to have counted. The last may be pending.
+        self.held = []
         self.meter = self.meter_if_sealed = Meter()
 
     def warn(self, warning):
@@ -39,6 +42,7 @@ class Phone:
 
     def opt_out_and_in(self):
         self.warnings, self.events, self.plans, self.blindings, self.pending = [], [], {}, {}, None
+        self.held = []
         self.meter = type(self.meter)(wiped_on=self.last_dated if self.last_day >= 0 else None)
 
     def check_in(self, front, now):
@@ -73,7 +77,9 @@ class Phone:
 
     def use_the_day(self, verified, token):
         """The end of step 11."""
+        self.held = [held for held in self.held if verified.slot // 24 <= held[0] + MOST_DAYS_CARRIED]
         self.pending = self.seal(verified, self.count(verified), token)
+        self.held.append((verified.slot // 24, self.warnings, self.events))
         self.last_day, self.warnings, self.events, self.meter = verified.slot // 24, [], [], self.meter_if_sealed
         self.last_dated = max(self.last_dated, self.last_day, self.own_slot(verified) // 24)
         self.forget_runs_before(self.last_day + 1)
@@ -144,8 +150,8 @@ class Phone:
 
     def count(self, verified):
         answers = zip(verified.jobs, counting.answered(verified.jobs, verified.slot, self.limits), strict=True)
-        tables = {"warnings": self.warnings.copy()}
-        for table, row, slot in self.events:
+        tables = {"warnings": self.warnings_to_count()}
+        for table, row, slot in [event for *_, events in self.held for event in events] + self.events:
             tables.setdefault(table, []).append(row | {"hours_ago": min(48, max(0, self.own_slot(verified) - slot))})
         tables["check_ins"] = [self.columns | {f"{table}_seen": len(rows) for table, rows in tables.items()}]
         answers = [(job, yes and may_answer(job, verified.slot, self.installed)) for job, yes in answers]
@@ -154,6 +160,9 @@ class Phone:
             for job, yes in answers
         ]
         return counting.record(verified.jobs, self.afforded(verified, cells))
+
+    def warnings_to_count(self) -> list[dict[str, str | int]]:
+        return [warning for _, warnings, _ in self.held for warning in warnings] + self.warnings
 
     def afforded(self, verified, cells):
         """Empties the sections that the meter cannot pay for. Jobs on check-ins are paid first."""
@@ -177,8 +186,12 @@ class Phone:
         receipt = front.upload(self.pending.body, self.gateway)
         require(receipt is not None, "unanswered")
         require(receipt in self.pending.receipts, "forged-receipt")
-        upload, self.pending = self.pending, None
-        return upload.receipts[receipt]
+        verdict = self.pending.receipts[receipt]
+        self.end_upload(is_carried=verdict == "refused")
+        return verdict
+
+    def end_upload(self, is_carried: bool) -> None:
+        self.pending, self.held = None, self.held[-MOST_CARRIES:] if is_carried else []
 
     def discard_if_closed(self, view):
         if not self.pending:
@@ -186,4 +199,4 @@ class Phone:
         closes = (it for it in view.entries if sealing.is_closed_by(self.pending, it.entry))
         is_closed = any(merkle.is_included(entry_id(it.entry), it.index, it.proof, self.checkpoint) for it in closes)
         if is_closed or sealing.has_expired(self.pending, self.checkpoint.time):
-            self.pending = None
+            self.end_upload(is_carried=False)

@@ -48,15 +48,15 @@ def seal(trust_digest, offer_id, key, slot, message, chosen=None):
 
 
 def has_expired(upload, now):
-    return now >= (upload.slot + 25) * 3600
+    return now // 86_400 > upload.slot // 24 + 1
 
 
 def is_closed_by(upload, entry):
-    """Whether the entry says that the upload's key takes no more uploads in its slot."""
+    """Whether the entry says that the upload's key can give no verdict for its slot."""
     try:
         kind, close = decode_entry(entry)
     except Malformed:
         return False
     if kind != "close" or close.key != upload.body[33:65]:
         return False
-    return upload.slot in close.slots or (close.closing.kind == "frozen" and close.slots.stop > upload.slot)
+    return upload.slot in close.slots and close.closing.kind != "frozen"

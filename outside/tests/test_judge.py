@@ -65,6 +65,12 @@ def a_retry_counts_twice(f):
     f.recount(f.saved(name for name, sends in f.good.sends.items() if len(sends) > 1), 2)
 
 
+@breaks("events-count-once")
+def a_saved_uploads_warning_is_carried(f):
+    f.one("sealed", upload=f.saved(f.good.uploads)).warnings = [-1]
+    f.all("sealed")[-1].warnings = [-1]
+
+
 @breaks("only-what-was-sent-counts")
 def an_upload_is_invented(f):
     f.rewrite(f.windows("census")[:1], lambda rows: [*rows, (2**40 - 1, [1])])

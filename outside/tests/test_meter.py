@@ -86,7 +86,7 @@ class Recorded(Phone):
         return record
 
     def hear(self, receipt):
-        self.pending = None
+        self.end_upload(is_carried=receipt == "refused")
 
     def see(self, offer):
         pass
@@ -184,6 +184,7 @@ class HasNoJobTotal(Meter):
 
 class Refunds(Recorded):
     def hear(self, receipt):
+        super().hear(receipt)
         if receipt != "saved":
             self.meter.sent = [sent for sent in self.meter.sent if sent.day != self.last_day]
 

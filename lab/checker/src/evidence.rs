@@ -70,6 +70,8 @@ pub struct Upload {
     /// The jobs that the phone says that its meter told nothing.
     pub held_back: Vec<u32>,
     pub drew: Vec<history::Drew>,
+    /// The places in [`Evidence::uploads`] of those whose events it carries.
+    pub carries: Vec<usize>,
     pub attempts: u32,
     /// When the first attempt began.
     pub first_sent_ms: u64,
@@ -191,6 +193,11 @@ impl Evidence {
                 let place = *self.by_serial.get(&serial).ok_or("nobody sealed its upload")?;
                 self.uploads[place].held_back.push(job);
             }
+            Event::Carried(history::Carried { serial, earlier }) => {
+                let place = |serial| self.by_serial.get(&serial).copied().ok_or("nobody sealed its upload");
+                self.uploads[place(serial)?].carries =
+                    earlier.into_iter().map(place).collect::<Result<_, _>>()?;
+            }
             Event::Drew(drew) => {
                 let place = *self.by_serial.get(&drew.serial).ok_or("nobody sealed its upload")?;
                 self.uploads[place].drew.push(drew);
@@ -291,6 +298,7 @@ impl Evidence {
             is_cells: matches!(contents, Contents::Cells(_)),
             held_back: Vec::new(),
             drew: Vec::new(),
+            carries: Vec::new(),
             attempts: 0,
             first_sent_ms: u64::MAX,
             done_ms: at_ms,

@@ -11,6 +11,7 @@ const MAX_EXAMPLES: usize = 3;
 pub enum Check {
     AcknowledgedCounted,
     NeverCountedTwice,
+    EventsCountedOnce,
     OnlySentCounted,
     ReceiptsAuthentic,
     ClosedWasTrue,
@@ -51,9 +52,10 @@ pub enum Check {
 }
 
 /// Each check with its promise and its name.
-const CHECKS: [(Check, &str, &str); 39] = [
+const CHECKS: [(Check, &str, &str); 40] = [
     (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
     (Check::NeverCountedTwice, "P1", "never-counted-twice"),
+    (Check::EventsCountedOnce, "P1", "events-counted-once"),
     (Check::OnlySentCounted, "P1", "only-sent-counted"),
     (Check::ReceiptsAuthentic, "P1", "receipts-authentic"),
     (Check::ClosedWasTrue, "P1", "closed-was-true"),
@@ -198,7 +200,14 @@ impl<'a> Findings<'a> {
             Promise { promise, says, checked, violations, checks }
         });
         let Self { gaps, excused, beyond_repair, .. } = self;
-        Judgement { promises: promises.into(), gaps, excused, beyond_repair, accuracy }
+        Judgement {
+            promises: promises.into(),
+            gaps,
+            excused,
+            beyond_repair,
+            accuracy,
+            ..Judgement::default()
+        }
     }
 }
 

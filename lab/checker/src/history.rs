@@ -45,6 +45,8 @@ pub enum Event {
     Sealed(Sealed),
     /// A phone's meter emptied a section of the upload that it just sealed.
     HeldBack(HeldBack),
+    /// An upload that was just sealed holds what earlier ones held.
+    Carried(Carried),
     /// The cell that an upload which was just sealed holds for a sampled job.
     Drew(Drew),
     /// An upload that was just sealed has no right to count.
@@ -280,7 +282,7 @@ pub enum Contents {
     Rows {
         /// The check-in row: one value for each of [`Start::phone_columns`].
         phone: Vec<u64>,
-        /// Each warning since the last upload, in order: a value for each of [`Start::phone_columns`] as they were
+        /// Each warning that was carried or has come since the last upload, in order: a value for each of [`Start::phone_columns`] as they were
         /// then, followed by one for each of [`Start::warning_columns`].
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         warnings: Vec<Vec<u64>>,
@@ -288,6 +290,15 @@ pub enum Contents {
     /// What was found in the record, or what an attacker wrote into it, as (job, cohort, count), in the order written. Counts may exceed
     /// the job's cap, and must be clipped to it. The count is 0 in a job with no counter, and is in each counter of a sampled one.
     Cells(Vec<(u32, u64, u64)>),
+}
+
+/// A phone took some earlier uploads not to have counted, and put their events in a new one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Carried {
+    /// The new upload.
+    pub serial: u64,
+    /// The earlier ones.
+    pub earlier: Vec<u64>,
 }
 
 /// What a phone's record holds for a job with a [narrow count](Job::narrow_count), if its section is not empty.

@@ -23,6 +23,9 @@ pub struct Judgement {
     /// What the releases were worth. It has no part in the verdict.
     #[serde(skip)]
     pub accuracy: Accuracy,
+    /// The serial numbers of the uploads that were acknowledged, or else counted all the same.
+    #[serde(skip)]
+    pub counted: BTreeSet<u64>,
 }
 
 /// One promise, and the checks that judge it.

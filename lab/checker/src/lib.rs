@@ -6,6 +6,7 @@
 mod accuracy;
 mod answers;
 mod budget;
+mod carrying;
 mod closing;
 mod comparison;
 mod draws;
@@ -28,7 +29,9 @@ mod totals;
 
 use std::io;
 
-use crate::{evidence::Evidence, findings::Findings, history::Event, ledger::Ledger, losses::Losses};
+use crate::{
+    evidence::Evidence, fates::Fate, findings::Findings, history::Event, ledger::Ledger, losses::Losses,
+};
 pub use accuracy::{Accuracy, Cohorts, ErrorSizes};
 pub use judgement::{Finding, Judgement, Promise};
 
@@ -44,6 +47,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
 
     let released = answers::judge(&evidence, &losses, &mut findings);
     let fates = fates::judge(&evidence, &released, &losses, &mut findings);
+    carrying::judge(&evidence, &fates, &mut findings);
     closing::judge(&evidence, &losses, &mut findings);
     let (errors, cohorts) = comparison::judge(&evidence, &released, &fates, &mut findings);
     noise::judge(&errors, &mut findings);
@@ -61,5 +65,9 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     if !evidence.ended {
         findings.gap("the history was cut short".into());
     }
-    Ok(findings.conclude(Accuracy { cohorts, error: ErrorSizes::of(&errors) }))
+    let counted = evidence.uploads.iter().zip(fates).filter(|(_, fate)| *fate == Fate::Counts);
+    Ok(Judgement {
+        counted: counted.map(|(upload, _)| upload.serial).collect(),
+        ..findings.conclude(Accuracy { cohorts, error: ErrorSizes::of(&errors) })
+    })
 }

@@ -171,6 +171,7 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
             | Event::Attempt(_)
             | Event::HeldBack(_)
             | Event::Drew(_)
+            | Event::Carried(_)
             | Event::Cheated(_)
             | Event::Issued(_)
             | Event::Junk(_)

@@ -70,6 +70,7 @@ pub async fn check_in(world: Arc<World>, number: u32, traits: Traits, arrival: u
     let (workload, due) = (&world.workload, world.timeline.at(at_s));
     world.meter().began(due.elapsed());
     let mut handset = world.handsets.get(number, traits.history_seen).lock_owned().await;
+    handset.days.begin(at_s);
     let trouble = dice(workload, Purpose::Trouble, arrival);
     let mut visit = Visit::begin(&world, &world.check_ins, number, &mut handset, traits.skew_s, trouble);
 
@@ -132,7 +133,6 @@ fn live_a_day(world: &World, visit: &mut Visit<'_>, mut row: Vec<u64>, arrival: 
         visit.phone.record_all(recorded).expect(MEMORY_NEVER_FAILS);
         let unsealed = &mut visit.handset.unsealed;
         unsealed.append(&mut warnings);
-        unsealed.drain(..unsealed.len().saturating_sub(phone::MAX_WARNINGS));
     }
     row
 }

@@ -1,7 +1,7 @@
 //! A simulated phone between its check-ins, and an upload once it has been sealed.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, Mutex},
 };
 
@@ -12,6 +12,7 @@ use phone::{MemoryStorage, Outcome, Phone, Step};
 use protocol::{ReceiptKey, Verdict};
 
 use crate::{
+    days::{Days, Uncounted},
     https::{Call, Line, Reply},
     prepare::Starts,
     recorder::{Recorder, fingerprint},
@@ -31,6 +32,10 @@ pub struct Handset {
     pub storage: MemoryStorage,
     /// The warnings of its last upload, which a later one may carry, and those that it has recorded since.
     pub unsealed: Vec<Vec<u64>>,
+    /// The serial number of that upload, and how many of those warnings are from before it was sealed.
+    pub last_sealed: Option<(u64, usize)>,
+    /// Where each check-in's events went.
+    pub days: Days,
     /// Its upload that has no receipt yet.
     pub pending: Option<Arc<Sent>>,
     /// The published model that it runs, if it has adopted one.
@@ -72,6 +77,17 @@ impl Handsets {
         let new =
             || Arc::new(Handset { storage: self.starts.storage(history_seen), ..Handset::default() }.into());
         self.woken.lock().unwrap().entry(number).or_insert_with(new).clone()
+    }
+
+    /// Once no phone is awake. See [`Days::count`].
+    pub fn uncounted(&self, counted: &BTreeSet<u64>, overdue_s: f64) -> Uncounted {
+        let mut uncounted = Uncounted::default();
+        for handset in self.woken.lock().unwrap().values() {
+            let days = &mut handset.try_lock().expect("every sender has stopped").days;
+            days.forget(|serial| counted.contains(&serial));
+            days.count(overdue_s, &mut uncounted);
+        }
+        uncounted
     }
 }
 

@@ -13,6 +13,7 @@ mod attacks;
 pub mod chance;
 mod check_in;
 mod columns;
+mod days;
 mod disks;
 mod elections;
 mod faults;

@@ -28,6 +28,10 @@ pub struct Report {
     pub check_ins: CheckInReport,
     /// Of each.
     pub phases: Vec<CheckInReport>,
+    /// Check-ins whose events neither counted nor are still held for a later upload. `None` for one share of a run.
+    pub days_lost: Option<u64>,
+    /// Those whose events are still held, and have been for under two days without a fault.
+    pub days_held: Option<u64>,
     /// Attempts that got no receipt, by reason, whether or not a later one did.
     pub failed_attempts: Counts,
     /// The longest time in which phones were waiting and no receipt came.
@@ -153,6 +157,9 @@ impl fmt::Display for Report {
         let percent = (100_000 * acknowledged / (*offered).max(1)) as f64 / 1000.0;
         line("saved", format!("{percent:.3}%: {acknowledged} of {offered} check-ins"))?;
         line("not saved", list(refused))?;
+        if let Some((lost, held)) = self.days_lost.zip(self.days_held) {
+            line("days lost", format!("{lost}, and {held} held for a later upload"))?;
+        }
         let switch = |is_on| if is_on { "on" } else { "off" };
         line("deployment", format!("tokens {}, relay {}", switch(self.tokens), switch(self.relay)))?;
         line("failed attempts", list(&self.failed_attempts))?;

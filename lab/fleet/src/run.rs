@@ -298,7 +298,14 @@ fn report(
         total.unfinished() > 0 && meter.receipts.fell_silent(*group, load_ended_s, &played.faults)
     };
     let dead = world.offered_groups().into_iter().find(is_dead);
+    let two_days_before_s = load_ended_s - 48.0 * world.workload.hour_s();
+    let was_healthy =
+        played.faults.iter().all(|fault| fault.undone_s.is_none_or(|it| it <= two_days_before_s));
+    let overdue_s = if was_healthy { two_days_before_s } else { f64::NEG_INFINITY };
+    let uncounted = judgement.as_ref().map(|it| world.handsets.uncounted(&it.counted, overdue_s));
     Report {
+        days_lost: uncounted.map(|it| it.lost),
+        days_held: uncounted.map(|it| it.held),
         ok: judgement.as_ref().map(|judgement| judgement.ok() && played.unexpected_exits.is_empty()),
         tokens: world.accounts.is_some(),
         relay: !world.relays.is_empty(),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use checker::history::{Answer, Drew, Event, HeldBack, Saw, Sealed};
+use checker::history::{Answer, Carried, Drew, Event, HeldBack, Saw, Sealed};
 use phone::{Destination, MemoryStorage, Outcome, Phone, Refusal, Request, Step};
 use protocol::{Entry, Hash, Header, ProvenEntry, Upload, View, decode};
 use rand::RngExt;
@@ -163,6 +163,7 @@ impl<'a> Visit<'a> {
                 self.delay(seconds(network.rtt_ms / 1000.0)).await;
             }
             let reply = match upload {
+                Some(_) if line.is_broken() => return self.phone.resume_unsent(),
                 Some((sent, body)) => self.upload(&sent, body, line, network).await,
                 None => line.call(Call::Get(path.clone())).await,
             };
@@ -193,15 +194,15 @@ impl<'a> Visit<'a> {
         line: &mut Line<'_>,
         network: &Network,
     ) -> Option<Reply> {
-        if line.is_broken() {
-            return None;
-        }
         let (slow, lost_ack) = (self.dice.random_bool(network.slow), self.dice.random_bool(network.lost_ack));
         let spread = if slow { seconds(network.slow_s) } else { Duration::ZERO };
         let (flight, deadline) = (
             sent.depart(&self.upload_in(&body), &self.world.recorder),
             Instant::now() + self.world.timeout() + spread,
         );
+        if network.lost_upload > 0.0 && self.dice.random_bool(network.lost_upload) {
+            return self.give_up(deadline, line).await;
+        }
         let is_bare = !self.world.encapsulates(self.number);
         let reply = line
             .call(if is_bare { Call::Upload { body, spread } } else { Call::Encapsulated { body, spread } })
@@ -214,14 +215,19 @@ impl<'a> Visit<'a> {
             self.world.receipt_came(sent);
         }
         if lost_ack {
-            self.lost = true;
-            self.injected += deadline.saturating_duration_since(Instant::now());
-            sleep_until(deadline).await;
-            line.hang_up();
-            return None;
+            return self.give_up(deadline, line).await;
         }
         flight.land(answer);
         reply
+    }
+
+    /// Waits for an answer that the workload has lost.
+    async fn give_up(&mut self, deadline: Instant, line: &mut Line<'_>) -> Option<Reply> {
+        self.lost = true;
+        self.injected += deadline.saturating_duration_since(Instant::now());
+        sleep_until(deadline).await;
+        line.hang_up();
+        None
     }
 
     /// The upload that `body` carries. Each encapsulation of it is different.
@@ -293,6 +299,10 @@ impl<'a> Visit<'a> {
         // The phone holds the newest, which include those of an upload that did not count.
         let erased = self.handset.unsealed.len().saturating_sub(self.phone.sealed_events().count());
         self.handset.unsealed.drain(..erased);
+        self.handset.days.hold(self.phone.held_uploads());
+        let mut earlier = self.handset.days.seal(slot, sent.serial);
+        let before = self.handset.last_sealed.replace((sent.serial, self.handset.unsealed.len()));
+        earlier.extend(before.filter(|(_, warnings)| *warnings > erased).map(|(serial, _)| serial));
         recorder.record(Event::Sealed(Sealed {
             serial: sent.serial,
             at_ms: recorder.now_ms(),
@@ -305,6 +315,10 @@ impl<'a> Visit<'a> {
             hash: fingerprint(&sent.bytes),
             size: sent.bytes.len() as u32,
         }));
+        if !earlier.is_empty() {
+            recorder
+                .record(Event::Carried(Carried { serial: sent.serial, earlier: Vec::from_iter(earlier) }));
+        }
         let answers = self.phone.disclosure().and_then(|it| it.read()).into_iter().flat_map(|it| it.answers);
         for answer in answers {
             let Some(place) = world.jobs.iter().position(|job| job.id() == answer.job) else { continue };
@@ -350,6 +364,7 @@ impl<'a> Visit<'a> {
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
         self.handset.storage = self.phone.clone().into_storage();
+        self.handset.days.hold(self.phone.held_uploads());
         self.handset.pending.take_if(|_| self.phone.pending().is_none());
     }
 }

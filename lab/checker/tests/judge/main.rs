@@ -494,3 +494,22 @@ fn a_drawn_cell_must_follow_from_the_phones_rows() {
     caught(&["draws-possible"], changed(|drew| drew.counts[2] = 0));
     caught(&["draws-possible"], changed(|drew| drew.job = u32::MAX));
 }
+
+#[test]
+fn only_an_upload_that_was_refused_or_never_sent_may_be_carried() {
+    let carry =
+        |run: &mut Run, serial, earlier| run.add(Event::Carried(Carried { serial, earlier: vec![earlier] }));
+    let refuse = |run: &mut Run| {
+        find!(run, Attempt, |it| it.serial == UNSURE_DROPPED && it.answer == Answer::Closed).answer =
+            Answer::Refused;
+    };
+    for earlier in [RETRIED, UNSURE_COUNTED, UNSURE_DROPPED] {
+        caught(&["events-counted-once"], |run| carry(run, 10, earlier));
+    }
+    for (times, broken) in [(2, &[][..]), (3, &["events-counted-once"])] {
+        caught(broken, |run| {
+            refuse(run);
+            (10..10 + times).for_each(|serial| carry(run, serial, UNSURE_DROPPED));
+        });
+    }
+}

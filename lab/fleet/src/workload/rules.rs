@@ -48,6 +48,7 @@ pub(super) fn check_network(network: &Network) -> Result<()> {
     ])?;
     shares([
         ("network.lost_request", network.lost_request),
+        ("network.lost_upload", network.lost_upload),
         ("network.lost_ack", network.lost_ack),
         ("network.duplicate", network.duplicate),
         ("network.late", network.late),

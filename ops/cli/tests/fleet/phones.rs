@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use checker::history::{Contents, Event, Reply, Scheduled};
+use checker::history::{Answer, Contents, Event, Reply, Scheduled};
 
 use crate::run::{Run, SMALL, plain_unless, shipped};
 
@@ -105,6 +105,29 @@ fn meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail(
         }
     });
     assert!(broken.contains_key("held-back-only-if-needed"), "{broken:?}");
+}
+
+#[test]
+fn the_events_of_an_upload_that_came_too_late_count_once_in_a_later_one() {
+    let run = Run::of(
+        r#"phones = 100
+        days = 4
+        phase = [{ duration_s = 20, rate = 19 }]
+        dimension = [{ name = "sender", cardinality = 3 }]
+        job = [{ group_by = ["sender"], k = 1, audit = true, window_h = 24, max_count = 100 }]
+        warnings = { zero_share = 0.2 }
+        network = { lost_upload = 0.25, lost_ack = 0.1 }
+        retry = { timeout_ms = 500, late = 1, late_h = 12 }"#,
+        "",
+    );
+    assert!(run.any(|event| matches!(event, Event::Carried(_))));
+    assert!(run.count("/days_lost") < run.count("/refused/refused"), "{}", run.report);
+    // Had a phone carried an upload of which it could not know, the judge would have seen it.
+    let broken = run.broken_once_edited(|event| match event {
+        Event::Attempt(attempt) if attempt.answer == Answer::Refused => attempt.answer = Answer::Closed,
+        _ => {}
+    });
+    assert!(broken.contains_key("events-counted-once"), "{broken:?}");
 }
 
 #[test]

@@ -1,0 +1,39 @@
+//! Whether each event counts at most once, though a phone may put it in several uploads.
+
+use crate::{
+    evidence::Evidence,
+    fates::Fate,
+    findings::{Check, Findings, Span},
+};
+
+/// An upload and the two that may carry it.
+const MOST_UPLOADS: usize = 3;
+
+pub fn judge(evidence: &Evidence, fates: &[Fate], findings: &mut Findings) {
+    let mut uploads_with = vec![1; evidence.uploads.len()];
+    for upload in evidence.uploads.iter().filter(|upload| upload.phone.is_some()) {
+        if upload.carries.is_empty() {
+            findings.case(Check::EventsCountedOnce, true, String::new);
+        }
+        for &place in &upload.carries {
+            let earlier = &evidence.uploads[place];
+            uploads_with[place] += 1;
+            let fault = if fates[place] == Fate::Counts {
+                Some("counted")
+            } else if earlier.attempts > 0 && earlier.refused_ms.is_none() {
+                Some("was sent, and never refused")
+            } else {
+                (uploads_with[place] > MOST_UPLOADS).then_some("had been carried twice")
+            };
+            findings.case_during(
+                Span(earlier.at_ms, upload.at_ms),
+                Check::EventsCountedOnce,
+                fault.is_none(),
+                || {
+                    let (later, earlier, fault) = (upload.serial, earlier.serial, fault.unwrap_or_default());
+                    format!("upload {later} carries the events of upload {earlier}, which {fault}")
+                },
+            );
+        }
+    }
+}
