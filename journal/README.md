@@ -15,6 +15,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Bounds are applied by reading a record](records.md)
 - [Metering privacy on the phone](metering.md)
 - [Drawing a cohort, and metering narrow counts apart](drawing-a-cohort.md)
+- [Measuring the days that phones lose](days-lost.md)
 - [Demanding mitigations in a report](mitigations-in-reports.md)
 - [Post-quantum uploads](post-quantum-uploads.md)
 

@@ -71,6 +71,7 @@ impl<'a> Visit<'a> {
     ) -> Self {
         let config = world.handsets.starts.config.clone();
         let config = if world.encapsulates(number) { config.encapsulating() } else { config };
+        let config = if world.workload.retry.at_once { config.persistent() } else { config };
         let phone = Phone::open(config, handset.storage.clone());
         Self {
             phone: phone.expect("storage in memory holds what the phone wrote"),
@@ -89,18 +90,19 @@ impl<'a> Visit<'a> {
         }
     }
 
-    /// One attempt, on one connection.
+    /// One attempt, on one connection, unless the phone itself tries again.
     pub async fn attempt(&mut self, goal: Goal) -> Result<Outcome, Refusal> {
         let (world, network) = (self.world, self.world.network());
         let detour = world.detour(&mut self.dice);
         self.turn += 1;
         let dialer = if goal == Goal::Tokens { &world.dialer } else { self.dialer };
-        let mut line = match &detour {
+        let dial = |turn| match &detour {
             Some(impostor) => dialer.line(impostor, world.timeout()),
             None => dialer
-                .line(world.entrance(self.turn), world.timeout())
+                .line(world.entrance(turn), world.timeout())
                 .through(world.pools.get(&network.connections)),
         };
+        let mut line = dial(self.turn);
         (self.lost, self.retry_after) = (self.dice.random_bool(network.lost_request), Duration::ZERO);
         if self.lost {
             line.hang_up();
@@ -121,7 +123,15 @@ impl<'a> Visit<'a> {
                 Step::Send(requests) if requests.iter().any(|request| request.to == Destination::Issuer) => {
                     step = self.ask_issuer(requests).await;
                 }
-                Step::Send(requests) => step = self.serve(requests, &mut line, network).await,
+                Step::Send(requests) => {
+                    // The phone's own retry. Its pause is by the protocol's clock.
+                    if let Some(request) = requests.iter().find(|request| !request.pause.is_zero()) {
+                        self.delay(request.pause.mul_f64(world.workload.hour_s() / 3600.0)).await;
+                        self.turn += 1;
+                        line = dial(self.turn);
+                    }
+                    step = self.serve(requests, &mut line, network).await;
+                }
                 Step::Done(outcome) => return Ok(outcome),
             }
         }

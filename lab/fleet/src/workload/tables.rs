@@ -288,6 +288,10 @@ pub struct Retry {
     pub jitter: f64,
     pub late: f64,
     pub late_h: f64,
+    // Phones then send an unanswered upload twice more within one attempt, as the SDK does. It is off by default, so that
+    // `attempts` and the pauses above are all the retries that a workload has. Turn it on to measure what real phones
+    // lose. See journal/days-lost.md for what it gains.
+    pub at_once: bool,
 }
 
 impl Default for Retry {
@@ -300,6 +304,7 @@ impl Default for Retry {
             jitter: 1.0,
             late: 0.0,
             late_h: 8.0,
+            at_once: false,
         }
     }
 }
