@@ -11,6 +11,7 @@ use crate::{
     Answer, Call, Caller, DecodeError, End, Found, Keys, Leader, MAX_SEATS, Machine, Message, Name, Outcome,
     Owner, ProcessId, PublicKey, Read, Refusal, Request, Seats, Stamp, TakeOver,
     link::{LinkKey, MAC_HEADER},
+    wire::MAX_MESSAGE_BYTES,
 };
 
 /// Every request is a `POST` here, whose body and answer are [`Message`]s.
@@ -86,7 +87,12 @@ impl Keepers {
         owner: Owner,
         seed: &[u8; 32],
     ) -> Result<Self, BadSeats> {
-        Self::new(client, seats, Keys::of_owner(owner, seed), seed)
+        Self::new(
+            &client.clone().with_response_limit(MAX_MESSAGE_BYTES),
+            seats,
+            Keys::of_owner(owner, seed),
+            seed,
+        )
     }
 
     pub(crate) fn new(
@@ -140,11 +146,13 @@ impl Keepers {
         let is_long =
             body.len() > SHORT_REQUEST_BYTES || matches!(request, Request::Fetch(..) | Request::Join(_));
         let timeout = if is_long { TIMEOUT_FOR_PAGES } else { TIMEOUT };
+        let is_join = matches!(request, Request::Join(_));
         let mac = key.sign_request(&body);
         let request = http::Request::post(path).header(MAC_HEADER, mac.header()).body(body);
         let request = request.map_err(|error| CallError::Invalid(format!("{error} in {path:?}")))?;
         let answer = client.send(host, request, timeout).await?.ok()?;
         match key.check_answer(&mac, &answer.headers, &answer.body) {
+            true if !is_join && answer.body.len() > MAX_MESSAGE_BYTES => Err(DecodeError::Malformed.into()),
             true => Ok(Answer::decode(&answer.body)?),
             false => Err(NoAnswer::Forged),
         }

@@ -57,4 +57,4 @@ pub use server::{Server, Setup};
 pub use stored::{Change, Stored};
 pub use survey::Found;
 pub use take_over::TakeOver;
-pub use wire::{DecodeError, MAX_ENTRY_BYTES, Message};
+pub use wire::{DecodeError, MAX_ENTRY_BYTES, MAX_REGISTERS, Message};

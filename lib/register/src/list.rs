@@ -158,10 +158,11 @@ impl Span {
 }
 
 impl Run {
-    /// `None` for a page with nothing on it, or one that no list can have.
+    /// `None` for a page with nothing on it, or more than fits.
     fn of(page: Page) -> Option<Self> {
         page.from.checked_add(page.entries.len() as u64).filter(|to| *to > page.from)?;
-        page.entries.iter().all(|entry| entry.len() <= MAX_ENTRY_BYTES).then_some(())?;
+        let bytes: usize = page.entries.iter().map(|entry| entry.len() + ENTRY_OVERHEAD).sum();
+        (bytes <= MAX_ENTRY_BYTES + ENTRY_OVERHEAD).then_some(())?;
         let mut run = Self { from: page.from, previous: page.previous, links: Vec::new() };
         page.entries.into_iter().for_each(|entry| run.push(entry));
         Some(run)

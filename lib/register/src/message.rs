@@ -106,6 +106,7 @@ pub struct Summary {
     /// What is finished.
     pub horizons: Vec<Signed<Horizon>>,
     /// What is not.
+    #[serde(deserialize_with = "crate::wire::few_registers")]
     pub registers: Vec<(Name, State)>,
 }
 

@@ -19,13 +19,15 @@ use tokio::{
 use transport::{Client, Problem, StatusCode, read_body};
 
 use crate::{
-    Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, MAX_ENTRY_BYTES,
-    Machine, Message, Owner, ProcessId, PublicKey, Request, Seat, Status,
+    Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine, Message,
+    Owner, ProcessId, PublicKey, Request, Seat, Status,
     client::PATH,
     link::{LinkKey, MAC_HEADER, Sender},
+    wire::MAX_MESSAGE_BYTES,
 };
 
-const MAX_REQUEST_BYTES: usize = MAX_ENTRY_BYTES + 1024;
+/// No register takes more than 320 bytes of one.
+const MAX_SUMMARY_BYTES: usize = crate::MAX_REGISTERS * 320;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The file is written anew when it has grown by this, and to twice its size.
 const COMPACT_AFTER_BYTES: u64 = 16 << 20;
@@ -75,7 +77,8 @@ impl Server {
             .iter()
             .position(|seat| seat.key == own)
             .context("this keeper's key is in none of the seats")?;
-        let peers = Keepers::new(&client, &seats, keys.clone(), seed.bytes())?;
+        let peers =
+            Keepers::new(&client.with_response_limit(MAX_SUMMARY_BYTES), &seats, keys.clone(), seed.bytes())?;
         let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
         let disk = Disk::create(&folder, &stored.snapshot());
         if condition == Condition::Damaged {
@@ -254,7 +257,7 @@ async fn serve(
             "this keeper does not know that token; check its key and address, and the owners that it lists",
         )
     })?;
-    let body = read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
+    let body = read_body(body, MAX_MESSAGE_BYTES, BODY_TIMEOUT).await?;
     let mac = key.check_request(&headers, &body);
     let mac = mac.ok_or_else(|| refuse("wrong_mac", "the request is not as the token's holder sent it"))?;
     let request = Request::decode(&body).map_err(|error| match error {

@@ -1,11 +1,19 @@
 //! A message is a byte for its version, and then its fields in `postcard`.
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{
+    Deserializer, Serialize,
+    de::{DeserializeOwned, Error, SeqAccess, Visitor},
+};
 
-use crate::{Answer, Request};
+use crate::{Answer, Name, Request, State};
 
 /// The longest entry. A page holds as many entries as fit in this, and always one.
 pub const MAX_ENTRY_BYTES: usize = 4 << 20;
+
+/// The longest message, but for a summary.
+pub(crate) const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + 1024;
+/// The most that a starting keeper can copy. Owners must finish their old registers, to stay below it.
+pub const MAX_REGISTERS: usize = 200_000;
 
 const VERSION: u8 = 1;
 
@@ -40,13 +48,48 @@ pub trait Message: Serialize + DeserializeOwned {
     }
 }
 
+/// Stops at [`MAX_REGISTERS`], since a liar's three bytes for each would take hundreds in memory.
+pub(crate) fn few_registers<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(Name, State)>, D::Error> {
+    struct Few;
+
+    impl<'de> Visitor<'de> for Few {
+        type Value = Vec<(Name, State)>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            write!(f, "at most {MAX_REGISTERS} registers")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+            let items = std::iter::from_fn(|| items.next_element().transpose());
+            let registers: Vec<_> = items.take(MAX_REGISTERS + 1).collect::<Result<_, _>>()?;
+            match registers.len() {
+                ..=MAX_REGISTERS => Ok(registers),
+                more => Err(Error::invalid_length(more, &self)),
+            }
+        }
+    }
+
+    from.deserialize_seq(Few)
+}
+
 impl Message for Request {}
 impl Message for Answer {}
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Ballot, End, Keys, Name, Owner, Page, ProcessId, Vote};
+    use crate::{Ballot, End, Keys, Outcome, Owner, Page, ProcessId, Status, Summary, Vote};
+
+    #[test]
+    fn a_few_bytes_cannot_stand_for_more_registers_than_any_keeper_has() {
+        let answer = |count| {
+            let registers = vec![(Name::Log, State::default()); count];
+            let outcome =
+                Outcome::Summary(Summary { status: Status::Ready, horizons: Vec::new(), registers });
+            Answer::decode(&Answer { stamp: Default::default(), outcome }.encode()).map(drop)
+        };
+        assert_eq!([MAX_REGISTERS, MAX_REGISTERS + 1].map(answer), [Ok(()), Err(DecodeError::Malformed)]);
+    }
 
     #[test]
     fn a_message_comes_back_whole_and_a_newer_one_is_not_called_malformed() {
