@@ -74,6 +74,7 @@ Where a later decision replaced part of a page, this index says so.
 - [How a store keeps batches](the-store.md)
 - [Writing and sealing segments](segments.md)
 - [Searching the writer's and sealer's own code](searching-segments.md)
+- [One register for segments, the ledger and the issuer](register.md)
 - [The write-ahead log and checkpoints](write-ahead-log.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
 - [Restarts and cold start](restarts-and-cold-start.md)
 - [A cut that moves, and a step that nobody answers](a-cut-that-moves.md)

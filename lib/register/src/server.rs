@@ -53,6 +53,7 @@ pub struct Setup {
 pub struct Server(Arc<Shared>);
 
 struct Shared {
+    seat: usize,
     senders: Vec<(Sender, LinkKey)>,
     memory: Mutex<Memory>,
     has_changes: Notify,
@@ -92,6 +93,7 @@ impl Server {
             .chain(seats.iter().enumerate().map(|(seat, it)| (Sender::Peer(seat), it.key)));
         let link = |(sender, key)| Some((sender, LinkKey::from_sender(seed.bytes(), key)?));
         let server = Self(Arc::new(Shared {
+            seat,
             senders: senders
                 .map(link)
                 .collect::<Option<_>>()
@@ -182,9 +184,9 @@ impl Server {
         }
     }
 
-    /// Returns only with an error. All keepers compact at about the same time, so appends go on while a draft is written.
+    /// Returns only with an error. Appends go on while a draft is written.
     async fn append_and_compact(&self, folder: &Path, mut disk: Disk) -> io::Error {
-        let mut compact_at = next_compaction(&disk);
+        let mut compact_at = self.next_compaction(&disk);
         let mut drafting: Option<(JoinHandle<io::Result<Draft>>, Vec<Change>)> = None;
         loop {
             self.0.has_changes.notified().await;
@@ -196,7 +198,7 @@ impl Server {
                 let draft = draft.await.map_err(io::Error::other);
                 blocking(move || draft??.install(&since))
                     .await
-                    .inspect(|disk| compact_at = next_compaction(disk))
+                    .inspect(|disk| compact_at = self.next_compaction(disk))
             } else {
                 if let Some((_, since)) = &mut drafting {
                     since.extend(changes.iter().cloned());
@@ -221,6 +223,11 @@ impl Server {
             };
             self.0.synced.send_replace(changes_made);
         }
+    }
+
+    /// All keepers' files grow alike. Each seat waits a little longer than the last, so that a quorum is seldom slowed at once.
+    fn next_compaction(&self, disk: &Disk) -> u64 {
+        disk.length() + disk.length().max(COMPACT_AFTER_BYTES) * (8 + self.0.seat as u64) / 8
     }
 
     /// Also a snapshot that includes them, if that is wanted, and how many changes there have then been.
@@ -273,10 +280,6 @@ async fn serve(
     }
     let answer = server.answer(request).await.encode();
     Ok(([(MAC_HEADER, key.sign_answer(&mac, &answer))], answer))
-}
-
-fn next_compaction(disk: &Disk) -> u64 {
-    disk.length() + disk.length().max(COMPACT_AFTER_BYTES)
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {

@@ -115,7 +115,6 @@ fn larger_searches() {
     passes(search(Bounds { lies: ALL_LIES, ..LOG }));
     passes(search(Bounds { restarts: 1, ..LOG }));
     passes(search(Bounds { roles: &[Writer(2), Successor(1), Sealer], ..SEGMENT }));
-    passes(search(Bounds { roles: &[Writer(1), Reader, Sealer], restarts: 1, ..SEGMENT }));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What a segment's vote costs. Run it alone: `cargo test -p register --test servers cost -- --ignored --nocapture`.
+//! What votes cost. Run each alone: `cargo test -p register --test servers cost::of_a_vote -- --ignored --nocapture`.
 
 use std::{fs, hint::black_box, time::Duration};
 
@@ -93,4 +93,42 @@ async fn of_a_vote() {
         time(&|| _ = black_box(keys.check_vote(name, &signed))),
     );
     println!("signing a vote takes {sign:.0} us, and checking it {check:.0} us");
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn of_a_long_list() {
+    let mut cluster = Cluster::running().await;
+    let keepers = cluster.keepers(Owner::Issuer);
+    let mut taking = keepers.take_over(keepers.caller(Name::Issuer { run: 0, part: 0 }));
+    taking.won().await.unwrap();
+    let (mut leader, mut waits) = (taking.into_leader(), Vec::new());
+    for _ in 0..2000 {
+        let start = Instant::now();
+        (0..20).for_each(|_| _ = leader.machine.append(vec![1; 5000].into()).unwrap());
+        leader.commit().await.unwrap();
+        waits.push(start.elapsed());
+    }
+    waits.sort();
+    println!(
+        "2000 commits of 100 kB: p50 {:.1?}, p99 {:.1?}, the longest {:.1?}",
+        waits[1000], waits[1980], waits[1999]
+    );
+    for disk in ["its own", "an empty"] {
+        cluster.kill(0);
+        if disk == "an empty" {
+            fs::remove_dir_all(cluster.folder(0)).unwrap();
+        }
+        let start = Instant::now();
+        cluster.start(0);
+        cluster.until_ready(&[0]).await;
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", cluster.processes[0].as_ref().unwrap().id()))
+                .unwrap();
+        println!(
+            "on {disk} disk a keeper is ready after {:.1?}; {}",
+            start.elapsed(),
+            status.lines().find(|it| it.starts_with("VmHWM")).unwrap()
+        );
+    }
 }
