@@ -1,0 +1,93 @@
+"""Upgrades release 0.1 to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
+
+The phones, the analysts and the judge of the run are 0.1's own. The folder stays if a check fails.
+"""
+
+import json
+import random
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from local_deployment import OLD_TALLY, REPOSITORY, LocalDeployment, demand
+
+NEW = REPOSITORY / "target/debug"
+WORKLOAD = Path(__file__).with_name("workload.toml")
+# For the fleet to log its jobs and sign its phones' tokens.
+SET_UP_S = 45
+
+
+def upgrade(site: LocalDeployment) -> None:
+    """The steps of "Upgrade" in docs/changing.md, and those of CHANGELOG.md."""
+    site.program = NEW / "tally"
+    site.restart(*sorted(site.machines(), key=lambda name: not name.startswith("ledger")))
+    print("Every machine runs the new `tally`.")
+    site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
+    print("The new build's group is ready.")
+
+
+def upgrade_under_load(site: LocalDeployment) -> None:
+    start_s = int(time.time()) + SET_UP_S
+    fleet = f"fleet --workload {WORKLOAD} --start-at {start_s}"
+    site.tally(f"{fleet} --write-clock clock.json")
+    site.tally(f"init --address 127.{random.randrange(1, 255)}.{random.randrange(256)}.1 --test-clock clock.json")
+    site.start()
+    command = [
+        str(OLD_TALLY),
+        *f"{fleet} --deployment tally-local --report report.json --history history.jsonl".split(),
+    ]
+    with (site.folder / "fleet.log").open("wb") as log:
+        load = subprocess.Popen(command, cwd=site.folder, stdout=log, stderr=log)
+    try:
+        # Until 0.1 has closed some slots and made a release.
+        time.sleep(max(0, start_s + 20 - time.time()))
+        demand(load.poll() is None, "the fleet has ended early; see fleet.log")
+        upgrade(site)
+        demand(load.wait() == 0, "the fleet's judge has found a broken promise; see fleet.log")
+    finally:
+        load.kill()
+
+
+def check_the_run(folder: Path) -> None:
+    report = json.loads((folder / "report.json").read_text())
+    checks = {it["check"]: it["checked"] for promise in report["judgement"]["promises"] for it in promise["checks"]}
+    saved, releases = report["acknowledged"], report["releases"]
+    demand(report["ok"] and checks["acknowledged-counted"] >= saved, "the judge did not see every upload counted once")
+    # An hour takes two seconds, so a phone that loses two receipts finds its slot closed, as the judge checks.
+    refused = report["refused"]
+    demand(set(refused) <= {"closed"} and refused.get("closed", 0) <= saved / 200, f"phones were refused: {refused}")
+    demand(releases["released"] == sum(releases.values()), f"some releases did not come out: {releases}")
+
+    events = [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
+    builds = {it["key"]["key"]: it["key"]["build"] for it in events if "key" in it}
+    used = {builds[it["sealed"]["key"]] for it in events if "sealed" in it}
+    demand(len(used) == 2, "the new build took no uploads before the load ended")
+    print(f"All {saved} uploads were counted once, by two builds, and all {releases['released']} releases came out.")
+
+
+def check_in_with_the_old_sdk(site: LocalDeployment) -> None:
+    """After the load, since the judge would find an upload that its fleet did not send."""
+    site.set_clock(site.now(), 0)
+    site.insist("status")
+    site.install_phones(["old"])
+    site.phones("warn", ["old"])
+    site.phones("check-in", ["old"], expect="saved")
+    print("0.1's SDK gets `saved`.")
+
+
+def main() -> None:
+    folder = Path(tempfile.mkdtemp(prefix="tally-upgrade-"))
+    print(f"Upgrading a deployment in {folder}, which takes about six minutes.")
+    with LocalDeployment(folder) as site:
+        upgrade_under_load(site)
+        check_the_run(folder)
+        check_in_with_the_old_sdk(site)
+    set_aside = list(folder.rglob("*aside*"))
+    demand(not set_aside, f"data was set aside: {set_aside}")
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
