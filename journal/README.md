@@ -129,6 +129,9 @@ Where a later decision replaced part of a page, this index says so.
 - [A newcomer's first hour](a-newcomers-first-hour.md)
 
 ## Testing
+- [One pool of tests, and stages side by side](fast-ci.md)
+- [A quick build for the demo and daily work](quick-builds.md)
+- [Testing upgrades](testing-upgrades.md)
 - [Judging a run from outside](history-checker.md)
 - [A rush that could not overflow](a-rush-that-could-not-overflow.md)
 - [What lost disks excuse](what-lost-disks-excuse.md)

@@ -12,13 +12,20 @@ use serde_json::{Value, json};
 
 use crate::{
     running::{fetch, persist},
-    site::eventually,
+    site::{Site, eventually},
 };
 
 const HOUR: u64 = 3600;
 const DAY: u64 = 24 * HOUR;
 /// The phones that checked in on each of the three days, and were not kept.
 const CROWD: u64 = 200;
+
+#[test]
+fn the_programs_do_not_pass_for_that_release() {
+    let version = Site::empty().ok("--version");
+    assert_eq!(version, format!("tally {}\n", env!("CARGO_PKG_VERSION")));
+    assert_ne!(version, "tally 0.1.0\n");
+}
 
 #[test]
 fn the_log_the_releases_and_the_budgets_are_as_they_were() {
