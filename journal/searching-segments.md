@@ -39,7 +39,8 @@ These cover what the search leaves out: three or five whole nodes with clocks, t
 Every live node must then give receipts, every slot finish, and new segments name exactly those who answer.
 
 The first 120 seeds passed, and then seeds 140, 2597, 5076 and 7697 found a slot that never finished. A store had died *after* listing the only copy of a batch. The sealer was right to wait for it, but
-reported only the stores that had yet to list, so nobody would have known whom to declare lost. It also stopped asking the slow keeper at that point.
+reported only the stores that had yet to list, so nobody would have known whom to declare lost. It also stopped asking the slow keeper at that point. With both mended, 10,060 seeds pass, with 26 million
+acknowledged batches. About 580 of those lie outside their seals, all in seeds that go beyond the promise, and none of them marked.
 
 The search found no fault in the code as first written, which is why the planted bugs matter. The schedules missed one of those, `writer-seals-from-memory`, and a story catches it. The design's traces about one segment became the tests in `stories.rs`, and those about floors and seals are in
 `lib/segment/tests/replay.rs`. Its traces about counting, verdicts and releases have no code to run against yet.

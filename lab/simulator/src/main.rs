@@ -11,6 +11,7 @@ mod campaign;
 mod deployment;
 mod faults;
 mod kernel;
+mod lone_store;
 mod notebook;
 mod replicas;
 
@@ -79,6 +80,8 @@ enum Scenario {
     Replicas,
     /// A deployment in which one aggregator runs the wrong build. It has no faults
     AnotherBuild,
+    /// One store of batches, which no deployment has yet
+    Store,
 }
 
 fn main() -> Result<ExitCode> {
@@ -109,6 +112,7 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
             deployment::play(scenario, choices, &mut random)
         }
         Scenario::Replicas => replicas::play(choices, &mut random),
+        Scenario::Store => lone_store::play(&mut random),
         Scenario::AnotherBuild => deployment::play_with_another_build(&mut random),
     })
 }

@@ -16,6 +16,11 @@ fn replicas_keep_their_promises_and_repeat_exactly() {
 }
 
 #[test]
+fn a_store_keeps_all_that_it_has_acknowledged_or_listed() {
+    passes("1 40 --scenario store --repeat-every 10");
+}
+
+#[test]
 fn receipts_resume_within_two_seconds_however_a_cut_moves() {
     passes("1 20 --scenario replicas --round moving-cut");
     passes("1 4 --scenario deployment --round moving-cut");
