@@ -225,8 +225,10 @@ fn puts_that_wait_share_a_sync_and_outlast_their_callers() {
         put(&store, name(1, 0)).await.unwrap();
         let asked = disk.syncs_asked();
         // The only thread for blocking work is held until every put is waiting.
-        let (gate, held_up) = mpsc::channel::<()>();
-        tokio::task::spawn_blocking(move || held_up.recv());
+        let ((gate, held_up), (has_begun, begun)) = (mpsc::channel::<()>(), mpsc::channel());
+        tokio::task::spawn_blocking(move || has_begun.send(()).map(|()| held_up.recv()));
+        // Until then, it may still be looking for more after the first put.
+        begun.recv().unwrap();
         assert!((1..50).all(|index| put(&store, name(1, index)).now_or_never().is_none()));
         drop(gate);
         assert_eq!((held(&store, 1).await.len(), disk.syncs_asked()), (50, asked + 1));
