@@ -22,4 +22,4 @@ The load and the judge are 0.1's own `tally fleet`, since phones in the field ar
 In the first run all 9,660 uploads were counted once, no stall passed 0.53 s, and all 92 releases came out.
 
 That run failed all the same, because it demanded `saved` for every phone. Long after the upgrade, the workload had thrown away one phone's receipt twice. Each wait took two seconds, which is a simulated hour,
-so the third attempt found its slot closed. The test now allows `closed`, and nothing else, for one phone in 200. The judge checks that each such slot was closed.
+so the third attempt found its slot closed. The test now allows `closed`, and nothing else, for one phone in 200. The judge checks that each such slot was closed. Two later runs passed, the second with the move to one configuration.

@@ -21,6 +21,7 @@ SET_UP_S = 45
 
 def upgrade(site: LocalDeployment) -> None:
     """The steps of "Upgrade" in docs/changing.md, and those of CHANGELOG.md."""
+    site.insist("status")
     site.program = NEW / "tally"
     site.restart(*sorted(site.machines(), key=lambda name: not name.startswith("ledger")))
     print("Every machine runs the new `tally`.")
@@ -84,6 +85,7 @@ def main() -> None:
         upgrade_under_load(site)
         check_the_run(folder)
         check_in_with_the_old_sdk(site)
+        site.insist("audit entries")
     set_aside = list(folder.rglob("*aside*"))
     demand(not set_aside, f"data was set aside: {set_aside}")
     shutil.rmtree(folder)
