@@ -164,6 +164,18 @@ impl Topology {
         }
     }
 
+    /// A [local](Self::local) topology with four more machines, `keeper-1` and so on, at the ports after its last.
+    pub fn with_local_keepers(mut self) -> Self {
+        let last = self.nodes().into_iter().max_by_key(|node| node.port).expect("it has witnesses");
+        self.machines.extend((1..=WITNESSES as u16).map(|number| Machine {
+            name: format!("keeper-{number}"),
+            address: last.host.clone(),
+            keeper: Some(Port { port: last.port + last.role.services().len() as u16 + number }),
+            ..Machine::default()
+        }));
+        self
+    }
+
     /// Every node, by role and then in the order of the machines.
     pub fn nodes(&self) -> Vec<Node> {
         let mut nodes: Vec<_> = self.machines.iter().flat_map(Machine::nodes).collect();

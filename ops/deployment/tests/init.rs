@@ -154,6 +154,48 @@ fn a_bad_topology_is_refused_with_the_reason() {
     assert!(refusal(|t| drop(t.machines.pop())).contains("3 or 5 aggregators, not 2"));
 }
 
+fn with_stock_witnesses() -> Topology {
+    let stock = |number: u8| {
+        let key = tlog::Signer::witness(&format!("example.org/{number}"), &[number; 32]).vkey();
+        toml::from_str(&format!("key = \"{key}\"\nurl = \"https://example.org/{number}\"")).unwrap()
+    };
+    let mut topology = local(Shape { tokens: true, ..Shape::default() }).with_local_keepers();
+    topology.machines.retain(|machine| machine.witness.is_none());
+    Topology { stock_witnesses: (0..4).map(stock).collect(), ..topology }
+}
+
+#[test]
+fn bad_keepers_and_stock_witnesses_are_refused_with_the_reason() {
+    let refusal = |change: &dyn Fn(&mut Topology)| {
+        let (mut topology, folder) = (with_stock_witnesses(), tempdir().unwrap());
+        change(&mut topology);
+        format!("{:#}", init(&topology, &folder, Options::default()).unwrap_err())
+    };
+    assert!(refusal(&|t| drop(t.machines.pop())).contains("4 keepers or none, not 3"));
+    assert!(refusal(&|t| t.machines.retain(|it| it.keeper.is_none())).contains("give 4 machines a keeper"));
+    assert!(refusal(&|t| drop(t.stock_witnesses.pop())).contains("4 witnesses, not 3"));
+    assert!(refusal(&|t| t.machines[0].witness = Some(deployment::Port { port: 9 })).contains("of one kind"));
+    assert!(refusal(&|t| t.stock_witnesses[0] = t.stock_witnesses[1].clone()).contains("key is unusable"));
+    assert!(refusal(&|t| t.stock_witnesses[0].ca = Some("ca.pem".into())).contains("not a certificate"));
+    for url in
+        ["", "example.org", "ftp://example.org", "https://me@example.org", "https://a:99999", "https://a/?b"]
+    {
+        let refusal = refusal(&|t| t.stock_witnesses[0].url = url.into());
+        assert!(refusal.contains("cannot call the witness example.org/0"), "{refusal}");
+    }
+}
+
+#[test]
+fn stock_witnesses_get_one_request_a_second_unless_the_clock_is_a_tests() {
+    for (clock_plan, pause_ms) in [(None, 1000), (Some("clock.json".into()), 0)] {
+        let folder = tempdir().unwrap();
+        let deployment = init(&with_stock_witnesses(), &folder, Options { clock_plan, ..Options::default() });
+        let path = deployment.unwrap().machine("ledger-1").config(Role::Ledger);
+        let ledger: ledger::Config = read_toml(&path).unwrap();
+        assert!(ledger.stock_witnesses.iter().map(|stock| stock.pause_ms).eq([pause_ms; 4]));
+    }
+}
+
 #[tokio::test]
 async fn a_node_whose_first_answer_is_lost_is_not_called_down() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -2,6 +2,7 @@
 
 mod chips;
 mod disks;
+mod keepers;
 mod keys;
 mod machines;
 mod planted;

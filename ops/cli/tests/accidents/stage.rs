@@ -93,7 +93,17 @@ impl Stage {
         Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, true).await
     }
 
+    /// The same as [`Stage::start`], with keepers that run alone.
+    pub async fn with_keepers() -> Self {
+        let options = Options { checkpoint_every_bytes: CHECKPOINT_EVERY_BYTES, ..Options::default() };
+        Self::shaped(options, false, Topology::with_local_keepers).await
+    }
+
     async fn new(chosen: Options<'_>, are_disks_volatile: bool) -> Self {
+        Self::shaped(chosen, are_disks_volatile, |topology| topology).await
+    }
+
+    async fn shaped(chosen: Options<'_>, are_disks_volatile: bool, shape: fn(Topology) -> Topology) -> Self {
         let (folder, loopback) = (TempDir::new().unwrap(), Loopback::reserve().unwrap());
         let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
         ClockPlan::starting_now(slot(0).time(), 1.0).write(&clock).unwrap();
@@ -109,7 +119,7 @@ impl Stage {
             dial: Some(&mut dial),
             ..Options::default()
         };
-        let topology = Topology::local(Shape::default(), &loopback.address());
+        let topology = shape(Topology::local(Shape::default(), &loopback.address()));
         let deployment = init(&topology, folder.path().join("tally-local"), options).unwrap();
         let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
         let mut stage = Self {

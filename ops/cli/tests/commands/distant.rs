@@ -9,7 +9,6 @@ use std::{
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use deployment::{Machine, Port, Shape, Topology};
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -32,8 +31,7 @@ use crate::{
 };
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(80);
-/// These are on the site's own loopback address, above all of its other nodes' ports.
-const KEEPER_PORTS: u16 = 8100;
+/// On the site's own loopback address, above all of its nodes' ports.
 const WITNESS_PORTS: u16 = 8200;
 
 /// One `litewitness`, [`ROUND_TRIP`] away.
@@ -53,19 +51,6 @@ pub struct Arrival {
     pub at: Instant,
     pub head: hyper::http::request::Parts,
     pub body: Bytes,
-}
-
-/// The whole default deployment, with four keepers that run alone.
-pub fn with_keepers(site: &Site) -> Topology {
-    let address = site.loopback.address();
-    let mut topology = Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &address);
-    topology.machines.extend((1..=4).map(|number| Machine {
-        name: format!("keeper-{number}"),
-        address: address.clone(),
-        keeper: Some(Port { port: KEEPER_PORTS + number }),
-        ..Machine::default()
-    }));
-    topology
 }
 
 impl Litewitness {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use transport::{Method, StatusCode};
 
 use crate::{
-    distant::{Litewitness, far_from, with_keepers},
+    distant::{Litewitness, far_from},
     newcomers::Newcomers,
     outsiders::run,
     running::{GoBetween, fetch, grow, open, persist, to_front},
@@ -141,15 +141,17 @@ async fn how_long_each_placement_takes() {
         ("watermarks at keepers", true, true),
     ] {
         let site = Site::empty();
-        let default =
-            Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
         let mut dial = |Link { to, service, .. }: Link<'_>| match to.role {
             Role::Witness if is_far => far_from(to.address(service)),
             _ => to.address(service),
         };
         let options = Options { dial: Some(&mut dial), ..Options::default() };
-        init(&if has_keepers { with_keepers(&site) } else { default }, site.path("tally-local"), options)
-            .unwrap();
+        init(
+            &if has_keepers { whole(&site).with_local_keepers() } else { whole(&site) },
+            site.path("tally-local"),
+            options,
+        )
+        .unwrap();
         Stage::start(site, Vec::new()).await.measure(placement).await;
     }
     Stage::with_three_up().await.measure("stock witnesses, one down").await;
@@ -161,7 +163,7 @@ impl Stage {
         for number in 1..=4 {
             witnesses.push(Litewitness::new(&site, number).await);
         }
-        let mut topology = with_keepers(&site);
+        let mut topology = whole(&site).with_local_keepers();
         topology.machines.retain(|machine| machine.witness.is_none());
         topology.stock_witnesses = witnesses.iter().map(|witness| witness.stock.clone()).collect();
         fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
@@ -233,12 +235,25 @@ impl Stage {
                 appends.push(began.elapsed());
             }
         }
-        for (what, mut times) in [("token and check-in", check_ins), ("append", appends)] {
+        let write = async |number: u8| {
+            sleep(Duration::from_millis(50) * number.into()).await;
+            let began = Instant::now();
+            persist(async || ledger.append(&[Entry::Nonce(Hash::of(&[0, number]))]).await).await;
+            began.elapsed()
+        };
+        let busy = futures_util::future::join_all((0..200).map(write)).await;
+        for (what, mut times) in
+            [("token and check-in", check_ins), ("append", appends), ("one of 20 appends a second", busy)]
+        {
             times.sort();
             let [median, p90, most] = [50, 90, 100].map(|at| times[(times.len() - 1) * at / 100].as_millis());
             println!("{placement}: {what}: median {median} ms, p90 {p90} ms, longest {most} ms");
         }
     }
+}
+
+fn whole(site: &Site) -> Topology {
+    Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address())
 }
 
 fn copy(from: &str, to: &str) {

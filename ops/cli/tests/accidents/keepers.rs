@@ -1,0 +1,52 @@
+//! Keepers that run alone, beside witnesses that still keep the log's entries.
+
+use std::fs;
+
+use deployment::Role;
+use phone::Verdict;
+
+use crate::{
+    disks::{back_up, restore},
+    stage::{Stage, cut_power, hours},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_keepers_reveal_a_rollback_though_one_is_wiped_and_receipts_wait_for_no_witness() {
+    let stage = Stage::with_keepers().await;
+    back_up(&stage, Role::Aggregator, "empty").await;
+    stage.save_some().await;
+
+    let wiped = stage.all(Role::Keeper)[0];
+    cut_power([stage.all(Role::Aggregator), vec![wiped]].concat());
+    fs::remove_dir_all(wiped.data_folder()).unwrap();
+    restore(&stage, Role::Aggregator, "empty");
+    stage.recover().await;
+    stage.go_to(2).await;
+
+    cut_power([stage.all(Role::Witness), vec![stage.all(Role::Keeper)[1]]].concat());
+    stage.save_some().await;
+    cut_power([wiped]);
+    let waiting = stage.seal().await;
+    assert_eq!(stage.send(&waiting).await, None);
+    stage.until_waiting_for(stage.all(Role::Aggregator), "the keepers").await;
+    stage.recover().await;
+    assert_eq!(stage.deliver(&waiting).await, Verdict::Saved);
+    stage.go_to(4).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+    stage.assert_whole(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_the_witnesses_give_back_the_log_when_the_ledger_and_the_keepers_lose_every_disk() {
+    let stage = Stage::with_keepers().await;
+    stage.save_some().await;
+    let before = stage.log().await.unwrap();
+
+    let operators = [Role::Ledger, Role::Keeper].map(|role| stage.all(role)).concat();
+    cut_power([operators.clone(), stage.all(Role::Aggregator)].concat());
+    operators.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
+    stage.recover().await;
+    assert!(stage.log().await.unwrap().entries().starts_with(before.entries()));
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
