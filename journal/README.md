@@ -66,6 +66,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Who writes the offers](offers.md)
 - [From a committed entry to a witnessed one](cosigning.md)
 - [A witness that cannot trust its own disk](witness-restarts.md)
+- [Keepers apart from witnesses, so that stock witnesses serve](keepers-and-stock-witnesses.md)
 - [Wrong clocks](wrong-clocks.md)
 - [A ledger that lost its disks takes the log back from its witnesses, and releases from the fronts](refilling-the-ledger.md). Replaced in part (fronts' copies of the directory): see [one-configuration](one-configuration.md).
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md)

@@ -6,13 +6,14 @@ mod settings;
 
 use std::fs;
 
+use deployment::{Binaries, Cluster, Node, Role};
 use fixture::{Fixture, PHONES, with_fixture};
 use protocol::{Closing, Entry};
 use serde_json::{Value, json};
 
 use crate::{
     running::{fetch, persist},
-    site::{Site, eventually},
+    site::{Site, TALLY, eventually},
 };
 
 const HOUR: u64 = 3600;
@@ -47,6 +48,26 @@ fn the_log_the_releases_and_the_budgets_are_as_they_were() {
 
         let terms = ["/id", "/name", "/state", "/releases_charged", "/spending/epsilon_spent"];
         assert_eq!(fields(&old.read("job list"), &terms), fields(&old.seen("jobs.json"), &terms));
+        old.assert_nothing_is_set_aside();
+    });
+}
+
+/// Nobody else is left to remember the log.
+#[test]
+fn each_witness_is_a_keeper_too_and_gives_an_empty_ledger_its_log() {
+    with_fixture(|old| {
+        let deployment = old.site.deployment();
+        let nodes = deployment.topology().unwrap().nodes();
+        let data = |node: &Node| deployment.machine(&node.machine).data(node.role);
+        let ledgers = nodes.iter().filter(|node| node.role == Role::Ledger);
+        ledgers.for_each(|node| fs::remove_dir_all(data(node)).unwrap());
+        let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+        let needed = [Role::Witness, Role::Ledger, Role::Front].map(|role| cluster.with_role(role));
+        needed.into_iter().flatten().for_each(|process| process.start().unwrap());
+
+        let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
+        let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id"]));
+        assert_eq!(now[..before.len()], before);
         old.assert_nothing_is_set_aside();
     });
 }
