@@ -254,6 +254,7 @@ impl<'a> Writer<'a, '_> {
 
     fn keeper(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> keeper::Config {
         keeper::Config {
+            format: keeper::Config::FORMAT,
             name: node.name.clone(),
             seed: self.secrets.keepers[&node.machine].clone(),
             listen: listen(Service::Main),

@@ -186,6 +186,18 @@ fn bad_keepers_and_stock_witnesses_are_refused_with_the_reason() {
 }
 
 #[test]
+fn a_keepers_file_of_a_newer_format_is_refused_as_such() {
+    let folder = tempdir().unwrap();
+    let deployment = init(&with_stock_witnesses(), &folder, Options::default()).unwrap();
+    let path = deployment.machine("keeper-1").config(Role::Keeper);
+    read_toml::<keeper::Config>(&path).unwrap();
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("format = 1", "format = 2"))
+        .unwrap();
+    let refusal = format!("{:#}", read_toml::<keeper::Config>(&path).err().unwrap());
+    assert!(refusal.contains("needs a newer release"), "{refusal}");
+}
+
+#[test]
 fn stock_witnesses_get_one_request_a_second_unless_the_clock_is_a_tests() {
     for (clock_plan, pause_ms) in [(None, 1000), (Some("clock.json".into()), 0)] {
         let folder = tempdir().unwrap();

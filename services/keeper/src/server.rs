@@ -8,7 +8,7 @@ use axum::{
     routing::get,
 };
 use platform::{DataFolder, Seed};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::json;
 use tlog::{Checkpoint, Signer, VerifierKey};
 use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
@@ -22,6 +22,9 @@ const MAX_CONNECTIONS: usize = 1024;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// [`Config::FORMAT`].
+    #[serde(deserialize_with = "known_format")]
+    pub format: u32,
     /// The name of its seat's key.
     pub name: String,
     /// Its secret key.
@@ -34,6 +37,20 @@ pub struct Config {
     pub log: VerifierKey,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
+}
+
+impl Config {
+    /// The version of this file.
+    pub const FORMAT: u32 = 1;
+}
+
+fn known_format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
+    match u32::deserialize(input)? {
+        Config::FORMAT => Ok(Config::FORMAT),
+        other => Err(D::Error::custom(format!(
+            "this file has format {other}, which needs a newer release of Tally"
+        ))),
+    }
 }
 
 struct Shown(DiskProblems);
