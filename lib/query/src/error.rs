@@ -46,6 +46,7 @@ impl SqlError {
     /// For a terminal: the message, the line of `sql` with the place marked, and the hint.
     pub fn render(&self, file: &str, sql: &str) -> String {
         let Self { message, hint, line, column, length } = self;
+        let sql = crate::parse::plain_lines(sql);
         let text = sql.lines().nth(line.saturating_sub(1) as usize).unwrap_or_default();
         let before = text.chars().take(column.saturating_sub(1) as usize);
         let indent: String = before.map(|character| if character == '\t' { '\t' } else { ' ' }).collect();

@@ -67,6 +67,14 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
     Ok(Statement { options_at, options, items, table, filter, groups })
 }
 
+/// `sql` without a byte order mark, and with each line ending as `\n`. Only that ends a comment for the tokenizer, which
+/// would otherwise take the clauses that follow for more of the comment.
+pub(crate) fn plain_lines(sql: &str) -> String {
+    // Unicode's mandatory breaks.
+    const BREAKS: [char; 6] = ['\r', '\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
+    sql.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace(BREAKS, "\n")
+}
+
 /// The digits of a literal number, with its sign.
 pub(crate) fn number(expression: &Expr) -> Option<String> {
     match expression {
@@ -131,9 +139,11 @@ impl Reader {
         if sql.len() > MAX_BYTES {
             return Err(too_long(Span::empty()));
         }
-        let mut tokens = Tokenizer::new(&BigQueryDialect, sql).tokenize_with_location().map_err(|error| {
-            SqlError::new(point(error.location), lower_first(&error.message), "look for a missing quote")
-        })?;
+        let sql = plain_lines(sql);
+        let mut tokens =
+            Tokenizer::new(&BigQueryDialect, &sql).tokenize_with_location().map_err(|error| {
+                SqlError::new(point(error.location), lower_first(&error.message), "look for a missing quote")
+            })?;
         tokens.retain(|each| !matches!(each.token, Token::Whitespace(_)));
         let is_word = |each: &&TokenWithSpan| {
             !matches!(each.token, Token::Comma | Token::Number(..) | Token::SingleQuotedString(_))
