@@ -25,6 +25,11 @@ else:
 # A ROLLUP's subtotals would count each cohort again.
 releases = releases[releases.subtotal == 0].copy()
 
+# Estimates share some of their error, and the wide totals that they are made from do not. `tally release sum` uses both
+# totals, and so is more precise than this.
+if f"{column}_wide" in releases:
+    column = f"{column}_wide"
+
 # Noise is independent from row to row, so the margins of a sum add in squares. A withheld cohort has no row, so a
 # sum is of what was released.
 releases["squared"] = (releases[f"{column}_high"] - releases[column]) ** 2

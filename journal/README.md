@@ -90,7 +90,8 @@ Where a later decision replaced part of a page, this index says so.
 - [Jobs in SQL](jobs-in-sql.md)
 - [Nobody asks for a release](releases-follow-a-schedule.md)
 - [Admitting jobs](admitting-jobs.md)
-- [Intervals for rates and percentiles](intervals.md)
+- [Intervals for rates and percentiles](intervals.md). Replaced in part (for jobs that give no bounds): see [right-answers-by-default](right-answers-by-default.md).
+- [Right answers under the default options](right-answers-by-default.md)
 - [Jobs that last](jobs-that-last.md)
 - [Trying a job without a cluster](trying-a-job.md)
 - [What engineers are told, and what they are stopped from doing](engineers-api.md)

@@ -2,7 +2,7 @@
 SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 0.6, releases = '1w')
   region,
-  COUNT(*, contribution_bounds_per_group => (0, 2)) AS warnings
+  COUNT(*) AS warnings
 FROM warnings
 WHERE sender = 'contact' AND score >= 8
 GROUP BY region

@@ -1,6 +1,6 @@
 -- Is model 4 overruled less often than model 3? One week, side by side.
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 0.4, noise = 'typical', days = 7)
+  OPTIONS (epsilon = 0.4, days = 7)
   model_version,
   COUNT(*) AS warnings,
   COUNTIF(action = 'trusted') / COUNT(*) AS overruled,

@@ -2,8 +2,8 @@
 SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 0.75)
   language,
-  COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings,
-  COUNTIF(action = 'trusted', contribution_bounds_per_group => (0, 3)) AS trusted,
-  COUNTIF(action IN ('blocked', 'reported'), contribution_bounds_per_group => (0, 3)) AS heeded
+  COUNT(*) AS warnings,
+  COUNTIF(action = 'trusted') AS trusted,
+  COUNTIF(action IN ('blocked', 'reported')) AS heeded
 FROM warnings
 GROUP BY language

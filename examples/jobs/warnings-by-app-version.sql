@@ -2,6 +2,6 @@
 SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 0.5)
   platform, app_version,
-  COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings
+  COUNT(*) AS warnings
 FROM warnings
 GROUP BY platform, app_version

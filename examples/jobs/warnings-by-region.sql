@@ -1,9 +1,9 @@
 -- How often does each model warn in each region, and how often do people report the message?
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 3.2, noise = 6.5, max_groups_contributed = 1, threshold = 100, days = 28, releases = '6h 1/6, 1d 5/6')
+  OPTIONS (epsilon = 3.2, noise = 'typical', threshold = 100, days = 28, releases = '6h 1/6, 1d 5/6')
   model_version, region,
-  COUNT(*, contribution_bounds_per_group => (0, 5), noise => 25) AS warnings,
-  COUNTIF(action = 'reported', contribution_bounds_per_group => (0, 3), noise => 15) AS reported
+  COUNT(*) AS warnings,
+  COUNTIF(action = 'reported') AS reported
 FROM warnings
 WHERE link_category <> 'internal'
 GROUP BY model_version, region

@@ -240,6 +240,11 @@ paths:
     get:
       operationId: getRelease
       summary: One release's numbers, with their names and 95% intervals
+      parameters:
+        - name: by
+          in: query
+          description: Dimensions, with commas between. The cohorts are added up over all the others, and estimated once
+          schema: { type: string }
       responses:
         "200":
           description: The same numbers, whenever and wherever they are asked for
@@ -312,7 +317,8 @@ paths:
       description: |
         The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed`, `hours_uneven` and `caveats`; each dimension;
         then `uploads` and each
-        counter, then each measure, all followed by their `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
+        counter, then each measure, all followed by their `_low` and `_high`; then `can_answer`, and `_at_least` for each
+        selected count. Withheld cohorts and releases that are not out have no rows.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
         - name: hours
@@ -700,11 +706,11 @@ components:
         hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
     ReleaseReport:
       description: >-
-        Its numbers are about the uploads that were counted in its slots, within the job's bounds. They leave out phones
+        Its numbers are about the uploads that were counted in its slots. They leave out phones
         that did not get through, which `hours_uneven` shows only if fewer upload than before, and may leave out phones that
         installed the app after the job began.
       type: object
-      required: [job, slots, hours_missed, hours_uneven, caveats, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
+      required: [job, slots, hours_missed, hours_uneven, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
@@ -717,22 +723,27 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [may_hold_back, shared_limit, time_of_day, skipped_days, older_apps, may_be_outgrown, outgrown] }
+              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, time_of_day, skipped_days, older_apps, may_be_outgrown, outgrown] }
               column: { type: string, description: The column that is outgrown }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
+        can_answer:
+          type: [object, "null"]
+          description: The share of phones whose SDK can answer the job, with a 95% interval. Null if it is unknown
+          required: [value, low, high]
+          properties: { value: { type: number }, low: { type: number }, high: { type: number } }
         numbers: { $ref: "#/components/schemas/Hash", description: Of the raw release }
         dimensions: { type: array, items: { type: string } }
         columns:
           type: array
-          description: "`uploads`, then the job's counters"
+          description: "`uploads`, then the job's counters. A count under two caps is estimated from both, and its wide total comes last"
           items:
             type: object
             required: [name, standard_deviation, is_part]
             properties:
               name: { type: string }
               standard_deviation: { type: number }
-              is_part: { type: boolean, description: Whether it is there only for a measure }
+              is_part: { type: boolean, description: Whether it is there only for a measure or an estimate }
         measures:
           type: array
           description: The job's rates, averages, percentiles and hourly estimates. Columns are given by their places in `columns`
@@ -782,14 +793,16 @@ components:
           labels: { $ref: "#/components/schemas/Values" }
           estimates:
             type: array
-            description: One for each column, with a 95% interval for the noise, which can make them negative
+            description: One for each column, with a 95% interval. Noise can make them negative
             items:
               type: object
-              required: [value, low, high]
+              required: [value, low, high, at_least]
               properties:
                 value: { $ref: "#/components/schemas/I64" }
                 low: { $ref: "#/components/schemas/I64" }
                 high: { $ref: "#/components/schemas/I64" }
+                at_least: { type: boolean, description: Whether the count is only a lower bound }
+          beyond_bounds: { type: integer, description: "About how many uploads were over even the wide caps, if there surely were some" }
           measures:
             type: array
             description: One for each measure, with a 95% interval for noise and chance. Null if there is too little to go on
@@ -875,6 +888,7 @@ components:
         rows_each: { type: number, description: How many each of those has }
         share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
         most_cut: { type: [string, "null"], description: That counter }
+        is_sampled: { type: boolean, description: "Whether phones draw their cohort, which those with version 0.1 of the SDK cannot" }
         releases:
           type: array
           items:
@@ -888,7 +902,11 @@ components:
                 items:
                   type: object
                   required: [column, sd, margin]
-                  properties: { column: { type: string }, sd: { type: number }, margin: { type: number } }
+                  properties:
+                    column: { type: string }
+                    sd: { type: number }
+                    margin: { type: number }
+                    margin_if_large: { type: [number, "null"], description: "For a count under two caps, the margin in a large cohort" }
               threshold: { type: integer, description: A cohort with this many uploads appears half the time }
               smallest_likely_cohort: { type: integer, description: One with this many appears 19 times in 20 }
               room: { type: [integer, "null"], description: The most uploads that one release can cover }

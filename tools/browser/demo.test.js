@@ -64,24 +64,22 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   await rowOf(page, /^IN$/).waitFor();
 
   const [old, young] = [warnings("IN", 3), warnings("IN", 4)];
-  const margin = old.high - old.value;
+  const margins = [old, young].map(({ value, high }) => high - value);
   const [first, second, change] = await rowOf(page, /^IN$/).getByRole("cell").allInnerTexts();
   assert.deepEqual(
     [first.trim(), second.trim()],
-    [old, young].map(({ value }) => `${grouped(value)} ± ${margin}`),
+    [old, young].map(({ value }, at) => `${grouped(value)} ± ${grouped(margins[at])}`),
   );
-  assert.ok(change.includes(`${grouped(young.value - old.value)} ± ${Math.ceil(Math.SQRT2 * margin)}`), change);
+  assert.ok(change.includes(`${grouped(young.value - old.value)} ± ${grouped(Math.ceil(Math.hypot(...margins)))}`), change);
 
   await page.getByText("As a table").click();
-  const rows = day.rows.filter(({ labels }) => labels[1].integer === 4);
-  const sum = rows.reduce((sum, { estimates }) => sum + estimates[1].value, 0);
-  await see(
-    page,
-    `${grouped(sum)}+ ± ${Math.ceil(1.959964 * day.columns[1].standard_deviation * Math.sqrt(rows.length))}`,
-  );
+  const byModel = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}?by=model_version`);
+  const { value: sum, high } = byModel.rows.find(({ labels }) => labels[0].integer === 4).estimates[1];
+  await see(page, `${grouped(sum)}+ ± ${grouped(high - sum)}`);
+  await see(page, /of phones \(.*\) can answer this job/);
 
   const csv = await download(page);
-  assert.match(csv, new RegExp(`,IN,4,[\\d,]+,${young.value},${young.low},${young.high}$`, "m"));
+  assert.match(csv, new RegExp(`,IN,4,[\\d,]+,${young.value},${young.low},${young.high},`, "m"));
   assert.equal(csv.trim().split("\n").length, 1 + day.rows.length, "what is withheld or not out has no row");
 });
 
@@ -121,7 +119,7 @@ browse("the domains behind the warnings are listed, commonest first", async (pag
   await page.goto(link);
   await page.goto(`${origin}/#/results/scam-domains`);
   await see(page, "every other domain");
-  await see(page.locator(".breakdown tbody tr").first(), new RegExp(`[a-z]\\.[a-z]+\\s*${grouped(most)} ±`));
+  await see(page.locator(".breakdown tbody tr").first(), new RegExp(`[a-z]\\.[a-z]+\\s*at least ${grouped(most)} ±`));
 });
 
 browse("anyone can read the public record", async (page) => {

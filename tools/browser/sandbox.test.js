@@ -31,7 +31,7 @@ browse("a job is tried, created and charted, with no reload", async (page) => {
   const cells = await trial.getByRole("row").filter({ hasText: "android" }).getByRole("cell").allInnerTexts();
   const [released, truth, rate, trueRate] = cells.map((text) => Number.parseFloat(text.replaceAll(",", "")));
   // 40 million phones, 2% warned, 1.5 warnings each, 75% on Android. The schema expects a fifth to be blocked.
-  assert.ok(Math.abs(truth / 900_000 - 1) < 0.25 && released < truth && released > 0.85 * truth, cells);
+  assert.ok(Math.abs(truth / 900_000 - 1) < 0.25 && Math.abs(released / truth - 1) < 0.03, cells);
   assert.ok(Math.abs(trueRate - 20) < 5 && Math.abs(rate - trueRate) < 2, cells);
   await inspect(page, "new-job-tried");
   await page.getByLabel("SQL").fill(`${SQL} `);

@@ -45,6 +45,31 @@ pub struct Notes {
     /// percentile of. Its bounds were chosen for those.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub ranges: BTreeMap<String, (i64, i64)>,
+    /// The counts that phones send twice, so that what the caps cut off is measured.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub pairs: Vec<Pair>,
+    /// Whether the job groups only by columns of the phone, so that an upload's rows all fall in one cohort. A job with
+    /// bounds of its own does not say.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub one_cohort: bool,
+}
+
+/// One count under two caps. Columns are numbered as a released row's are, with `uploads` as 0.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pair {
+    /// The column with the count's own name, which measures refer to.
+    pub wide: usize,
+    /// The column with less noise.
+    pub narrow: usize,
+    /// A guess at the true total, as a multiple of the narrow one.
+    pub ratio: f64,
+}
+
+impl Pair {
+    fn fits(&self, job: &Job) -> bool {
+        [self.wide, self.narrow].iter().all(|column| (1..job.columns()).contains(column))
+            && (1.0..=100.0).contains(&self.ratio)
+    }
 }
 
 /// A rate, an average, a percentile, or an estimate of the whole fleet's count in an hour.
@@ -101,9 +126,12 @@ impl Formula {
 
 impl Notes {
     /// Those of `job`. If they cannot be read, they are taken to be empty. If they have an [`excess`](Self::excess), they
-    /// are taken to have no measures.
+    /// are taken to have no measures. Likewise they have no pairs, unless all fit the job.
     pub fn of(job: &Job) -> Self {
-        let notes = Self::as_written(job);
+        let mut notes = Self::as_written(job);
+        if 2 * notes.pairs.len() > job.counters.len() || !notes.pairs.iter().all(|pair| pair.fits(job)) {
+            notes.pairs.clear();
+        }
         if notes.fit() { notes } else { Self { measures: Vec::new(), ..notes } }
     }
 

@@ -27,8 +27,8 @@ const HINT: &str =
 
 /// How many of a phone's rows count in one cohort each day, unless the job says otherwise.
 const DEFAULT_ROWS: u32 = 3;
-const MAX_CAP: u32 = u16::MAX as u32;
-const MAX_COUNTERS: usize = 16;
+pub(crate) const MAX_CAP: u32 = u16::MAX as u32;
+pub(crate) const MAX_COUNTERS: usize = 16;
 
 /// One counter.
 #[derive(Clone, PartialEq)]
@@ -40,7 +40,7 @@ pub(crate) struct Count {
     /// The standard deviation of its noise, if that is given.
     pub noise: Option<f64>,
     /// The most that `adds` can be.
-    most_per_row: i64,
+    pub most_per_row: i64,
 }
 
 /// What one selected aggregate asks for.
@@ -88,13 +88,26 @@ pub(crate) fn is_aggregate(sql: &Sql) -> bool {
     }
 }
 
-/// Whether the call `sql` gives any bounds or noise.
+/// Whether the aggregate `sql` gives any bounds or noise.
 pub(crate) fn has_settings(sql: &Sql) -> bool {
     match sql {
         Sql::Nested(inner) => has_settings(inner),
-        Sql::Function(function) => call(function).is_ok_and(|arguments| arguments.len() > 1),
+        Sql::BinaryOp { left, right, .. } => has_settings(left) || has_settings(right),
+        Sql::Function(function) => call(function).unwrap_or_default().iter().any(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(inner)) => has_settings(inner),
+            FunctionArg::Unnamed(_) => false,
+            _ => true,
+        }),
         _ => false,
     }
+}
+
+/// `name`, with as many underscores after it as it takes to be none of `taken`.
+pub(crate) fn unused<'a>(mut name: String, taken: impl Iterator<Item = &'a String> + Clone) -> String {
+    while taken.clone().any(|it| *it == name) {
+        name.push('_');
+    }
+    name
 }
 
 impl Table<'_> {
@@ -274,9 +287,9 @@ impl Table<'_> {
         if self.name == CHECK_INS { 1 } else { DEFAULT_ROWS }
     }
 
-    /// A limit of `rows`, unless the table has only one row anyway.
+    /// A limit of `rows`, unless all rows count or the table has only one anyway.
     fn limit(self, rows: u32) -> Option<u32> {
-        (self.name != CHECK_INS).then_some(rows)
+        (self.name != CHECK_INS && !self.is_sampled).then_some(rows)
     }
 }
 
@@ -478,7 +491,7 @@ impl Counters {
     }
 
     /// The column of a release that holds `count`. If there is none yet, one is added under `name`.
-    fn column(&mut self, count: &Count, mut name: String, taken: &[String]) -> usize {
+    fn column(&mut self, count: &Count, name: String, taken: &[String]) -> usize {
         // A selected count looks at all of a phone's rows, so it cannot serve a quotient, which looks at the first ones.
         let serves = |known: &Count| {
             known.cap == count.cap
@@ -486,9 +499,7 @@ impl Counters {
                 && known.noise.zip(count.noise).is_none_or(|(one, other)| one == other)
         };
         let place = self.counts.iter().position(|(_, known)| serves(known)).unwrap_or_else(|| {
-            while taken.contains(&name) || self.counts.iter().any(|(known, _)| *known == name) {
-                name.push('_');
-            }
+            let name = unused(name, taken.iter().chain(self.counts.iter().map(|(known, _)| known)));
             self.counts.push((name, count.clone()));
             self.counts.len() - 1
         });

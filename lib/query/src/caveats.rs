@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use phone::HOURS_AGO;
-use protocol::{CheckedJob, Job, Slots};
-use question::{CHECK_INS, Notes, Question, WARNINGS};
+use phone::{HOURS_AGO, MAX_WARNINGS};
+use protocol::{CheckedJob, Counter, Job, Slots};
+use question::{CHECK_INS, Expr, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{Schema, Values, noise::can_run_out};
@@ -19,6 +19,10 @@ const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Caveat {
+    /// The job's bounds cut off an amount that nothing measures.
+    Bounded,
+    /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
+    OlderSdks,
     /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
@@ -47,12 +51,35 @@ impl Caveat {
     /// Those that follow from `job` alone.
     pub fn of(job: &Job) -> Vec<Self> {
         let loses_rows = job.question.parse().is_ok_and(|question| loses_rows_of_old_apps(job, &question));
-        can_run_out(job)
-            .then_some(Self::MayHoldBack)
+        let is_bounded = match &Self::bounded_columns(job)[..] {
+            [uploads] => *uploads,
+            columns => columns[1..].contains(&true) && Notes::of(job).pairs.is_empty(),
+        };
+        is_bounded
+            .then_some(Self::Bounded)
             .into_iter()
+            .chain(can_run_out(job).then_some(Self::MayHoldBack))
             .chain(loses_rows.then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
             .collect()
+    }
+
+    /// For each column of `job`, whether its bounds make it only a lower bound.
+    pub fn bounded_columns(job: &Job) -> Vec<bool> {
+        let Ok(question) = job.question.parse::<Question>() else { return vec![true; job.columns()] };
+        let (notes, is_of_events) = (Notes::of(job), question.from != CHECK_INS);
+        // A phone is left out of the cohorts that it does not name.
+        let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort;
+        let is_cut = |(column, counter): (usize, &Counter)| match is_of_events {
+            true => {
+                notes.pairs.iter().all(|pair| pair.wide != column)
+                    && question.sample.as_ref().is_none_or(|sample| !sample.is_cut(counter))
+            }
+            false => {
+                question.select.get(&counter.name).is_some_and(|it| most(it, &notes) > counter.cap.into())
+            }
+        };
+        [uploads].into_iter().chain((1..).zip(&job.counters).map(is_cut)).collect()
     }
 
     /// For the release of `job` over `slots`, given all the jobs that are `logged`, itself among them. A job that
@@ -87,6 +114,12 @@ impl Caveat {
     /// What it means, for people.
     pub fn explanation(&self) -> String {
         match self {
+            Self::Bounded => "Bounded: what a phone saw beyond this job's bounds is left out, and nothing measures how \
+                              much. So its counts are lower bounds, and its other numbers are of what phones sent."
+                .into(),
+            Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
+                                phones can answer. So its counts are lower bounds."
+                .into(),
             Self::MayHoldBack => "May be too low: this job asked for less noise than the worst case needs, so phones \
                                   that have used up its budget hold their answers back. In a wave that can be a third \
                                   of them or more, and no interval covers it."
@@ -120,6 +153,19 @@ impl Caveat {
     }
 }
 
+/// The most that a check-in would add to a counter of `adds`, if the job had no bounds.
+fn most(adds: &Expr, notes: &Notes) -> i64 {
+    match adds {
+        // The columns that have no range in the notes count a table's rows.
+        Expr::Column(name) => notes.ranges.get(name).map_or(MAX_WARNINGS as i64, |(_, most)| *most),
+        Expr::Value(question::Value::Integer(value)) => *value,
+        Expr::Clamp(inner, low, _) => most(inner, notes).saturating_sub(*low),
+        Expr::First(_, inner) => most(inner, notes),
+        Expr::Case(cases) => cases.iter().map(|(_, result)| most(result, notes)).fold(0, i64::max),
+        Expr::Value(_) | Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) => 1,
+    }
+}
+
 /// A job does not say how old its table, columns and values are, so any that a schema declares may be new. That holds for
 /// those that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
@@ -130,6 +176,8 @@ fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
 impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Bounded => f.write_str("bounded"),
+            Self::OlderSdks => f.write_str("older_sdks"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::TimeOfDay => f.write_str("time_of_day"),

@@ -11,7 +11,7 @@ use std::{
 use protocol::Job;
 use question::{Expr, Question, Row, Value};
 
-use crate::{Column, Fleet, Schema, Subject, Values, forecast::ratio};
+use crate::{Column, Fleet, Schema, Subject, Values, cuts::is_counted, forecast::ratio};
 
 /// Values, and cohorts, whose sizes differ by less than this are treated as one band.
 const BAND_WIDTH: f64 = 0.03;
@@ -60,7 +60,8 @@ impl Row for Combination<'_> {
 impl Chances {
     pub fn of(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Self {
         let expr = |name: &String| question.select.get(name);
-        let counters: Option<Vec<_>> = job.counters.iter().map(|it| expr(&it.name).cloned()).collect();
+        let counters = job.counters.iter().filter(|it| is_counted(question, it));
+        let counters: Option<Vec<_>> = counters.map(|it| expr(&it.name).cloned()).collect();
         let adds_something = counters.filter(|all| !all.is_empty()).map(Expr::Or);
         let mut tests: Vec<_> = match &question.filter {
             Some(Expr::And(terms)) => terms.iter().collect(),

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use phone::UPLOADS;
 use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
-use question::{Expr, Notes, Question};
+use question::{CHECK_INS, Expr, Notes, Question};
 use sqlparser::{
     ast::{Expr as Sql, FunctionArg, FunctionArgExpr, Spanned},
     tokenizer::Span,
 };
 
 use crate::{
-    Schema, Subject, Values,
+    Schema, Values,
     aggregate::{Aggregate, Counters, has_settings, is_aggregate},
     budget::Budget,
     error::{Result, SqlError},
@@ -23,6 +23,7 @@ use crate::{
     nulls::{self, may_be_null},
     options::{MAX_GROUPS, Options},
     parse::{self, Item, call, number},
+    sampling::Draft,
 };
 
 /// The value that `ROLLUP` adds to a list of names, to stand for all the others.
@@ -53,8 +54,12 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let options = Options::read(&statement.options, statement.options_at, earliest)?;
     let budget = Budget::new();
     let table = Table::named(schema, &statement.table, &budget)?;
+    let has_bounds = options.has_bounds || statement.items.iter().any(|it| has_settings(&it.expression));
+    let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
     let Selected { names, mut keys, aggregates } = select(&statement.items, table)?;
     let counters = Counters::of(&aggregates, &names)?;
+    // `uploads` cannot be weighted, so a job that has nothing else would gain nothing by a draw.
+    let is_sampled = table.is_sampled && !counters.counts.is_empty();
 
     let mut question = Question::of(table.name);
     question.filter = statement.filter.as_ref().map(|test| table.filter(test)).transpose()?;
@@ -63,7 +68,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let dimensions = dimensions.collect::<Result<Vec<_>>>()?;
     let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
     let cohorts = cohorts_of_one_phone(&keys, &dimensions, question.rollup, table);
-    if let Some(count) = counters.outvoted().filter(|_| cohorts > options.max_cohorts.into()) {
+    if let Some(count) = counters.outvoted().filter(|_| !is_sampled && cohorts > options.max_cohorts.into()) {
         let at = aggregates.iter().find(|(name, ..)| name == count).map_or(statement.options_at, |it| it.2);
         let message = format!(
             "a rate, an average or a percentile beside {count} would lower it, by changing which cohorts a phone keeps"
@@ -84,7 +89,8 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let measured: BTreeSet<_> = aggregates.iter().flat_map(|(_, it, _)| it.measured_columns()).collect();
     let ranges = schema.columns(table.name).filter(|it| !it.is_built_in() && measured.contains(&*it.name));
     let ranges = ranges.map(|column| (column.name.clone(), column.values.ends())).collect();
-    let mut notes = Notes { measures: counters.measures, parts, ranges, ..options.notes };
+    let one_cohort = table.is_sampled && !keys.iter().any(|key| table.varies(&key.value.expr));
+    let mut notes = Notes { measures: counters.measures, parts, ranges, one_cohort, ..options.notes };
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
     if options.is_worst_case && given.iter().any(Option::is_some) {
@@ -99,7 +105,11 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         question: question.text(),
         notes: String::new(),
         dimensions,
-        counters: counters.counts.into_iter().map(|(name, count)| Counter { name, cap: count.cap }).collect(),
+        counters: counters
+            .counts
+            .iter()
+            .map(|(name, it)| Counter { name: name.clone(), cap: it.cap })
+            .collect(),
         max_cohorts: options.max_cohorts * levels,
         k: options.k,
         slots: options.slots,
@@ -112,13 +122,20 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     if let Some(why) = Notes::excess(&job) {
         return Err(SqlError::new(statement.options_at, why, "select fewer, or give them shorter names"));
     }
-    // Choosing the noise runs the question over many rows.
-    if job.question.len() + job.notes.len() > MAX_ENTRY_BYTES {
-        return Err(SqlError::too_large(statement.options_at));
-    }
+    let fitting = |job: Job| match job.question.len() + job.notes.len() {
+        ..=MAX_ENTRY_BYTES => Ok(job),
+        _ => Err(SqlError::too_large(statement.options_at)),
+    };
+    // Choosing the caps or the noise runs the question over many rows.
+    let job = fitting(job)?;
+    let calibrated = if is_sampled {
+        let (counts, taken, is_typical) = (&counters.counts, &names, options.is_typical);
+        Draft { job, question, notes, counts, taken, is_typical }.sampled(schema).map_err(Into::into)
+    } else {
+        calibrate(job, table.name, noise, schema)
+    };
     let hint = "change the options; docs/jobs.md lists their limits";
-    calibrate(job, table.name, noise, schema)
-        .map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))
+    fitting(calibrated.map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))?)
 }
 
 fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {
@@ -218,10 +235,7 @@ fn group(groups: &[Sql], items: &[Item], keys: &mut [Key<'_>], table: Table<'_>)
 
 /// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.
 fn cohorts_of_one_phone(keys: &[Key<'_>], dimensions: &[Dimension], rollup: bool, table: Table<'_>) -> u64 {
-    let is_of_events = |name: &str| {
-        table.schema.columns(table.name).any(|it| it.name == name && matches!(it.of, Subject::Events(_)))
-    };
-    let varying = keys.iter().zip(dimensions).filter(|(key, _)| key.value.expr.columns().any(is_of_events));
+    let varying = keys.iter().zip(dimensions).filter(|(key, _)| table.varies(&key.value.expr));
     let size = |domain: &Domain| match domain {
         Domain::Opaque => u64::MAX,
         listed => listed.size() - u64::from(rollup),

@@ -1,13 +1,14 @@
 //! What a job's bounds cut off, found by running the phones' own counting over made-up phones.
 
-use protocol::{CheckedJob, CohortKey, Job};
+use protocol::{CheckedJob, CohortKey, Counter, Job};
 use question::{CHECK_INS, Expr, Question, Row};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Crowd, Fleet, Schema,
+    Crowd, Fleet, Schema, chances,
     lives::{MAX_WORK, VALUES, counting_work},
+    mean_sent,
 };
 
 /// Phones are drawn until so many have had something to count.
@@ -65,7 +66,17 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
                 }
             }
         }
-        let mut cells = question.cells(&job, rows.iter(), &(), || dice.random());
+        let touched = question.touched(&job, rows.iter(), &());
+        if question.sample.is_some() {
+            phones += usize::from(!touched.is_empty());
+            for (cohort, chance) in chances(&touched).filter(|(it, _)| it.level == 0) {
+                for ((sum, count), counter) in sums.iter_mut().zip(&cohort.cell.counts).zip(&job.counters) {
+                    sum.kept += mean_sent(*count, chance, counter.cap);
+                }
+            }
+            continue;
+        }
+        let mut cells = question.choose(&job, touched.clone(), || dice.random());
         cells.retain(|cell| !is_subtotal(&job, question, cell.cohort));
         phones += usize::from(!cells.is_empty());
         for cell in &cells {
@@ -74,16 +85,21 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
             }
         }
         if job.counters.is_empty() {
-            let touched = question.touched(&job, rows.iter(), &());
             let named = touched.iter().filter(|it| cells.iter().any(|cell| cell.cohort == it.cell.cohort));
             sums[0].kept += named.map(|it| f64::from(it.rows)).sum::<f64>();
         }
     }
-    let judged = sums.iter().enumerate().filter(|(_, sum)| sum.rows >= ENOUGH_ROWS);
+    let is_shown = |at: usize| job.counters.get(at).is_none_or(|it| is_counted(question, it));
+    let judged = sums.iter().enumerate().filter(|(at, sum)| is_shown(*at) && sum.rows >= ENOUGH_ROWS);
     let (at, kept) = judged.map(|(at, sum)| (at, sum.kept / sum.whole)).min_by(|a, b| a.1.total_cmp(&b.1))?;
     // The plan takes 0 for too little to count.
     let kept = kept.max(f64::MIN_POSITIVE);
     Some(Cut { counter: job.counters.get(at).map(|counter| counter.name.clone()), kept })
+}
+
+/// Whether `counter` holds one of the job's counts, and does not repeat one or tell of a cut.
+pub(crate) fn is_counted(question: &Question, counter: &Counter) -> bool {
+    question.sample.as_ref().is_none_or(|sample| !sample.is_narrow(counter) && !sample.is_cut(counter))
 }
 
 fn is_subtotal(job: &CheckedJob, question: &Question, cohort: CohortKey) -> bool {

@@ -35,6 +35,23 @@ pub struct Total {
     pub cap: f64,
 }
 
+impl Total {
+    /// The interval for its noise alone.
+    pub fn interval(self) -> Interval {
+        let margin = Z_95 * self.variance.sqrt();
+        Interval { value: self.value, low: self.value - margin, high: self.value + margin }
+    }
+
+    /// Of totals whose noises are independent, and to all of which one phone may add.
+    pub fn sum(totals: impl Iterator<Item = Self>) -> Self {
+        totals.fold(Self { value: 0.0, variance: 0.0, cap: 0.0 }, |sum, it| Self {
+            value: sum.value + it.value,
+            variance: sum.variance + it.variance,
+            cap: sum.cap + it.cap,
+        })
+    }
+}
+
 impl Interval {
     /// This less `other`, if the two are independent, as different phones' cohorts are. Each end takes its distance from
     /// the ends that push it that way (the MOVER method), so lopsided intervals stay lopsided.

@@ -8,7 +8,7 @@ use sqlparser::ast::{
 };
 
 use crate::{
-    Column, Schema, Values,
+    Column, Schema, Subject, Values,
     budget::Budget,
     error::{Result, SqlError, suggest},
     narrowing::passing,
@@ -24,6 +24,8 @@ pub(crate) struct Table<'a> {
     pub schema: &'a Schema,
     pub name: &'a str,
     pub budget: &'a Budget,
+    /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
+    pub is_sampled: bool,
 }
 
 /// An expression, and what is known of its value.
@@ -35,7 +37,7 @@ pub(crate) struct Typed {
 impl<'a> Table<'a> {
     pub fn named(schema: &'a Schema, name: &Ident, budget: &'a Budget) -> Result<Self> {
         let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
-        found.map(|name| Self { schema, name, budget }).ok_or_else(|| {
+        found.map(|name| Self { schema, name, budget, is_sampled: false }).ok_or_else(|| {
             let hint = suggest(&name.value, schema.table_names());
             SqlError::new(name.span, format!("there is no table {name}"), hint)
         })
@@ -50,6 +52,12 @@ impl<'a> Table<'a> {
             };
             SqlError::new(name.span, format!("the table has no column {name}"), hint)
         })
+    }
+
+    /// Whether one phone's rows can differ in `expr`.
+    pub fn varies(self, expr: &Expr) -> bool {
+        let of_events = || self.schema.columns(self.name).filter(|it| matches!(it.of, Subject::Events(_)));
+        expr.columns().any(|name| of_events().any(|column| column.name == name))
     }
 
     pub fn is_optional(self, column: &str) -> bool {

@@ -97,10 +97,15 @@ impl Forecast {
         } else {
             1.0 - (1.0 - ratio(up_to(1, passing), touched)).powf(max_cohorts)
         };
+        // A phone that draws its cohort picks one of its rows.
+        let naming = |each: f64| match question.sample {
+            Some(_) => up_to(1, passing) * ratio(each, passing),
+            None => up_to(1, each) * named,
+        };
         let cohorts = by_phone.iter().flat_map(|phone| {
             by_row.iter().map(move |row| Cohorts {
                 count: phone.count * row.count,
-                uploads: phones * phone.each * up_to(1, row.each) * named,
+                uploads: phones * phone.each * naming(row.each),
                 rows: phones * phone.each * row.each / (1.0 - again),
             })
         });

@@ -7,7 +7,7 @@
 //!
 //! let schema: Schema = Schema::EXAMPLE.parse()?;
 //! let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)
-//!              region, COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings
+//!              region, COUNT(*) AS warnings
 //!            FROM warnings GROUP BY region";
 //! let job = compile("by-region", sql, &schema, protocol::Slot(500_000))?;
 //! let plan = plan(&job, &schema, &Fleet::default())?;
@@ -21,10 +21,12 @@ mod budget;
 mod caveats;
 mod chances;
 mod compile;
+pub mod coverage;
 mod crowd;
 mod cuts;
 mod error;
 mod estimate;
+mod estimator;
 mod expression;
 mod forecast;
 mod held_back;
@@ -37,7 +39,9 @@ mod nulls;
 mod options;
 mod parse;
 mod plan;
+mod sampling;
 mod set;
+mod weighted;
 mod words;
 
 pub use admission::spending::{Together, together};
@@ -47,8 +51,10 @@ pub use crowd::{Crowd, DrawnRow, PhoneDay};
 pub use cuts::without_bounds;
 pub use error::SqlError;
 pub use estimate::{Interval, Total, Z_95, estimate};
+pub use estimator::{Estimated, Estimator};
 pub use forecast::{Fleet, FleetError};
 pub use held_back::{HeldBack, Turnout};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};
+pub use weighted::{chances, mean_sent};
 pub use words::Section;

@@ -31,12 +31,7 @@ pub(crate) struct Lives {
 impl Lives {
     /// The same for the same arguments. It is empty if the guesses give the job nothing to count.
     pub fn of(job: &Job, schema: &Schema, fleet: &Fleet) -> Self {
-        let mut job = job.clone();
-        for dimension in &mut job.dimensions {
-            if let Domain::Names(names) = &mut dimension.domain {
-                names.truncate(VALUES);
-            }
-        }
+        let job = with_short_lists(job);
         let parts = job.clone().check_for(false).ok().zip(job.question.parse().ok());
         Self { lives: parts.map_or(Vec::new(), |(job, question)| draw(&job, &question, schema, fleet)), job }
     }
@@ -76,6 +71,17 @@ impl Lives {
         let job = Job { releases: calibrated.releases.clone(), ..self.job.clone() }.check_for(false).ok()?;
         (0..days(&job)).map(|day| Tariff::of(&job, job.slots.start.plus(24 * day))).collect()
     }
+}
+
+/// With only the names that made-up phones have, so that it fits in an entry.
+pub(crate) fn with_short_lists(job: &Job) -> Job {
+    let mut job = job.clone();
+    for dimension in &mut job.dimensions {
+        if let Domain::Names(names) = &mut dimension.domain {
+            names.truncate(VALUES);
+        }
+    }
+    job
 }
 
 /// After two periods of the meter, a long job's pace has settled.

@@ -54,10 +54,18 @@ pub(crate) fn calibrate(job: Job, table: &str, noise: Noise, schema: &Schema) ->
     Ok(job)
 }
 
-/// Whether a phone that reached every bound on every day would come to the end of the job's budget, or of its pace.
+/// Whether the job's own budget can make a phone hold a whole answer back. Narrow counts are left out before that, and
+/// the wide ones measure the loss.
 pub(crate) fn can_run_out(job: &Job) -> bool {
-    job.budget.is_some_and(|budget| {
-        daily_rho_at_bounds(job) * f64::from(job.slots.days_touched()) * job.pace_margin() > budget.rho()
+    let mut without_narrow = job.clone();
+    Notes::of(job).pairs.iter().for_each(|pair| without_narrow.counters[pair.narrow - 1].cap = 0);
+    !affords_every_cap(&without_narrow)
+}
+
+/// Whether a phone that reached every bound on every day would stay within the job's budget and its pace.
+pub(crate) fn affords_every_cap(job: &Job) -> bool {
+    job.budget.is_none_or(|budget| {
+        daily_rho_at_bounds(job) * f64::from(job.slots.days_touched()) * job.pace_margin() <= budget.rho()
     })
 }
 

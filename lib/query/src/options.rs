@@ -43,15 +43,18 @@ pub(crate) struct Options {
     pub budget: Budget,
     /// Whether the job asks for noise at which no phone ever holds back.
     pub is_worst_case: bool,
-    /// Whether it asks for the least noise at which a typical fleet holds little back.
-    // Off by default, since phones can then run out of budget: in one wave, 31% of a job's answers were held back. It
-    // gains less noise, under 40% of the default's for a job like `warnings-by-region`. Ask for it if the default
-    // withholds too much, and a release that is marked `may_hold_back` will do. See
-    // journal/bug-n1b-a-wave-was-held-back-unmarked.md.
+    /// Whether it asks for less noise than that.
+    // Off by default. In a sampled job it halves the noise on the narrow counts, which sharpens small cohorts. But busy
+    // phones and new installations then leave those counts out, and intervals widen where there are many. Ask for it if
+    // a job's cohorts are small: see journal/right-answers-by-default.md. In a job with bounds of its own it gives under
+    // 40% of the default's noise, and phones can run out of budget: in one wave, 31% of a job's answers were held back.
+    // See journal/bug-n1b-a-wave-was-held-back-unmarked.md.
     pub is_typical: bool,
     /// The noise on `uploads`, if it is given.
     pub noise: Option<f64>,
     pub max_cohorts: u32,
+    /// Whether the options give a number for the noise or for the cohorts.
+    pub has_bounds: bool,
     pub k: u64,
     pub slots: Slots,
     pub releases: Vec<ReleaseKind>,
@@ -100,11 +103,13 @@ impl Options {
             ));
         }
         let words = |name| get(name).map_or(Ok(String::new()), |value| words(name, value));
+        let noise = get("noise").filter(|_| !is_worst_case && !is_typical).map(noise).transpose()?;
         Ok(Self {
             budget,
             is_worst_case,
             is_typical,
-            noise: get("noise").filter(|_| !is_worst_case && !is_typical).map(noise).transpose()?,
+            noise,
+            has_bounds: noise.is_some() || get("max_groups_contributed").is_some(),
             max_cohorts: whole("max_groups_contributed", 1, 1..=MAX_GROUPS)?,
             k: whole("threshold", 100, 1..=u32::MAX)?.into(),
             slots: Slots::starting(start, hours),

@@ -3,15 +3,16 @@
 use std::f64::consts::SQRT_2;
 
 use phone::{Limits, UPLOADS};
-use privacy::Budget;
+use privacy::{Budget, Calibration};
 use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, ServerCost, Slot, Slots};
 use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fleet, FleetError, Schema, cuts,
+    Fleet, FleetError, Schema, coverage, cuts,
     forecast::{Cohorts, Forecast, ratio},
     lives::Lives,
+    noise::can_run_out,
 };
 
 /// Standard deviations that the noise stays within, either way and one way, 19 times in 20.
@@ -38,6 +39,8 @@ pub struct Plan {
     pub share_within_bounds: f64,
     /// That counter. `None` in a job without any, where the share is of its rows.
     pub most_cut: Option<String>,
+    /// Whether phones draw their cohort, which needs an SDK that is newer than version 0.1.
+    pub is_sampled: bool,
     /// One for each kind of release, shortest first.
     pub releases: Vec<ReleasePlan>,
     /// What phones pay.
@@ -82,7 +85,7 @@ pub struct ReleasePlan {
     pub share_released: f64,
 }
 
-/// The noise on one number. It is the same for large and small cohorts.
+/// The noise on one number.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnNoise {
     /// Its name in a release.
@@ -91,6 +94,8 @@ pub struct ColumnNoise {
     pub sd: f64,
     /// The noise is within this much, either way, 19 times in 20.
     pub margin: f64,
+    /// For a count that is estimated from two caps, the same in a large cohort. `margin` is then for a small one.
+    pub margin_if_large: Option<f64>,
 }
 
 /// What a job costs a phone with the default limits.
@@ -125,8 +130,8 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
     let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
     let at_bounds = admission::spending::daily_rho_at_bounds(job) * days;
-    let can_run_out = job.budget.is_some_and(|budget| at_bounds > budget.rho());
-    let lives = can_run_out.then(|| Lives::of(job, schema, fleet));
+    let passes_budget = job.budget.is_some_and(|budget| at_bounds > budget.rho());
+    let lives = (passes_budget && can_run_out(job)).then(|| Lives::of(job, schema, fleet));
     Ok(Plan {
         table: question.from.clone(),
         slots: job.slots,
@@ -136,10 +141,11 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         rows_each: 1.0 / (1.0 - again),
         share_within_bounds: cut.as_ref().map_or(0.0, |cut| cut.kept),
         most_cut: cut.and_then(|cut| cut.counter),
+        is_sampled: coverage::matters_to(job),
         releases: job
             .releases
             .iter()
-            .filter_map(|kind| release(job, kind, fleet, &forecast.cohorts))
+            .filter_map(|kind| release(job, &question, kind, fleet, &forecast.cohorts))
             .collect(),
         servers: ServersCost::of(job),
         phone: PhoneCost {
@@ -177,32 +183,86 @@ impl Plan {
     }
 }
 
-fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
-    let (_, calibration) = kind.calibrations.last_key_value()?;
-    let (days, (_, tightest)) = (f64::from(kind.length) / 24.0, kind.calibrations.first_key_value()?);
-    let room = job.room_in(tightest);
-    let raised = calibration.threshold + job.gate_raised_by(calibration, (fleet.phones as f64 * days) as u64);
-    let (variance, threshold) = (*calibration.variances.first()? as f64, raised as f64);
-    // A cohort's true size varies by chance too, with a variance equal to its mean.
-    let appears = |cohort: &Cohorts| {
-        let uploads = cohort.uploads * days;
-        libm::erfc((threshold - 0.5 - uploads) / (variance + uploads).sqrt() / SQRT_2) / 2.0
-    };
-    let sum = |of: &dyn Fn(&Cohorts) -> f64| cohorts.iter().map(|cohort| cohort.count * of(cohort)).sum();
-    let names = [UPLOADS].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()));
-    let noise = names.zip(&calibration.variances).map(|(column, &variance)| {
-        let sd = (variance as f64).sqrt();
-        ColumnNoise { column: column.into(), sd, margin: BOTH_WAYS * sd }
+fn release(
+    job: &Job,
+    question: &Question,
+    kind: &ReleaseKind,
+    fleet: &Fleet,
+    cohorts: &[Cohorts],
+) -> Option<ReleasePlan> {
+    let (_, tightest) = kind.calibrations.first_key_value()?;
+    let (outlook, pairs) = (Outlook::of(job, kind, fleet), Notes::of(job).pairs);
+    let counters = (1..).zip(&job.counters).filter(|(_, counter)| cuts::is_counted(question, counter));
+    let names = [(0, UPLOADS)].into_iter().chain(counters.map(|(at, counter)| (at, counter.name.as_str())));
+    let noise = names.map(|(at, column)| {
+        let (own, pair) = (outlook.noise(at), pairs.iter().find(|pair| pair.wide == at));
+        let sd = pair.map_or(own, |pair| pair.ratio * outlook.noise(pair.narrow));
+        ColumnNoise {
+            column: column.into(),
+            sd,
+            margin: BOTH_WAYS * sd,
+            margin_if_large: pair.map(|_| BOTH_WAYS * own),
+        }
     });
     Some(ReleasePlan {
         hours: kind.length,
         due_within_hours: kind.length + Slot::at(GRACE_SECONDS).0,
         noise: noise.collect(),
-        threshold: raised,
-        smallest_likely_cohort: (threshold + ONE_WAY * variance.sqrt()).ceil() as u64,
-        room,
-        // An empty cohort never passes the gate, however many of them there are.
-        cohorts_released: sum(&|cohort| appears(cohort) * cohort.uploads.min(1.0)),
-        share_released: ratio(sum(&|cohort| cohort.rows * appears(cohort)), sum(&|cohort| cohort.rows)),
+        threshold: outlook.threshold,
+        smallest_likely_cohort: (outlook.threshold as f64 + ONE_WAY * outlook.noise(0)).ceil() as u64,
+        room: job.room_in(tightest),
+        cohorts_released: cohorts.iter().map(|cohort| outlook.released(cohort)).sum(),
+        share_released: outlook.share_released(cohorts),
     })
+}
+
+/// Which cohorts one kind of release would show, at its noisiest.
+pub(crate) struct Outlook<'a> {
+    calibration: &'a Calibration,
+    days: f64,
+    threshold: u64,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn of(job: &Job, kind: &'a ReleaseKind, fleet: &Fleet) -> Self {
+        let (_, calibration) = kind.calibrations.last_key_value().expect("the kind is calibrated");
+        let days = f64::from(kind.length) / 24.0;
+        let raised_by = job.gate_raised_by(calibration, (fleet.phones as f64 * days) as u64);
+        Self { calibration, days, threshold: calibration.threshold + raised_by }
+    }
+
+    /// The standard deviation of a column.
+    pub fn noise(&self, column: usize) -> f64 {
+        self.calibration.variances.get(column).map_or(0.0, |variance| (*variance as f64).sqrt())
+    }
+
+    /// The share of the job's rows that lie in cohorts that appear.
+    pub fn share_released(&self, cohorts: &[Cohorts]) -> f64 {
+        let rows = |cohort: &Cohorts| cohort.count * cohort.rows;
+        ratio(cohorts.iter().map(|it| rows(it) * self.appears(it)).sum(), cohorts.iter().map(rows).sum())
+    }
+
+    /// The rows of the median cohort that appears, or of the largest if none does.
+    pub fn median_rows(&self, cohorts: &[Cohorts]) -> f64 {
+        let mut largest_first: Vec<_> = cohorts.iter().collect();
+        largest_first.sort_by(|a, b| b.rows.total_cmp(&a.rows));
+        let mut left = cohorts.iter().map(|it| self.released(it)).sum::<f64>() / 2.0;
+        let median = largest_first.into_iter().find(|it| {
+            left -= self.released(it);
+            left <= 0.0
+        });
+        median.map_or(0.0, |it| it.rows * self.days)
+    }
+
+    /// How many of these appear. An empty cohort never passes the gate, however many of them there are.
+    fn released(&self, cohorts: &Cohorts) -> f64 {
+        cohorts.count * self.appears(cohorts) * cohorts.uploads.min(1.0)
+    }
+
+    /// A cohort's true size varies by chance too, with a variance equal to its mean.
+    fn appears(&self, cohort: &Cohorts) -> f64 {
+        let uploads = cohort.uploads * self.days;
+        let sd = (self.noise(0).powi(2) + uploads).sqrt();
+        libm::erfc((self.threshold as f64 - 0.5 - uploads) / sd / SQRT_2) / 2.0
+    }
 }

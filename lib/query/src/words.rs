@@ -31,8 +31,16 @@ impl Plan {
 
     fn release(&self, release: &ReleasePlan) -> Section {
         let margins = release.noise.iter().map(|it| format!("{} ±{}", it.column, grouped(it.margin.ceil())));
+        let if_large = release
+            .noise
+            .iter()
+            .filter_map(|it| Some(format!("{} ±{}", it.column, grouped(it.margin_if_large?.ceil()))));
+        let mut noise = format!("Noise, 19 times in 20: {}.", margins.collect::<Vec<_>>().join(", "));
+        if let large @ [_, ..] = &if_large.collect::<Vec<_>>()[..] {
+            noise += &format!(" Large cohorts also measure what their caps cut, with {}.", large.join(", "));
+        }
         let mut sentences = vec![
-            format!("Noise, 19 times in 20: {}.", margins.collect::<Vec<_>>().join(", ")),
+            noise,
             format!(
                 "A cohort needs about {} uploads to appear reliably; at {} it appears half the time.",
                 grouped(release.smallest_likely_cohort as f64),
@@ -85,8 +93,15 @@ impl Plan {
             None => vec!["This is a test job without noise, and gives no privacy.".into()],
         };
         if life.zip(without_meter).is_some_and(|(life, without_meter)| without_meter.epsilon > life.epsilon) {
+            sentences.push(match self.is_sampled {
+                true => "Busy phones and new installations send only the wide counts. Where there are many, intervals are wider.".into(),
+                false => "Phones that install the app after the job has begun do not answer it, so its counts leave them out.".into(),
+            });
+        }
+        if self.is_sampled {
             sentences.push(
-                "Phones that install the app after the job has begun do not answer it, so its counts leave them out.".into(),
+                "Phones with version 0.1 of the SDK skip it. Each release shows the share that can answer."
+                    .into(),
             );
         }
         sentences.extend(uploads_afforded.map(|uploads| {
@@ -143,7 +158,11 @@ impl Plan {
             ),
             format!("Values are spread as the schema expects, or else with a skew of {skew} (0 is even)."),
         ];
-        if self.share_within_bounds == 0.0 {
+        let is_measured =
+            self.releases.iter().flat_map(|it| &it.noise).any(|it| it.margin_if_large.is_some());
+        if is_measured {
+            sentences.push("If the fleet is unlike this, the noise is less well spent. The counts are still of all events.".into());
+        } else if self.share_within_bounds == 0.0 {
             sentences.push("The job then has too little to count to tell what its bounds cut off.".into());
         } else if self.table != CHECK_INS || self.share_within_bounds < 1.0 {
             let share = percent(1.0 - self.share_within_bounds);

@@ -34,7 +34,8 @@ fn a_plan_says_what_the_bounds_cut_from_the_count_that_loses_most() {
             0.25,
         ),
     ] {
-        let (job, _, schema) = job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}"));
+        let options = "epsilon = 1, max_groups_contributed = 1";
+        let (job, _, schema) = job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {what}"));
         let plan = plan(&job, &schema, &Fleet { warnings_each, ..Fleet::default() }).unwrap();
         assert!(
             (plan.share_within_bounds - kept).abs() < 0.05,
@@ -110,8 +111,9 @@ fn a_share_held_back_that_is_called_measured_is_right_in_a_wave_and_after_one() 
         ("platform, COUNTIF(score < 9) AS n FROM warnings GROUP BY platform", false),
     ] {
         for days in [&wave, &calm] {
-            let sql =
-                format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, noise = 'typical') {rest}");
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1, noise = 'typical') {rest}"
+            );
             let (estimate, truth) = estimate_and_truth(&sql, days);
             let is_right =
                 |it: HeldBack| (it.share - truth).abs() <= it.margin && it.is_large == (truth > 0.1);
@@ -191,12 +193,12 @@ fn a_job_is_marked_unless_its_budget_pays_for_every_bound_on_every_day() {
     for shape in ["days = 1", "releases = '6h, 1d'", "releases = '1w'", "days = 84, releases = '1d, 4w'"] {
         for noise in ["", ", noise = 'typical'", ", noise = 30", ", noise = 100"] {
             let sql = format!(
-                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5, {shape}{noise}) COUNT(*) AS n FROM warnings"
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5, max_groups_contributed = 1, {shape}{noise}) COUNT(*) AS n FROM warnings"
             );
             let (job, mut meter) = (job(&sql).0, Meter::default());
             let mut tariffs = (0..job.slots.len() / 24).map(|day| Tariff::of(&job, Slot(24 * day)).unwrap());
             let is_paid = tariffs.all(|it| meter.pay(&it, &at_every_bound(&job), &Limits::default()).is_ok());
-            let is_marked = Caveat::of(&job) == [Caveat::MayHoldBack];
+            let is_marked = Caveat::of(&job) == [Caveat::Bounded, Caveat::MayHoldBack];
             assert!(is_paid || is_marked, "{sql}");
             assert!(!(noise.is_empty() && is_marked), "{sql}");
         }
@@ -209,8 +211,9 @@ fn a_job_is_marked_on_the_days_when_what_other_jobs_spent_can_make_phones_hold_b
         job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings")).0
     };
     // Two terms of one job, and a wave that spans the end of the first.
-    let terms = ["1970-01-01", "1970-01-29"]
-        .map(|start| counting(&format!("epsilon = 3.2, noise = 'typical', start = '{start}'")));
+    let terms = ["1970-01-01", "1970-01-29"].map(|start| {
+        counting(&format!("epsilon = 3.2, max_groups_contributed = 1, noise = 'typical', start = '{start}'"))
+    });
     let (safe, mut meter, limits) = (counting("epsilon = 2, days = 56"), Meter::default(), Limits::default());
     terms.iter().for_each(|term| limits.would_accept(term, [&*safe]).unwrap());
     let mut held = 0;

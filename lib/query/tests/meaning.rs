@@ -1,4 +1,4 @@
-//! A released number means what its SQL says. These use the phones' own counting, and no noise.
+//! In a job with bounds of its own, a released number means what its SQL says. These use the phones' own counting, and no noise.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +28,8 @@ fn row(text: &&str) -> Row {
 }
 
 fn job(what: &str) -> Result<Job, SqlError> {
-    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3, noise = 'worst case') {what}");
+    let sql =
+        format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3, max_groups_contributed = 1) {what}");
     compile("a", &sql, &Schema::EXAMPLE.parse().unwrap(), Slot(0))
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use privacy::Noise;
 use protocol::{CheckedJob, CohortKey, Slot};
-use query::{Interval, Schema, Total, compile, estimate};
+use query::{Estimated, Estimator, Interval, Schema, Total, compile};
 use question::{Notes, Question, Value, domain_name};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -39,8 +39,13 @@ impl Release {
 
     fn selecting(what: &str) -> Self {
         Self::of(&format!(
-            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3, noise = 'worst case') {what}"
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3, max_groups_contributed = 1) {what}"
         ))
+    }
+
+    /// An example, with the bounds and the lower noise that its author can ask for.
+    fn bounded(example: &str) -> Self {
+        Self::of(&example.replace("OPTIONS (", "OPTIONS (max_groups_contributed = 1, noise = 'typical', "))
     }
 
     /// Adds the uploads of this many `phones`, which all have these rows.
@@ -76,11 +81,12 @@ impl Release {
 
     /// The measures of each cohort that is released.
     fn measures(&mut self, dice: &mut ChaCha8Rng) -> Vec<Vec<Option<Interval>>> {
+        let rows = self.release(dice);
         let measures = Notes::of(&self.job).measures;
-        self.release(dice)
-            .values()
-            .map(|row| measures.iter().map(|it| estimate(&it.formula, row, self.job.slots, &[])).collect())
-            .collect()
+        let of = |row: &Estimated| {
+            measures.iter().map(|it| row.measure(&it.formula, self.job.slots, &[])).collect()
+        };
+        estimated(&self.job, &rows).iter().map(of).collect()
     }
 
     /// Adds about this many warned `phones`. They have 1.5 warnings on average, and each trusts a link with the chance
@@ -104,6 +110,11 @@ impl Release {
             }
         }
     }
+}
+
+fn estimated(job: &CheckedJob, rows: &BTreeMap<CohortKey, Vec<Total>>) -> Vec<Estimated> {
+    let estimator = Estimator::new(job, rows.values().map(|row| (0, row.clone())));
+    rows.values().map(|row| estimator.row(0, row)).collect()
 }
 
 fn name(name: &str) -> Value {
@@ -149,9 +160,10 @@ fn a_rates_interval_covers_the_truth_in_small_cohorts_and_large() {
 }
 
 #[test]
-fn the_example_trial_gives_the_largest_models_rate_to_a_fifth_of_a_point_and_tells_two_models_apart() {
+fn with_bounds_the_example_trial_gives_the_largest_models_rate_to_a_fifth_of_a_point_and_tells_two_models_apart()
+ {
     let mut dice = ChaCha8Rng::seed_from_u64(2);
-    let mut job = Release::of(include_str!("../../../examples/jobs/new-model-trial.sql"));
+    let mut job = Release::bounded(include_str!("../../../examples/jobs/new-model-trial.sql"));
     // Of 800,000 warned phones a day, the schema expects a quarter to run model 3, and three fifths model 4.
     let trial = |_| {
         job.warn(3, 200_000, 0.155, true, &mut dice);
@@ -201,12 +213,18 @@ fn the_interval_of_the_share_of_phones_warned_covers_the_truth() {
 #[test]
 fn intervals_of_percentiles_and_averages_cover_the_truth() {
     let mut dice = ChaCha8Rng::seed_from_u64(3);
-    let mut percentiles = Release::of(include_str!("../../../examples/jobs/confidence-by-model.sql"));
-    let mut average = Release::selecting("AVG(confidence) AS mean FROM warnings");
+    let example = include_str!("../../../examples/jobs/confidence-by-model.sql");
+    let mean = "AVG(confidence) AS mean FROM warnings";
+    let mut bounded = [Release::bounded(example), Release::selecting(mean)];
+    let mut sampled =
+        [example, &format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3) {mean}")].map(Release::of);
     // A lumpy spread, whose median and tenth percentile lie just inside a bucket, where they are hardest to place.
     let spread = [(500, 0.06), (561, 0.041), (562, 0.099), (700, 0.298), (750, 0.202), (990, 0.3)];
     let mean = spread.iter().map(|(value, share)| *value as f64 * share).sum();
-    for phones in [5000, 40_000, 480_000] {
+    for (phones, is_bounded) in
+        [(5000, true), (40_000, true), (480_000, true), (40_000, false), (480_000, false)]
+    {
+        let [percentiles, average] = if is_bounded { &mut bounded } else { &mut sampled };
         let trial = |_| {
             for (value, share, warnings) in
                 spread.iter().flat_map(|&(value, share)| [1, 2, 5].map(|rows| (value, share, rows)))
@@ -290,7 +308,8 @@ fn a_wave_that_triples_a_large_category_is_plain_within_four_hours() {
                 Row(vec![("link_category", name("lookalike")), ("hours_ago", Value::Integer(hours_ago))]);
             job.add(some_of(expected as u64, 1.0, &mut dice), &[row]);
         }
-        job.release(&mut dice).values().next().map(|row| row[1].value)
+        let rows = job.release(&mut dice);
+        estimated(&job.job, &rows).first().map(|row| row.counts[1].value)
     };
     let (calm, wave): (Vec<_>, Vec<_>) = (0..200).map(|_| (hour(1.0), hour(3.0).unwrap())).unzip();
     assert!(

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 const EXAMPLE: &str = include_str!("../../../examples/jobs/warnings-by-region.sql");
+const BOUNDED: &str = include_str!("bounded.sql");
 /// A simpler job, which the tests of mistakes spoil.
 const PLAIN: &str = "SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 4, days = 28, releases = '6h, 1d')
@@ -48,8 +49,9 @@ fn examples() -> Vec<(String, String)> {
 }
 
 #[test]
-fn the_example_means_what_it_says() {
-    let job = job(EXAMPLE).unwrap();
+fn a_job_with_bounds_and_noise_of_its_own_means_what_it_says() {
+    let job = job(BOUNDED).unwrap();
+    assert_eq!(job.notes, "");
     let is = |column, name| Expr::column(column).is_one_of(&[name]);
     let question = Question::of("warnings").filtered(is("link_category", "internal").negated());
     assert_eq!(job.question, question.selecting("reported", is("action", "reported")).text());
@@ -92,8 +94,13 @@ fn typical_noise_allows_for_how_common_a_table_s_events_are() {
     let noise = |share: f64| {
         let table = format!("[[table]]\nname = 'taps'\nexpect = {{ share = {share}, each = 2.0 }}\n");
         let schema = (table + Schema::EXAMPLE).parse().unwrap();
-        let job = compile("a", &select("noise = 'typical'", "count(*) as taps from taps"), &schema, EARLIEST)
-            .unwrap();
+        let job = compile(
+            "a",
+            &select("noise = 'typical', max_groups_contributed = 1", "count(*) as taps from taps"),
+            &schema,
+            EARLIEST,
+        )
+        .unwrap();
         let plan = plan(&job, &schema, &Fleet::default()).unwrap();
         assert!(plan.phone.share_held_back <= 0.005, "{plan}");
         plan.releases[0].noise[1].sd
@@ -123,9 +130,14 @@ fn the_twenty_examples_fit_one_phone_together_and_each_shows_most_of_its_rows() 
         assert!(plan.releases.iter().all(|it| it.share_released > least), "{}\n{plan}", job.name);
         cap += plan.phone.share_of_daily_cap;
     }
+    let coverage = query::coverage::job("coverage", MIDNIGHT);
+    Limits::default().would_accept(&coverage, &jobs).unwrap();
     let together = query::together(&jobs);
     assert!((cap - together.share_of_limit).abs() < 1e-9 && together.share_of_limit <= 1.0, "{together:?}");
-    assert!(together.loss.epsilon <= 4.0 && together.loss.epsilon_without_meter > 8.0, "{together:?}");
+    assert!(
+        together.loss.epsilon <= 4.0 && together.loss.epsilon_without_meter > together.loss.epsilon,
+        "{together:?}"
+    );
     assert_eq!(jobs.iter().map(Job::server_cost).sum::<protocol::ServerCost>().check(), Ok(()));
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../../docs/protocol-vectors.json")).unwrap();
@@ -310,6 +322,21 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         let place = (before.split('\n').count(), 1 + before.rsplit('\n').next().unwrap().len());
         assert_eq!((error.line as usize, error.column as usize), place, "{wrong}: {error}");
         assert!(error.to_string().contains(words) && !error.hint.is_empty(), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn a_comment_ends_with_its_line_however_lines_end() {
+    let sql = select("", "-- a comment\ncount(*) as n from warnings -- another\nwhere action = 'blocked'\n");
+    let misspelt = sql.replace("blocked", "blokced");
+    let rendered = |sql: &str| job(sql).unwrap_err().render("a.sql", sql);
+    assert!(job(&sql).unwrap().question.contains("blocked"));
+    for (mark, ending) in
+        [("", "\r"), ("\u{feff}", "\r\n"), ("\u{feff}", "\n"), ("", "\u{85}"), ("", "\u{2028}")]
+    {
+        let saved = |sql: &str| mark.to_owned() + &sql.replace('\n', ending);
+        assert_eq!(job(&saved(&sql)), job(&sql), "{ending:?}");
+        assert_eq!(rendered(&saved(&misspelt)), rendered(&misspelt), "{ending:?}");
     }
 }
 

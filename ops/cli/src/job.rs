@@ -238,7 +238,11 @@ pub fn definition(job: &Job) -> String {
         let meaning = expr(column).map(|expr| format!(": {expr}")).unwrap_or_default();
         lines.push(format!("by         {column} ({}){meaning}", values(domain, question.rollup)));
     }
-    for Counter { name, cap } in job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name)) {
+    let selected = (1..).zip(&job.counters).filter(|(_, counter)| !notes.parts.contains(&counter.name));
+    for (column, Counter { name, cap }) in selected {
+        let narrow =
+            notes.pairs.iter().find(|pair| pair.wide == column).map(|pair| job.counters[pair.narrow - 1].cap);
+        let cap = narrow.map_or(cap.to_string(), |narrow| format!("{narrow}, and again up to {cap},"));
         let meaning = expr(name).map(|expr| format!("; a row adds: {expr}")).unwrap_or_default();
         lines.push(format!("counter    {name}: up to {cap} in a cohort of one upload{meaning}"));
     }
@@ -267,8 +271,10 @@ pub fn definition(job: &Job) -> String {
         }
     }
     lines.push(format!(
-        "bounds     an upload names up to {} cohort(s); those with under {} phones are withheld",
-        job.max_cohorts, job.k
+        "bounds     an upload names up to {} cohort(s){}; those with under {} phones are withheld",
+        job.max_cohorts,
+        if question.sample.is_some() { ", drawn at random" } else { "" },
+        job.k
     ));
     lines.iter().map(|line| one_line(line)).collect::<Vec<_>>().join("\n")
 }

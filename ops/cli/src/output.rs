@@ -103,3 +103,8 @@ pub fn measured(value: f64, is_rate: bool, width: f64) -> String {
     let decimals = (1.0 - (scale * width).max(1e-3).log10().floor()).max(0.0) as usize;
     format!("{:.decimals$}{unit}", scale * value)
 }
+
+/// What goes before a number that is only a lower bound.
+pub fn at_least(is_lower_bound: bool) -> &'static str {
+    if is_lower_bound { "at least " } else { "" }
+}

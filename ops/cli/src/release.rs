@@ -26,6 +26,7 @@ use crate::{
   tally release get warnings-by-region --wait
   tally release get warnings-by-region 3 --format csv
   tally release get new-model-trial --compare model_version=3,4
+  tally release sum warnings-by-region --hours 24 --from 2030-01-01 --to 2030-02-01 --by region
   tally release export warnings-by-region --hours 24 --format parquet > daily.parquet")]
 pub enum Command {
     /// List a job's releases, past and to come
@@ -36,6 +37,10 @@ pub enum Command {
     List(List),
     /// Print a release's numbers, with 95% intervals
     Get(Get),
+    /// Add up a job's releases, and print the sum with 95% intervals
+    ///
+    /// It is more precise than a sum of the printed numbers, whose errors do not all cancel.
+    Sum(Sum),
     /// Print a job's releases as one table, for pandas, DuckDB or a spreadsheet
     Export(Export),
 }
@@ -80,6 +85,33 @@ pub struct Export {
     /// csv, jsonl or parquet
     #[arg(long, default_value = "csv")]
     format: api::Format,
+    #[command(flatten)]
+    range: Range,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct Sum {
+    /// A name, which covers every job that has had it, or the start of one job's id
+    job: String,
+    #[command(flatten)]
+    range: Range,
+    /// Keep only these of the columns that the job groups by, and add up over the others. With none, add up everything
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', num_args = 0..=1)]
+    by: Option<Vec<String>>,
+    /// Print how the second value's cohorts differ from the first's, as in model_version=3,4
+    #[arg(long, value_name = "COLUMN=A,B", conflicts_with = "json")]
+    compare: Option<Comparison>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Range {
     /// The releases' length. Jobs of the name that have no such releases are left out [default: each job's shortest]
     #[arg(long)]
     hours: Option<u32>,
@@ -89,8 +121,12 @@ pub struct Export {
     /// Only releases that start before then
     #[arg(long, value_name = "TIME", value_parser = first_slot_from)]
     to: Option<u32>,
-    #[command(flatten)]
-    target: Target,
+}
+
+impl From<Range> for Selection {
+    fn from(Range { hours, from, to }: Range) -> Self {
+        Self { hours, from, to }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -108,6 +144,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::List(args) => list(args).await,
         Command::Get(args) => get(args).await,
+        Command::Sum(args) => sum(args).await,
         Command::Export(args) => export(args).await,
     }
 }
@@ -142,7 +179,7 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
         Format::Table => {
             let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
             let note = held_back
-                .filter(|it| it.share > 0.0 || !words::is_on_check_ins(job))
+                .filter(|it| it.share > 0.0 || words::can_be_held_back(job))
                 .map(|it| words::held_back(it) + "\n");
             // A name proves nothing: the operator can log another question under it.
             let (note, asked) = (note.unwrap_or_default(), job::definition(job));
@@ -162,11 +199,26 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     print_file(&table.write(format), format)
 }
 
-async fn export(Export { job, format, hours, from, to, target }: Export) -> Result<()> {
+async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
+    let series = job::find(&target.client(Role::Reader)?, &job).await?;
+    let releases = target.verifying_client().await?.reports(&series, range.into()).await?;
+    let report =
+        api::sum(&releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(), by.as_deref())?;
+    if json {
+        return output::json(&report);
+    }
+    let (job, count) = (&releases[0].0, releases.len());
+    let title = format!("{}, {}: the sum of {count} release(s)", one_line(&job.name), period(report.slots));
+    let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
+    let lacking = "A count is also a lower bound if its cohort was withheld from any of the releases.";
+    print(harmless(&format!("{title}\n\n{table}\n{lacking}\n\n{}\n", job::definition(job))).as_bytes())
+}
+
+async fn export(Export { job, format, range, target }: Export) -> Result<()> {
     let client = target.client(Role::Reader)?;
     let series = job::find(&client, &job).await?;
     let mut job = client.job(&series).await?;
-    let selection = Selection { hours, from, to };
+    let selection = Selection::from(range);
     let verifying = target.verifying_client().await?;
     let (table, latest) = verifying.export(&series, selection).await?;
     print_file(&table.write(format), format)?;
@@ -201,7 +253,7 @@ async fn held_back(
     let schema = target.folder.open().ok().and_then(|deployment| deployment.schema().ok()?);
     let held_back = verifying.held_back(job, end, schema.as_ref()).await;
     if let Err(why) = held_back
-        && !words::is_on_check_ins(&job.job)
+        && words::can_be_held_back(&job.job)
     {
         eprintln!("These counts may be too low. How many answers phones held back is not known: {why}.");
     }

@@ -18,10 +18,10 @@ export function trial({ dimensions, columns, rows, notes, cohorts_released: rele
 }
 
 /** What was released, and the truth to as many decimals. */
-function pair(kind, { released, true: truth }, isWithheld) {
+function pair(kind, { released, at_least: atLeast, true: truth }, isWithheld) {
   const { value, low, high } = released ?? { value: truth, low: truth, high: 1.1 * truth };
   const look = kind === "count" ? { margin: high - value } : { low, high, isRate: kind === "rate" };
-  const [[figure, interval], [exact]] = [figures({ ...look, value }), figures({ ...look, value: truth })];
+  const [[figure, interval], [exact]] = [figures({ ...look, value, atLeast }), figures({ ...look, value: truth })];
   return [
     released
       ? [h("strong", {}, figure), " ", h("span", { class: "aside" }, interval)]

@@ -86,12 +86,14 @@ function smallerFleet(job) {
 
 /** All that one phone gives the job, and what protects it: a sentence each. */
 export function terms(job) {
-  const { select } = parsed(job.question);
+  const { select, sample } = parsed(job.question);
   const computed = (name) => Object.hasOwn(select ?? {}, name) && expression(select[name]);
   const counter = ({ name, cap }) =>
-    `“${name}” counts ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap} a day in each.`;
+    name === sample?.cut
+      ? `“${name}” is 1 if a count was over its cap.`
+      : `“${name}” counts ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap} a day in each.`;
   return [
-    `A phone adds itself to at most ${count(job.max_cohorts, "cohort")} a day.`,
+    `A phone adds itself to at most ${count(job.max_cohorts, "cohort")} a day${sample && job.dimensions.length > 0 ? ", drawn at random, and weights its counts" : ""}.`,
     ...job.dimensions.filter(({ column }) => computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
     ...job.dimensions
       .filter(({ domain }) => domain === "opaque")

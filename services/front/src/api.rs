@@ -15,10 +15,13 @@ mod verifying;
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
 use query::{Caveat, Interval};
-use question::{Measure, Value};
+use question::{Formula, Measure, Value};
 use serde::{Deserialize, Serialize};
 
-pub use crate::engineers::report::{label, logged_caveats};
+pub use crate::engineers::{
+    report::{label, label_rows, logged_caveats},
+    sums::{SumError, sum},
+};
 pub use admission::spending::Spending;
 pub use admission::{earliest_start, hours_missed, hours_uneven};
 pub use client::{Client, Error, tls_client};
@@ -27,7 +30,7 @@ pub use console::*;
 pub use export::{Format, Table};
 pub use lists::move_long_lists_out;
 pub(crate) use prometheus::Samples;
-pub use selection::Selection;
+pub use selection::{Selection, summed_by};
 pub use verified_log::VerifiedLog;
 pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 
@@ -216,11 +219,15 @@ pub struct ReleaseReport {
     pub hours_uneven: u32,
     /// What else the numbers may lack, which their intervals do not cover. A change of the schema can add to these.
     pub caveats: Vec<Caveat>,
+    /// The share of phones whose SDK can answer the job, from 0 to 1. `None` if it is not known.
+    #[serde(default)]
+    pub can_answer: Option<Interval>,
     /// The hash that the ledger's entry gives for the raw release.
     pub numbers: Hash,
     /// What each row's labels are.
     pub dimensions: Vec<String>,
-    /// What each row's estimates are: `uploads`, then the job's counters.
+    /// What each row's estimates are: `uploads`, then the job's counters. A count that phones send under two caps is
+    /// estimated from both, and its wide total as released then comes last.
     pub columns: Vec<Column>,
     /// A cohort appears only if its noisy count of uploads reaches this.
     pub threshold: u64,
@@ -241,9 +248,9 @@ pub struct ReleaseReport {
 pub struct Column {
     /// Its name.
     pub name: String,
-    /// Of the noise in it.
+    /// Of the noise in it. For a count that is estimated from two totals, it is the wide one's, and the estimate's is less.
     pub standard_deviation: f64,
-    /// Whether it is there only for a measure, and was not selected itself.
+    /// Whether it is there only for a measure or an estimate, and was not selected itself.
     pub is_part: bool,
 }
 
@@ -259,16 +266,29 @@ pub struct LabelledRow {
     /// One for each measure. `None` where the noise hides whether there is anything to divide by, and for an estimate
     /// for each hour in a release that has missed or uneven hours.
     pub measures: Vec<Option<Interval>>,
+    /// About how many of its uploads were over even the wide caps, if there surely were some.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub beyond_bounds: Option<u64>,
 }
 
-/// A noisy total. The interval holds the true total at least 95 times in 100, except for the uploads of a
+impl LabelledRow {
+    /// Whether the measure with this `formula` scales up a count that is only a lower bound.
+    pub fn is_lower_bound(&self, formula: &Formula) -> bool {
+        matches!(formula, Formula::Hourly { column, .. } if self.estimates.get(*column).is_some_and(|it| it.at_least))
+    }
+}
+
+/// A count. The interval holds the true total at least 95 times in 100, except for the uploads of a
 /// cohort near the threshold, which is likelier to appear when its noise is high.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Estimate {
-    /// As released. Noise can make it negative.
+    /// Noise can make it negative.
     pub value: i64,
     /// The interval's lower end.
     pub low: i64,
     /// Its upper end.
     pub high: i64,
+    /// Whether it is only a lower bound. The interval is then for the part that was counted.
+    #[serde(default)]
+    pub at_least: bool,
 }

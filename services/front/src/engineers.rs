@@ -1,6 +1,7 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
 mod auth;
+pub(crate) mod coverage;
 mod create;
 mod export;
 mod health;
@@ -14,6 +15,7 @@ mod room;
 mod schema;
 mod series;
 mod sql;
+pub(crate) mod sums;
 mod transparency;
 mod trial;
 

@@ -31,7 +31,7 @@ const WARNINGS_COLUMN: usize = 1;
 pub fn bars(report: &ReleaseReport, truth: &Truth) -> String {
     let highs = report.rows.iter().filter_map(|row| row.estimates.get(WARNINGS_COLUMN)).map(|it| it.high);
     let most = highs.max().unwrap_or_default().max(1);
-    let heading = format!("{:<14}{:<6}{:>11}{:>7}", "region", "model", "warnings", "true");
+    let heading = format!("{:<14}{:<6}{:>13}{:>7}", "region", "model", "warnings", "true");
     let mut lines = vec![format!("{MARGIN}{}", style(heading).dim())];
     for (region, name) in REGIONS {
         for (version, colour) in VERSIONS.into_iter().zip([Style::new().blue(), Style::new().cyan()]) {
@@ -42,7 +42,7 @@ pub fn bars(report: &ReleaseReport, truth: &Truth) -> String {
                 Some(estimate) => colour.apply_to(bar(estimate, most)),
                 None => style("too few phones: unknown, not zero".to_owned()).dim(),
             };
-            lines.push(format!("{MARGIN}{label:<14}v{version:<5}{:>11}{exact:>7}  {picture}", cell(found)));
+            lines.push(format!("{MARGIN}{label:<14}v{version:<5}{:>13}{exact:>7}  {picture}", cell(found)));
         }
     }
     lines.join("\n")
@@ -51,11 +51,11 @@ pub fn bars(report: &ReleaseReport, truth: &Truth) -> String {
 /// The same numbers, a region to a line.
 pub fn grid(report: &ReleaseReport) -> String {
     let row = |(region, name): (&str, &str)| {
-        let cells = VERSIONS.map(|version| format!("{:>11}", cell(warnings(report, region, version))));
+        let cells = VERSIONS.map(|version| format!("{:>13}", cell(warnings(report, region, version))));
         [name.to_owned()].into_iter().chain(cells).collect()
     };
     let heading =
-        ["region".to_owned()].into_iter().chain(VERSIONS.map(|v| format!("{:>11}", format!("model v{v}"))));
+        ["region".to_owned()].into_iter().chain(VERSIONS.map(|v| format!("{:>13}", format!("model v{v}"))));
     let table = table(heading.collect::<Vec<_>>(), REGIONS.map(row));
     let line =
         |(number, line)| format!("{MARGIN}{}", if number == 0 { style(line).dim() } else { style(line) });
@@ -79,7 +79,7 @@ pub fn domains(report: &ReleaseReport) -> String {
         report.rows.iter().filter_map(|row| row.labels.first().zip(row.estimates.first())).collect();
     found.sort_by_key(|(_, phones)| Reverse(phones.value));
     let line = |(domain, phones): &(&Value, &Estimate)| {
-        format!("\n{MARGIN}{domain:<24}{:>11} phones", cell(Some(**phones)))
+        format!("\n{MARGIN}{domain:<24}{:>18} phones", cell(Some(**phones)))
     };
     let lines: String = found.iter().take(DOMAINS_SHOWN).map(line).collect();
     format!("{MARGIN}{}{}", style("domains behind the warnings").dim(), or_withheld(lines))
@@ -96,8 +96,14 @@ fn warnings(report: &ReleaseReport, region: &str, version: u32) -> Option<Estima
 }
 
 fn cell(estimate: Option<Estimate>) -> String {
-    estimate.map_or("withheld".into(), |Estimate { value, high, .. }| {
-        format!("{}{} ± {}", if value < 0 { "-" } else { "" }, grouped(value.unsigned_abs()), high - value)
+    estimate.map_or("withheld".into(), |Estimate { value, high, at_least, .. }| {
+        format!(
+            "{}{}{} ± {}",
+            crate::output::at_least(at_least),
+            if value < 0 { "-" } else { "" },
+            grouped(value.unsigned_abs()),
+            high - value
+        )
     })
 }
 

@@ -163,7 +163,7 @@ async fn live_the_days(stage: &Stage, crowd: &Crowd, last_day: Day) -> Result<Tr
 
 /// Also returns the hour that has come by then.
 async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> Result<(Numbers, Slot)> {
-    heading(3, "The last day closes, and its totals come out with noise (ε = 4)");
+    heading(3, "The last day closes, and its totals come out with noise (ε = 8)");
     let released = days::until_released(stage, crowd, stage.job(CHARTED_JOB), day);
     let hour = screen::during("releasing", released).await?;
     let numbers = read_numbers(stage, day.slots()).await?;
@@ -269,6 +269,7 @@ async fn read_numbers(stage: &Stage, slots: Slots) -> Result<Numbers> {
     let read = async || {
         let (report, raw) =
             (stage.reader.release(job, slots).await?, stage.reader.raw_release(job, slots).await?);
+        ensure!(report.can_answer.is_some(), "the day's coverage is not out");
         ensure!(Hash::of(&raw) == report.numbers, "it is not the one that the ledger names");
         Ok(Numbers { report, raw })
     };

@@ -64,7 +64,7 @@ impl Stage {
             reader: deployment.api(Role::Reader)?,
             cluster: Cluster::start(deployment, Binaries::current()?)?,
             clock: Clock::follow(&plan)?,
-            jobs: JOBS.into_iter().map(compile).collect::<Result<_, _>>()?,
+            jobs: [Ok(coverage(midnight)?)].into_iter().chain(JOBS.map(compile)).collect::<Result<_, _>>()?,
             first_day,
             plan,
             _loopback: loopback,
@@ -87,6 +87,7 @@ impl Stage {
             })
             .await?;
         }
+        // Ours for coverage goes first, or a front would log the usual one.
         for job in &self.jobs {
             patiently("create a job", async || Ok(engineer.create_job(job).await?)).await?;
         }
@@ -125,6 +126,12 @@ impl Stage {
         };
         ClockPlan { legs: vec![rush, then], error_s: 0 }.write(&self.plan)
     }
+}
+
+/// The usual one has too much noise to show that nearly all of so few phones can answer.
+fn coverage(start: Slot) -> Result<Job> {
+    let budget = Some(privacy::Budget { epsilon: 8.0, delta: 1e-6 });
+    Ok(Job { budget, k: 10, ..query::coverage::job("coverage", start) }.calibrated()?)
 }
 
 /// Repeats `step` until it works, or far too long has passed.

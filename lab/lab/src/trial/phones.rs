@@ -3,16 +3,16 @@
 use std::{
     collections::{BTreeMap, HashMap},
     iter::once,
-    ops::AddAssign,
     slice,
     sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use front::api::move_long_lists_out;
-use phone::{Limits, MAX_WARNINGS, Meter, Squares, Tariff};
-use protocol::{Cell, CheckedJob, CohortKey, Domain, Hash, Job, Layout, Slot, Slots};
-use question::{Expr, Formula, Lists, Notes, Question, Row};
+use phone::{Admitted, Limits, MAX_WARNINGS, Meter, Tariff};
+use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Hash, Job, Layout, Slot, Slots};
+use question::{Expr, Formula, Lists, Notes, Question, Row, Sample, Touched};
+use rand::{RngExt, rngs::SmallRng};
 
 /// A job, as phones hold it.
 pub struct TrialJob {
@@ -42,10 +42,13 @@ pub struct Uploads {
     pub truth: HashMap<CohortKey, Vec<f64>>,
     /// For each cohort and percentile, how many rows had each value. The job itself counts only buckets of values.
     values: BTreeMap<(CohortKey, usize, i64), u64>,
-    /// Each column's total over all cohorts, after the job's bounds.
-    pub within_bounds: Vec<u64>,
+    /// For each cohort and column, the mean over phones' draws of what they send. Empty if they draw nothing.
+    pub means: HashMap<CohortKey, Vec<f64>>,
+    /// Each column's total over all cohorts, after the job's bounds. It is the mean, if phones draw.
+    pub within_bounds: Vec<f64>,
     /// The part of that which the meters let through.
-    pub sent: Vec<u64>,
+    pub sent: Vec<f64>,
+    coins: SmallRng,
 }
 
 impl TrialJob {
@@ -85,6 +88,19 @@ impl TrialJob {
         Slots::starting(Slot(start), self.hours).within(self.job.slots)
     }
 
+    /// For a phone that draws this cohort with this `chance`, the mean of what it adds to each column.
+    fn mean(&self, sample: &Sample, cohort: &Touched, chance: f64) -> Vec<f64> {
+        let counts = || cohort.cell.counts.iter().zip(&self.job.counters);
+        // A count that is a fraction above its cap is rounded up so often, and one coin rounds all of them.
+        let excess = |(count, counter): (&u32, &Counter)| f64::from(*count) - chance * f64::from(counter.cap);
+        let cut =
+            counts().filter(|(_, it)| !sample.is_narrow(it)).map(excess).fold(0.0, f64::max).min(chance);
+        let mean = |(count, it): (&u32, &Counter)| {
+            if sample.is_cut(it) { cut } else { query::mean_sent(*count, chance, it.cap) }
+        };
+        once(chance).chain(counts().map(mean)).collect()
+    }
+
     /// Whether `cohort` is one of a `ROLLUP`'s subtotals, whose rows are in other cohorts too.
     pub fn is_subtotal(&self, cohort: CohortKey) -> bool {
         let last = self.domains.last().filter(|_| self.question.rollup);
@@ -94,14 +110,16 @@ impl TrialJob {
 
 impl Uploads {
     pub fn none(job: &TrialJob, release: Slots) -> Self {
-        let zeros = vec![0; job.job.columns()];
+        let zeros = vec![0.0; job.job.columns()];
         Self {
             release,
             records: Vec::new(),
             truth: HashMap::new(),
             values: BTreeMap::new(),
+            means: HashMap::new(),
             within_bounds: zeros.clone(),
             sent: zeros,
+            coins: rand::make_rng(),
         }
     }
 
@@ -112,22 +130,56 @@ impl Uploads {
     {
         let TrialJob { job, question, lists, .. } = trial;
         let kept = &rows[rows.len().saturating_sub(MAX_WARNINGS)..];
-        let mut cells = question.cells(job, kept.iter(), lists, rand::random);
-        let tariff = &trial.tariffs[(slot.0 - job.slots.start.0) as usize];
-        let is_paid_for = meter.pay(tariff, &Squares::of(job, &cells), &Limits::default()).is_ok();
+        let touched = question.touched(job, kept.iter(), lists);
+        let chosen = question.choose(job, touched.clone(), || self.coins.random());
+        let (tariff, mut paid) = (&trial.tariffs[(slot.0 - job.slots.start.0) as usize], chosen.clone());
+        let admitted = meter.admit(tariff, &mut paid, &Limits::default());
         if !self.release.contains(slot) {
             return;
         }
         self.add_truth(trial, rows);
-        for Cell { counts, .. } in cells.iter().filter(|cell| !trial.is_subtotal(cell.cohort)) {
-            let capped = counts.iter().zip(&job.counters).map(|(count, counter)| counter.cap.min(*count));
-            for (column, count) in once(1).chain(capped).enumerate() {
-                self.within_bounds[column] += u64::from(count);
-                self.sent[column] += if is_paid_for { count.into() } else { 0 };
+        if let Some(sample) = &question.sample {
+            for (cohort, chance) in query::chances(&touched) {
+                self.add_bounded(trial, cohort.cell.cohort, trial.mean(sample, cohort, chance), admitted);
+            }
+        } else {
+            for Cell { cohort, counts } in &chosen {
+                let capped = counts.iter().zip(&job.counters).map(|(count, counter)| counter.cap.min(*count));
+                self.add_bounded(trial, *cohort, once(1).chain(capped).map(f64::from).collect(), admitted);
             }
         }
-        if is_paid_for && !cells.is_empty() {
-            self.records.extend_from_slice(&trial.layout.pack(|_| std::mem::take(&mut cells)));
+        if !paid.is_empty() {
+            self.records.extend_from_slice(&trial.layout.pack(|_| std::mem::take(&mut paid)));
+        }
+    }
+
+    /// Accounts for what one upload adds to each column of `cohort`, of which the meter `admitted` some.
+    fn add_bounded(
+        &mut self,
+        trial: &TrialJob,
+        cohort: CohortKey,
+        mut columns: Vec<f64>,
+        admitted: Admitted,
+    ) {
+        let (sample, is_subtotal) = (trial.question.sample.as_ref(), trial.is_subtotal(cohort));
+        if !is_subtotal {
+            add(&mut self.within_bounds, &columns);
+        }
+        match admitted {
+            Admitted::Whole => {}
+            Admitted::WithoutNarrow => {
+                let counts = columns[1..].iter_mut().zip(&trial.job.counters);
+                counts
+                    .filter(|(_, it)| sample.is_some_and(|sample| sample.is_narrow(it)))
+                    .for_each(|(count, _)| *count = 0.0);
+            }
+            Admitted::Nothing(_) => return,
+        }
+        if !is_subtotal {
+            add(&mut self.sent, &columns);
+        }
+        if sample.is_some() {
+            self.means.entry(cohort).and_modify(|sums| add(sums, &columns)).or_insert(columns);
         }
     }
 
@@ -145,7 +197,10 @@ impl Uploads {
                     named.push(*cohort);
                     sums[0] += 1.0;
                 }
-                for (sum, counter) in sums[1..].iter_mut().zip(&job.counters) {
+                let counters = sums[1..].iter_mut().zip(&job.counters);
+                for (sum, counter) in counters
+                    .filter(|(_, it)| !question.sample.as_ref().is_some_and(|sample| sample.is_cut(it)))
+                {
                     *sum +=
                         question.select.get(&counter.name).map_or(1.0, |it| query::without_bounds(it, &row));
                 }
@@ -169,18 +224,21 @@ impl Uploads {
     }
 
     pub fn merge(mut self, other: Self) -> Self {
-        fn add<T: AddAssign + Copy>(sums: &mut [T], more: &[T]) {
-            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += *more);
-        }
         self.records.extend(other.records);
         add(&mut self.within_bounds, &other.within_bounds);
         add(&mut self.sent, &other.sent);
         other.values.into_iter().for_each(|(key, rows)| *self.values.entry(key).or_default() += rows);
-        for (cohort, more) in other.truth {
-            self.truth.entry(cohort).and_modify(|sums| add(sums, &more)).or_insert(more);
+        for (all, others) in [(&mut self.truth, other.truth), (&mut self.means, other.means)] {
+            for (cohort, more) in others {
+                all.entry(cohort).and_modify(|sums| add(sums, &more)).or_insert(more);
+            }
         }
         self
     }
+}
+
+fn add(sums: &mut [f64], more: &[f64]) {
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += *more);
 }
 
 /// Each bucket of a percentile counts the rows in which some expression lies between two ends. This finds that expression.

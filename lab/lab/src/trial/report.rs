@@ -3,8 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Context, Result};
-use front::api::{Estimate, LabelledRow, ReleaseReport};
-use protocol::{CohortKey, Hash, Release, Row, Slots};
+use front::api::{Estimate, LabelledRow, ReleaseReport, label_rows};
+use protocol::{CohortKey, Hash, Row, Slots};
 use query::{Interval, Total};
 use question::{Formula, Value};
 use serde::Serialize;
@@ -39,6 +39,9 @@ pub struct Report {
     /// Of those that had any rows.
     pub cohorts_withheld: usize,
     pub shares: Shares,
+    /// Whether the job has bounds of its own, which its author can raise.
+    #[serde(skip)]
+    pub has_bounds: bool,
     /// Where the numbers came from and how they were scaled, in sentences.
     pub notes: Vec<String>,
 }
@@ -85,6 +88,9 @@ pub struct Cohort {
     pub is_withheld: bool,
     /// How many uploads truly had rows in it.
     pub uploads: u64,
+    /// About how many of those were over even the wide caps, if the release shows that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub beyond_bounds: Option<u64>,
     /// One for each column.
     pub numbers: Vec<Number>,
 }
@@ -93,6 +99,9 @@ pub struct Cohort {
 pub struct Number {
     /// With its 95% interval. `None` if it is withheld, or if the noise hides what to divide by.
     pub released: Option<Interval>,
+    /// Whether that is only a lower bound.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub at_least: bool,
     /// With no bounds, meter or noise. `None` if there is nothing to divide by.
     #[serde(rename = "true")]
     pub truth: Option<f64>,
@@ -129,8 +138,9 @@ impl Report {
             let blank = || Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
             released.get(cohort).map_or_else(blank, |row| (*row).clone())
         };
-        let padded = Release { rows: listed.iter().map(row).collect(), ..outcome.release.clone() };
-        let labelled = front::api::label(&trial.job, &trial.domains, &padded, Hash::default(), 0, 0);
+        let shown: Vec<_> = listed.iter().map(row).collect();
+        let labelled =
+            label_rows(&trial.job, &trial.domains, &outcome.release, &shown, Hash::default(), [0, 0]);
         let labelled = labelled.context("the release does not fit its job")?;
         let (mut plain, mut subtotals) = (labelled.rows.iter(), labelled.totals.iter());
         let cohort = |key: &CohortKey| {
@@ -157,6 +167,7 @@ impl Report {
             cohorts_released: released.len(),
             cohorts_withheld: withheld.len(),
             shares: Shares::of(trial, &uploads, &outcome, &labelled),
+            has_bounds: trial.question.sample.is_none(),
             notes: Vec::new(),
         };
         if trial.job.is_opaque() {
@@ -193,8 +204,11 @@ impl Cohort {
     ) -> Self {
         let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (sum * scale).round()).collect();
         let counts = selected_counts(release).map(|at| {
-            let Estimate { value, low, high } = row.estimates[at];
-            (Some(Interval { value: value as f64, low: low as f64, high: high as f64 }), Some(truth[at]))
+            let Estimate { value, low, high, at_least } = row.estimates[at];
+            (
+                (Some(Interval { value: value as f64, low: low as f64, high: high as f64 }), Some(truth[at])),
+                at_least,
+            )
         });
         let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
         let measures = release.measures.iter().enumerate().map(|(at, measure)| match &measure.formula {
@@ -211,10 +225,19 @@ impl Cohort {
                 query::estimate(formula, &exact, release.slots, &row.labels).map(|it| it.value),
             ),
         });
-        let number =
-            |(released, truth): (Option<_>, _)| Number { released: released.filter(|_| !is_withheld), truth };
+        let measures = measures.zip(release.measures.iter().map(|it| row.is_lower_bound(&it.formula)));
+        let number = |((released, truth), at_least): ((Option<_>, _), bool)| {
+            let released = released.filter(|_| !is_withheld);
+            Number { released, at_least: at_least && released.is_some(), truth }
+        };
         let numbers = counts.chain(measures).map(number).collect();
-        Self { labels: row.labels.clone(), is_withheld, uploads: truth[0] as u64, numbers }
+        Self {
+            labels: row.labels.clone(),
+            is_withheld,
+            uploads: truth[0] as u64,
+            beyond_bounds: row.beyond_bounds,
+            numbers,
+        }
     }
 }
 
@@ -224,10 +247,11 @@ impl Shares {
         let column = selected_counts(labelled).next().unwrap_or(0);
         let truth = uploads.truth.iter().filter(|(cohort, _)| !trial.is_subtotal(**cohort));
         let truth = truth.map(|(_, sums)| sums[column]).sum::<f64>();
-        let released = outcome.before_noise.iter().filter(|row| !trial.is_subtotal(row.cohort));
-        let released = released.map(|row| row.values[column]).sum::<i64>() as f64;
-        let (within_bounds, sent) = (uploads.within_bounds[column] as f64, uploads.sent[column] as f64);
-        let share = |part: f64| part / truth.max(1.0);
+        let released = outcome.before_noise.iter().filter(|(cohort, _)| !trial.is_subtotal(*cohort));
+        let released = released.map(|(_, totals)| totals[column]).sum::<f64>();
+        let (within_bounds, sent) = (uploads.within_bounds[column], uploads.sent[column]);
+        // Sums of fractions that should be equal can differ in their last bits.
+        let share = |part: f64| part.max(0.0) / truth.max(1.0);
         Self {
             column: labelled.columns[column].name.clone(),
             released: share(released),

@@ -33,7 +33,7 @@ pub fn describe(report: &Report) -> String {
 }
 
 /// What was released, and the truth.
-fn cells(kind: Kind, Number { released, truth }: &Number, is_withheld: bool) -> [String; 2] {
+fn cells(kind: Kind, Number { released, at_least, truth }: &Number, is_withheld: bool) -> [String; 2] {
     let number = |value: f64| match kind {
         Kind::Count => format!("{}{}", if value < 0.0 { "-" } else { "" }, HumanCount(value.abs() as u64)),
         _ => {
@@ -50,7 +50,7 @@ fn cells(kind: Kind, Number { released, truth }: &Number, is_withheld: bool) -> 
         None if is_withheld => "withheld".into(),
         None => "unknown".into(),
     };
-    [released, truth.map_or("none".into(), number)]
+    [format!("{}{released}", output::at_least(*at_least)), truth.map_or("none".into(), number)]
 }
 
 pub fn notes(report: &Report) -> Vec<String> {
@@ -74,6 +74,9 @@ pub fn notes(report: &Report) -> Vec<String> {
         "{released} of the true total of {column} was released. The bounds on each phone cut {cut}, and phones' privacy \
          meters held back {held_back}."
     ));
+    if report.rows.iter().flat_map(|row| &row.numbers).any(|number| number.at_least) {
+        notes.push("A count that says \"at least\" leaves out what the bounds cut, and a real release cannot tell how much that is.".into());
+    }
     if report.cohorts_withheld > 0 {
         notes.push(format!(
             "Another {withheld} was in {} cohort(s) that were withheld, for having under about {} uploads.",
@@ -82,7 +85,10 @@ pub fn notes(report: &Report) -> Vec<String> {
         ));
     }
     if *cut_by_bounds > WORTH_ADVICE {
-        notes.push("To cut less, raise max_groups_contributed or contribution_bounds_per_group. Both mean more noise.".into());
+        notes.push(match report.has_bounds {
+            true => "To cut less, leave out the job's bounds and noise, or raise the bounds. Either means more noise.".into(),
+            false => "To cut less, give the job bounds of its own that are higher, or make the schema's guesses nearer the truth.".into(),
+        });
     }
     if *held_back_by_meters > WORTH_ADVICE {
         notes.push("To have less held back, raise noise or epsilon.".into());

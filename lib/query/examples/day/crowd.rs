@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{CheckedJob, CohortKey};
+use protocol::{Cell, CheckedJob, CohortKey, Counter};
 use query::{Crowd, DrawnRow, Fleet, Schema};
 use question::{Expr, Question};
 use rand::{RngExt, SeedableRng};
@@ -16,7 +16,7 @@ pub type Totals = Vec<BTreeMap<CohortKey, Sums>>;
 pub struct Sums {
     pub rows: u64,
     /// Those that phones reported, given the job's largest cap.
-    pub rows_within_bounds: u64,
+    pub rows_within_bounds: f64,
     /// What the columns would be with no bounds.
     pub true_counts: Vec<u64>,
     /// What the aggregators hold.
@@ -33,7 +33,7 @@ pub fn live(jobs: &[CheckedJob], schema: &Schema, fleet: &Fleet, days: usize, se
         for ((job, question), totals) in jobs.iter().zip(&questions).zip(&mut totals) {
             let rows = phone.rows(&question.from);
             if !rows.is_empty() {
-                count(job, question, rows, &mut totals[hour]);
+                count(job, question, rows, &mut totals[hour], &mut dice);
             }
         }
     }
@@ -41,13 +41,21 @@ pub fn live(jobs: &[CheckedJob], schema: &Schema, fleet: &Fleet, days: usize, se
 }
 
 /// Adds one upload.
-fn count(job: &CheckedJob, question: &Question, rows: &[DrawnRow<'_>], hour: &mut BTreeMap<CohortKey, Sums>) {
+fn count(
+    job: &CheckedJob,
+    question: &Question,
+    rows: &[DrawnRow<'_>],
+    hour: &mut BTreeMap<CohortKey, Sums>,
+    dice: &mut ChaCha8Rng,
+) {
     let caps = || job.counters.iter().map(|counter| u64::from(counter.cap));
     let limit = |expr: &Expr| if let Expr::First(rows, _) = expr { Some(u64::from(*rows)) } else { None };
     let most_rows = question.select.values().filter_map(limit).max().or(caps().max()).unwrap_or(u64::MAX);
-    for (rank, touched) in question.touched(job, rows.iter(), &()).into_iter().enumerate() {
+    let touched = question.touched(job, rows.iter(), &());
+    let cells = question.choose(job, touched.clone(), || dice.random());
+    for (touched, chance) in query::chances(&touched) {
         let sums = hour.entry(touched.cell.cohort).or_insert_with(|| Sums::zero(job.columns()));
-        let named = u64::from(rank < job.max_cohorts as usize);
+        let sent = cells.iter().find(|cell| cell.cohort == touched.cell.cohort);
         // A counter that takes only a cohort's first rows leaves the others out by a bound, not by a test.
         let is_cut = u64::from(touched.counted_rows) == most_rows;
         let rows = u64::from(if is_cut && question.select.values().any(|it| limit(it).is_some()) {
@@ -56,12 +64,21 @@ fn count(job: &CheckedJob, question: &Question, rows: &[DrawnRow<'_>], hour: &mu
             touched.counted_rows
         });
         sums.rows += rows;
-        sums.rows_within_bounds += named * most_rows.min(rows);
-        let counts = touched.cell.counts.iter().map(|count| u64::from(*count));
-        for (column, (count, cap)) in [(1, 1)].into_iter().chain(counts.zip(caps())).enumerate() {
-            sums.true_counts[column] += count;
-            sums.bounded[column] += named * count.min(cap);
-        }
+        sums.rows_within_bounds += match &question.sample {
+            Some(sample) => {
+                let counts =
+                    touched.cell.counts.iter().zip(&job.counters).filter(|(_, it)| !sample.is_narrow(it));
+                let kept = |(count, counter): (&u32, &Counter)| {
+                    query::mean_sent(*count, chance, counter.cap) / f64::from(*count)
+                };
+                rows as f64 * counts.filter(|(count, _)| **count > 0).map(kept).fold(1.0, f64::min)
+            }
+            None => sent.map_or(0.0, |_| most_rows.min(rows) as f64),
+        };
+        let columns = |cell: &Cell| [1].into_iter().chain(cell.counts.clone()).map(u64::from);
+        sums.true_counts.iter_mut().zip(columns(&touched.cell)).for_each(|(sum, count)| *sum += count);
+        let capped = sent.into_iter().flat_map(columns).zip([1].into_iter().chain(caps()));
+        sums.bounded.iter_mut().zip(capped).for_each(|(sum, (count, cap))| *sum += count.min(cap));
     }
 }
 

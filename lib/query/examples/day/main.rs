@@ -13,7 +13,7 @@ mod outcome;
 use std::{env, error::Error, fs, path::Path};
 
 use protocol::{CheckedJob, Job, Slot};
-use query::{Fleet, Schema, compile, plan};
+use query::{ColumnNoise, Fleet, ReleasePlan, Schema, compile, plan};
 
 use crate::{crowd::live, outcome::Outcome};
 
@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 100.0 * plan.share_within_bounds,
                 100.0 * outcome.share_counted,
             );
-            for (errors, noise) in outcome.columns.iter().zip(&planned.noise) {
+            for (errors, noise) in outcome.columns.iter().zip(as_released(planned)) {
                 println!(
                     "  {:10} noise sd {:.1} [{:.1}], {:.1}% within ±{:.0}; off the truth by {:.1}% in the median \
                      cohort, {:.1}% at the 90th percentile, {:.1}% over all",
@@ -70,6 +70,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     Ok(())
+}
+
+/// The noise that the plan gives each total as aggregators release it. Of a count that is sent twice, that is the wide one.
+fn as_released(planned: &ReleasePlan) -> impl Iterator<Item = ColumnNoise> {
+    planned.noise.iter().map(|it| {
+        let margin = it.margin_if_large.unwrap_or(it.margin);
+        ColumnNoise { sd: it.sd * margin / it.margin, margin, ..it.clone() }
+    })
 }
 
 /// Under the trust configuration of the protocol's test vectors, which allows no job without noise.
@@ -102,7 +110,7 @@ fn plans_agree_with_a_simulated_week() {
             near(outcome.share_within_bounds, plan.share_within_bounds, 0.02);
             near(outcome.cohorts, planned.cohorts_released, 1.0 + 0.1 * planned.cohorts_released);
             for (errors, noise) in
-                outcome.columns.iter().zip(&planned.noise).filter(|(it, _)| it.len() >= 200)
+                outcome.columns.iter().zip(as_released(planned)).filter(|(it, _)| it.len() >= 200)
             {
                 near(errors.sd(), noise.sd, 0.2 * noise.sd);
                 near(errors.within(noise.margin), 0.95, 0.05);

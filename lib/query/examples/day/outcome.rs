@@ -56,8 +56,8 @@ impl Outcome {
         (all.rows > 0).then(|| Self {
             cohorts: columns[0].len() as f64 / releases.len() as f64,
             share_released: shown.rows as f64 / all.rows as f64,
-            share_within_bounds: all.rows_within_bounds as f64 / all.rows as f64,
-            share_counted: shown.rows_within_bounds as f64 / all.rows as f64,
+            share_within_bounds: all.rows_within_bounds / all.rows as f64,
+            share_counted: shown.rows_within_bounds / all.rows as f64,
             columns,
         })
     }

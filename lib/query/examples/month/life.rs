@@ -105,7 +105,7 @@ impl World {
                         self.warned[day as usize].fetch_add(1, Relaxed);
                         warnings[day as usize] = rows.len();
                     }
-                    charges[day as usize] += self.upload(&mut meter, table, &rows, now);
+                    charges[day as usize] += self.upload(&mut meter, table, &rows, now, dice);
                 }
             }
         }
@@ -113,20 +113,30 @@ impl World {
         charges
     }
 
-    fn upload(&self, meter: &mut Meter, table: &str, rows: &[DrawnRow<'_>], hour: u32) -> u64 {
+    fn upload(
+        &self,
+        meter: &mut Meter,
+        table: &str,
+        rows: &[DrawnRow<'_>],
+        hour: u32,
+        dice: &mut ChaCha8Rng,
+    ) -> u64 {
         meter.forget_before(slot(hour));
         let mut charged = 0;
         for series in self.series.iter().filter(|series| series.question.from == table) {
-            let cells = series.question.cells(&series.job, rows.iter(), &(), rand::random);
-            if !cells.is_empty() {
-                let paid = meter.pay(
-                    &series.tariffs[hour as usize],
-                    &Squares::of(&series.job, &cells),
-                    &self.limits,
-                );
-                series.add(hour, rows, &cells, paid.is_ok());
-                charged += paid.unwrap_or(0);
+            let chosen = series.question.cells(&series.job, rows.iter(), &(), || dice.random());
+            if chosen.is_empty() {
+                continue;
             }
+            let (tariff, mut sent) = (&series.tariffs[hour as usize], chosen.clone());
+            let mut paid = meter.pay(tariff, &Squares::of(&series.job, &sent), &self.limits);
+            if paid.is_err() {
+                // This leaves what the phone can still afford, and does not say what that costs.
+                meter.clone().admit(tariff, &mut sent, &self.limits);
+                paid = meter.pay(tariff, &Squares::of(&series.job, &sent), &self.limits);
+            }
+            series.add(hour, rows, &chosen, &sent);
+            charged += paid.unwrap_or(0);
         }
         charged
     }

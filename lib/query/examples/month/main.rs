@@ -111,8 +111,7 @@ fn with_likely_confidences() -> Result<Schema, query::SchemaError> {
 #[test]
 fn the_plan_forecasts_what_an_uneven_fleet_holds_back() {
     let (schema, fleet) = (Schema::EXAMPLE.parse().unwrap(), Fleet { phones: 100_000, ..Fleet::default() });
-    let sql = include_str!("../../../../examples/jobs/warnings-by-region.sql")
-        .replace("noise = 6.5", "noise = 3.5");
+    let sql = include_str!("../../tests/bounded.sql").replace("noise = 6.5", "noise = 3.5");
     let job = compile("warnings-by-region", &sql, &schema, FIRST_DAY.slots().start).unwrap();
     let planned = query::plan(&job, &schema, &fleet).unwrap().phone.share_held_back;
     let (world, epsilon) = simulate(Kind::Uneven, vec![job], &schema, &fleet, 1, 1).unwrap();

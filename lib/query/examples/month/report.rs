@@ -4,13 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use privacy::Noise;
 use protocol::{Hash, ReleaseKind, Slots};
-use query::{HeldBack, Total, Turnout};
+use query::{Estimated, HeldBack, Total, Turnout};
 use question::{CHECK_INS, Formula, Notes, WARNINGS};
 
 use crate::{
     bars::Bars,
     domains::shares_found,
-    intervals::{Coverage, totals},
+    intervals::{Coverage, released},
     life::{CATEGORY_WAVE, Kind, REPORTED, World, slot},
     totals::Series,
 };
@@ -26,7 +26,7 @@ struct Release {
 }
 
 /// A cohort's [sums](Series::sums), and then its numbers if it appeared.
-type Cohort = ([Vec<u64>; 3], Option<Vec<i64>>);
+type Cohort = ([Vec<u64>; 3], Option<Estimated>);
 
 pub fn print(series: &Series, world: &World, seed: u64, bars: &mut Bars) {
     let mut noise = Noise::from_seed(Hash::of(format!("{seed} {}", series.job.name).as_bytes()).0);
@@ -64,20 +64,17 @@ pub fn print(series: &Series, world: &World, seed: u64, bars: &mut Bars) {
             print_estimates(kind, &releases, world, held_back);
         }
         if kind.length == 1 && world.kind == Kind::Wave {
-            print_wave(series, kind, &releases, bars);
+            print_wave(series, &releases, bars);
         }
     }
 }
 
 fn release(series: &Series, kind: &ReleaseKind, noise: &mut Noise) -> Vec<Release> {
-    let calibration = &kind.calibrations[&kind.length.div_ceil(24)];
     let release = |first_hour| {
-        let cohort = |cohort| {
-            let sums = series.sums(first_hour..first_hour + kind.length, cohort);
-            let numbers = if sums[0][0] > 0 { calibration.release(&sums[1], noise) } else { None };
-            (sums, numbers)
-        };
-        Release { first_hour, cohorts: (0..series.job.cohorts()).map(cohort).collect() }
+        let sums = |cohort| series.sums(first_hour..first_hour + kind.length, cohort);
+        let sums: Vec<_> = (0..series.job.cohorts()).map(sums).collect();
+        let rows = released(&series.job, kind, &sums, noise);
+        Release { first_hour, cohorts: sums.into_iter().zip(rows).collect() }
     };
     (24 * REPORTED.start..24 * REPORTED.end).step_by(kind.length as usize).map(release).collect()
 }
@@ -93,12 +90,15 @@ fn print_accuracy(series: &Series, kind: &ReleaseKind, releases: &[Release], bar
         }))
     };
     let ((released, ..), (counted, least, _)) = (share(0), share(1));
-    let errors = series.job.counters.iter().zip(1..).take(3).map(|(counter, column)| {
+    let parts = Notes::of(&series.job).parts;
+    let selected = series.job.counters.iter().zip(1..).filter(|(counter, _)| !parts.contains(&counter.name));
+    let errors = selected.take(3).map(|(counter, column)| {
         let cohorts = releases.iter().flat_map(|release| &release.cohorts);
-        let error =
-            |truth: u64, number: i64| 100.0 * number.abs_diff(truth as i64) as f64 / truth.max(1) as f64;
+        let error = |truth: u64, number: f64| 100.0 * (number - truth as f64).abs() / truth.max(1) as f64;
         let mut errors: Vec<_> = cohorts
-            .filter_map(|(sums, numbers)| Some(error(sums[0][column], numbers.as_ref()?[column])))
+            .filter_map(|(sums, numbers)| {
+                Some(error(sums[0][column], numbers.as_ref()?.counts[column].value))
+            })
             .collect();
         errors.sort_by(f64::total_cmp);
         (&counter.name, errors.get(errors.len() / 2).copied().unwrap_or(f64::NAN))
@@ -118,8 +118,7 @@ fn print_accuracy(series: &Series, kind: &ReleaseKind, releases: &[Release], bar
 
 fn print_intervals(series: &Series, kind: &ReleaseKind, noise: &mut Noise, bars: &mut Bars) {
     for measure in Notes::of(&series.job).measures {
-        let cohorts =
-            (0..series.job.cohorts()).map(|cohort| Coverage::of(series, kind, &measure, cohort, noise));
+        let cohorts = Coverage::of(series, kind, &measure, noise).into_iter();
         let cohorts: Vec<_> = cohorts.filter(|cohort| cohort.intervals > 0).collect();
         let Some(last) = cohorts.last() else { continue };
         let covered = |cohorts: &[Coverage]| {
@@ -151,7 +150,8 @@ fn print_intervals(series: &Series, kind: &ReleaseKind, noise: &mut Noise, bars:
 /// What results would say was held back, beside the truth. The warned phones are counted without noise, which is negligible there.
 fn print_estimates(kind: &ReleaseKind, releases: &[Release], world: &World, held_back: impl Fn(u32) -> f64) {
     let turnout = |release: &Release| {
-        let uploads = release.cohorts.iter().filter_map(|(_, numbers)| Some(numbers.as_ref()?[0] as f64));
+        let uploads =
+            release.cohorts.iter().filter_map(|(_, numbers)| Some(numbers.as_ref()?.counts[0].value));
         let variance = uploads.clone().count() as f64 * kind.calibrations[&1].variances[0] as f64;
         let warned = world.warned[release.first_hour as usize / 24].load(Relaxed).into();
         Turnout {
@@ -176,12 +176,13 @@ fn print_estimates(kind: &ReleaseKind, releases: &[Release], world: &World, held
 }
 
 /// Finds the first release of the wave in which some cohort's first counter is plainly above those of the week before.
-fn print_wave(series: &Series, kind: &ReleaseKind, releases: &[Release], bars: &mut Bars) {
+fn print_wave(series: &Series, releases: &[Release], bars: &mut Bars) {
     let (column, start) = (series.job.counters.len().min(1), CATEGORY_WAVE.1.start);
     let place =
         releases.iter().position(|release| release.first_hour == start).expect("the wave is reported");
     let (before, during) = (&releases[place - 168..place], &releases[place..place + 24]);
-    let number = |release: &Release, cohort: usize| Some(release.cohorts[cohort].1.as_ref()?[column] as f64);
+    let number =
+        |release: &Release, cohort: usize| Some(release.cohorts[cohort].1.as_ref()?.counts[column].value);
     let usual = |cohort| {
         let numbers: Vec<_> = before.iter().filter_map(|release| number(release, cohort)).collect();
         let (mean, ..) = spread(numbers.iter().copied());
@@ -211,9 +212,9 @@ fn print_wave(series: &Series, kind: &ReleaseKind, releases: &[Release], bars: &
     bars.at_most("hours until the wave is plain", hours, 4.0);
     // The wave's category is the first.
     let estimates = releases[place - 2..place + 4].iter().filter_map(|release| {
-        let row = totals(&series.job, release.cohorts[0].1.as_ref()?, &kind.calibrations[&1].variances);
+        let row = release.cohorts[0].1.as_ref()?;
         let slots = Slots::starting(slot(release.first_hour), 1);
-        let found = query::estimate(&Notes::of(&series.job).measures.first()?.formula, &row, slots, &[])?;
+        let found = row.measure(&Notes::of(&series.job).measures.first()?.formula, slots, &[])?;
         Some(format!("{:.0} ± {:.0}", found.value, found.high - found.value))
     });
     let estimates = estimates.collect::<Vec<_>>().join(", ");

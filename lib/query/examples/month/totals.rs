@@ -69,25 +69,25 @@ impl Series {
         !self.sums.is_empty()
     }
 
-    /// Adds a section with these `cells`, which were made from `rows`.
-    pub fn add(&self, hour: u32, rows: &[DrawnRow<'_>], cells: &[Cell], is_sent: bool) {
+    /// Adds a section with the cells that were `chosen` from `rows`, and what the meter let be `sent` of them.
+    pub fn add(&self, hour: u32, rows: &[DrawnRow<'_>], chosen: &[Cell], sent: &[Cell]) {
         let [all, held_back] = &self.sections[hour as usize];
         all.fetch_add(1, Relaxed);
-        held_back.fetch_add(u32::from(!is_sent), Relaxed);
+        held_back.fetch_add(u32::from(sent.is_empty()), Relaxed);
         if !self.is_released() || !REPORTED.contains(&(hour / 24)) {
             return;
         }
-        for touched in self.question.touched(&self.job, rows.iter(), &()) {
-            let is_named = cells.iter().any(|cell| cell.cohort == touched.cell.cohort);
-            let counts =
-                touched.cell.counts.iter().copied().zip(self.job.counters.iter().map(|counter| counter.cap));
-            let sums = self.at(hour, touched.cell.cohort.number().expect("it is numbered"));
-            for ([truth, held, unmetered], (count, cap)) in
-                sums.iter().zip([(1, 1)].into_iter().chain(counts))
-            {
-                truth.fetch_add(count, Relaxed);
-                held.fetch_add(if is_named && is_sent { count.min(cap) } else { 0 }, Relaxed);
-                unmetered.fetch_add(if is_named { count.min(cap) } else { 0 }, Relaxed);
+        let seen: Vec<_> =
+            self.question.touched(&self.job, rows.iter(), &()).into_iter().map(|it| it.cell).collect();
+        for (side, cells) in [&seen, sent, chosen].into_iter().enumerate() {
+            for cell in cells {
+                let counts = cell.counts.iter().zip(&self.job.counters);
+                let counts =
+                    counts.map(|(count, counter)| if side == 0 { *count } else { counter.cap.min(*count) });
+                let sums = self.at(hour, cell.cohort.number().expect("it is numbered"));
+                sums.iter()
+                    .zip([1].into_iter().chain(counts))
+                    .for_each(|(sum, count)| _ = sum[side].fetch_add(count, Relaxed));
             }
         }
     }

@@ -182,7 +182,8 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
     let outgrown = schema.map(|schema| Caveat::outgrown(&job, &schema)).unwrap_or_default();
     let caveats =
         api::logged_caveats(auditor.catalog(), &job, release.slots, uneven).into_iter().chain(outgrown);
-    let Some(report) = report.map(|report| report.raised_by(checked.raised_by()).with_caveats(caveats))
+    let Some(report) = report
+        .map(|report| report.raised_by(checked.raised_by()).with_caveats(caveats).with_coverage(&job, None))
     else {
         return Ok(printer.conclude(
             Verdict::Failed,

@@ -13,7 +13,7 @@ use axum::{
 use deployment::Deployment;
 use front::api::{
     Client, Error, Format, JobReport, Query, ReleaseReport, ReleaseSummary, Selection, UnknownShare,
-    VerifiedLog, VerifyingClient,
+    VerifiedLog, VerifyingClient, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
@@ -87,6 +87,7 @@ async fn releases(
 async fn release(
     State(reader): State<Arc<Reader>>,
     Path((series, start, end)): Path<(String, u32, u32)>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<ReleaseReport>, Problem> {
     let (client, slots) = (&reader.client, Slots { start: Slot(start), end: Slot(end) });
     let verify = async {
@@ -95,9 +96,11 @@ async fn release(
             Err(_) => client.release(&series, slots).await?.job,
         };
         let verifying = reader.verifying().await?;
-        verifying.release(&verifying.job(&series, id).await?, slots).await
+        let job = verifying.job(&series, id).await?;
+        Ok((verifying.release(&job, slots).await?.report, job.job))
     };
-    Ok(Json(verify.await.map_err(as_problem)?.report))
+    let (report, job) = verify.await.map_err(as_problem)?;
+    summed_by(&query.unwrap_or_default(), &job, report).map(Json)
 }
 
 async fn held_back(

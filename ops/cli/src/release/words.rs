@@ -8,7 +8,7 @@ use protocol::Job;
 use query::Interval;
 use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question};
 
-use crate::output::{self, table};
+use crate::output::{self, at_least, table};
 
 /// Two values of one dimension, such as the arms of a trial.
 #[derive(Clone)]
@@ -20,20 +20,29 @@ pub struct Comparison {
 
 pub fn as_table(report: &ReleaseReport) -> String {
     let count =
-        |estimate: &Estimate| format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value));
+        |it: &Estimate| format!("{}{} ± {}", at_least(it.at_least), it.value, it.high.abs_diff(it.value));
+    let is_any_beyond = is_any_beyond(report);
     let line = |row: &LabelledRow| {
         let labels =
             (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
-        let measures =
-            report.measures.iter().zip(&row.measures).map(|(it, found)| measure(&it.formula, *found, ""));
-        labels.chain(selected(report, row).map(count)).chain(measures).collect()
+        let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
+            format!(
+                "{}{}",
+                at_least(found.is_some() && row.is_lower_bound(&it.formula)),
+                measure(&it.formula, *found, "")
+            )
+        });
+        let beyond =
+            is_any_beyond.then(|| row.beyond_bounds.map(|it| format!("{it} uploads")).unwrap_or_default());
+        labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).collect()
     };
     let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
     // Domains have no order of their own, so the commonest come first.
     rows.sort_by_key(|row| {
         (row.cohort, std::cmp::Reverse(row.estimates.first().map(|uploads| uploads.value)))
     });
-    let heading: Vec<_> = report.dimensions.iter().chain(numbers(report)).collect();
+    let names = report.dimensions.iter().chain(numbers(report)).map(String::as_str);
+    let heading: Vec<_> = names.chain(is_any_beyond.then_some("beyond_bounds")).collect();
     format!("{}\n\n{}", table(heading, rows.into_iter().map(line)), footer(report))
 }
 
@@ -106,6 +115,10 @@ fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<I
         .map(|(estimate, _)| estimate)
 }
 
+fn is_any_beyond(report: &ReleaseReport) -> bool {
+    report.rows.iter().chain(&report.totals).any(|row| row.beyond_bounds.is_some())
+}
+
 /// A rate is in percent. `plus` goes before positive numbers.
 fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String {
     let Some(Interval { value, low, high }) = interval else { return "unknown".into() };
@@ -117,13 +130,26 @@ fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String 
 
 fn footer(report: &ReleaseReport) -> String {
     let ranges = "A range in brackets is a 95% interval for the noise and for chance together.";
-    let lines = ["± is a 95% interval for the noise.".to_owned()].into_iter();
+    let lines = ["± is a 95% interval.".to_owned()].into_iter();
     lines
         .chain(report.measures.first().map(|_| ranges.into()))
         .chain(report.measures.iter().filter_map(hourly))
+        .chain(
+            report
+                .can_answer
+                .map(can_answer)
+                .or(Some("The share of phones that can answer this job is unknown.".into())),
+        )
         .chain(notes(report))
         .collect::<Vec<_>>()
         .join("\n")
+}
+
+fn can_answer(Interval { value, low, high }: Interval) -> String {
+    match [value, low, high].map(|share| 100.0 * share) {
+        [_, 100.0, _] => "100.0% of phones can answer this job.".into(),
+        [value, low, high] => format!("{value:.1}% of phones ({low:.1}% to {high:.1}%) can answer this job."),
+    }
 }
 
 fn hourly(Measure { name, formula }: &Measure) -> Option<String> {
@@ -148,12 +174,24 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
         )
     });
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
-    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven).chain(caveats)
+    let beyond = is_any_beyond(report).then(|| {
+        "Beyond bounds: in the marked cohorts, about so many uploads had more events than even the wide cap holds.".to_owned()
+    });
+    withheld(report)
+        .into_iter()
+        .chain((missed > 0).then_some(partial))
+        .chain(uneven)
+        .chain(beyond)
+        .chain(caveats)
 }
 
 /// Which truth the intervals are about.
 pub fn bounds(job: &Job) -> String {
     let (question, notes) = (job.question.parse::<Question>().ok(), Notes::of(job));
+    if !notes.pairs.is_empty() {
+        return "The intervals are for all the events of the phones that uploaded, unless a very few phones had very many.".into();
+    }
+    let is_drawn = question.as_ref().is_some_and(|it| it.sample.is_some());
     let cohorts = job.max_cohorts as usize / question.as_ref().map_or(1, |question| question.levels(job));
     let counts = job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name));
     let caps: String =
@@ -165,11 +203,13 @@ pub fn bounds(job: &Job) -> String {
             Formula::Hourly { .. } => return None,
         };
         let counter = job.counters.get(column.checked_sub(1)?)?;
-        let rows = match question.as_ref().filter(|it| it.from != CHECK_INS)?.select.get(&counter.name) {
-            Some(Expr::First(rows, _)) => *rows,
-            Some(_) => return None,
-            None => counter.cap,
-        };
+        let rows =
+            match question.as_ref().filter(|it| it.from != CHECK_INS && !is_drawn)?.select.get(&counter.name)
+            {
+                Some(Expr::First(rows, _)) => *rows,
+                Some(_) => return None,
+                None => counter.cap,
+            };
         Some(format!(" {name} is of each phone's first {rows} rows in a cohort."))
     };
     let values = |Measure { name, formula }: &Measure| {
@@ -187,17 +227,21 @@ pub fn bounds(job: &Job) -> String {
     };
     let measures = notes.measures.iter().flat_map(|measure| [first_rows(measure), values(measure)]).flatten();
     let measures: String = measures.chain(notes.ranges.iter().map(range)).collect();
+    let choice = match is_drawn {
+        true => "A phone draws its cohort at random, and weights its counts.",
+        false => "A phone keeps the cohorts in which most rows add to any of the job's numbers.",
+    };
     format!(
         "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures} \
-         A phone keeps the cohorts in which most rows add to any of the job's numbers. \
+         {choice} \
          Phones that installed the app after the job began may be left out. \
          So are phones that cannot reach the service, which is marked only if fewer upload than before."
     )
 }
 
-/// Such a job is never held back. Any other can be in a wave, even if the plan expects none of that.
-pub fn is_on_check_ins(job: &Job) -> bool {
-    job.question.parse().is_ok_and(|question: Question| question.from == CHECK_INS)
+/// In a wave, even if the plan expects none of that. A job on check-ins cannot be, and a sampled one measures its loss.
+pub fn can_be_held_back(job: &Job) -> bool {
+    !job.question.parse().is_ok_and(|it: Question| it.from == CHECK_INS || it.sample.is_some())
 }
 
 pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query::HeldBack) -> String {

@@ -146,7 +146,7 @@ fn bad_job_files() {
     let greedy = good.replace("days = 28", "days = 28, start = '2100-01-01'");
     fs::write(site.path("job.sql"), &greedy).unwrap();
     site.ok("job create job.sql");
-    fs::write(site.path("job.sql"), greedy.replace("(0, 3)", "(0, 4)")).unwrap();
+    fs::write(site.path("job.sql"), greedy.replace("threshold = 100", "threshold = 101")).unwrap();
     site.fails("job plan job.sql", "another name");
     site.fails("job create job.sql", "another name");
     fs::write(site.path("past.sql"), greedy.replace("2100-01-01", "2020-01-01")).unwrap();
@@ -178,7 +178,7 @@ fn the_example_jobs_cost_at_most_epsilon_4_together_and_one_more_large_job_does_
         (figure("epsilon"), figure("epsilon_without_meter"), status)
     };
     let (metered, unmetered, status) = together("");
-    assert!(metered <= 4.0 && unmetered > 8.0 && status == 0, "{metered} {unmetered}");
+    assert!(metered <= 4.0 && unmetered > metered && status == 0, "{metered} {unmetered}");
 
     fs::copy(repository("examples/jobs/warnings-by-region.sql"), site.path("twin.sql")).unwrap();
     let (metered, _, status) = together(" twin.sql");

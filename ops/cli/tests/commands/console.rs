@@ -34,7 +34,7 @@ pub fn in_a_browser(steps: &str, settings: &[(&str, &str)]) {
 /// Moves the demo on to eight in the morning, and has the ledger say that the hour from three was lost.
 async fn lose_an_hour(deployment: &Deployment) {
     let (api, ledger) = (deployment.api(Role::Reader).unwrap(), deployment.ledger().unwrap());
-    let job = persist(async || api.jobs().await).await.remove(0);
+    let job = persist(async || api.job("daily-warnings").await).await.summary;
     let (midnight, trust) = (job.slots.start.plus(24), Arc::new(deployment.trust().unwrap()));
     let lost = Slots::starting(midnight.plus(3), 1);
     let mut catalog = Catalog::new(trust.clone());

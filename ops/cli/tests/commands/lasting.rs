@@ -146,7 +146,12 @@ async fn a_schema_grows_while_the_deployment_runs_and_never_shrinks() {
 async fn a_job_or_a_model_that_was_retired_is_not_said_to_be_created_again() {
     let stage = Stage::start(Options::default()).await;
     let site = &stage.site;
-    write(&stage, "again", "epsilon = 0.1, days = 1, start = '2030-01-05'", "COUNT(*) AS n FROM warnings");
+    write(
+        &stage,
+        "again",
+        "epsilon = 0.1, days = 1, start = '2030-01-05'",
+        "COUNT(*) AS uploads FROM warnings",
+    );
     eventually(|| site.run("job create again.sql"));
     site.ok("job retire again");
     site.fails("job create again.sql", "logged and retired");
@@ -171,7 +176,7 @@ async fn jobs_offered_at(stage: &Stage, slot: Slot) -> usize {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_id_of_a_term_that_ended_long_ago_retires_the_whole_job() {
     let stage = Stage::start(Options::default()).await;
-    write(&stage, "lasting", LASTING, "COUNT(*) AS n FROM warnings");
+    write(&stage, "lasting", LASTING, "COUNT(*) AS uploads FROM warnings");
     eventually(|| stage.site.run("job create lasting.sql"));
     let first = persist(async || stage.api.job("lasting").await).await.summary.id;
     for day in 0..4 {
@@ -186,7 +191,7 @@ async fn a_job_goes_on_renewing_when_only_its_successor_is_retired() {
     let stage = Stage::start(Options::default()).await;
     for options in ["epsilon = 0.1, days = 3, renew = TRUE", "epsilon = 0.2, days = 1, start = '2030-01-04'"]
     {
-        write(&stage, "lasting", options, "COUNT(*) AS n FROM warnings");
+        write(&stage, "lasting", options, "COUNT(*) AS uploads FROM warnings");
         eventually(|| stage.site.run("job create lasting.sql"));
     }
     let jobs = persist(async || stage.api.jobs().await).await;
@@ -203,7 +208,7 @@ async fn the_successors_of_a_job_that_renews_are_retired_from_the_last_one_back(
             &stage,
             "lasting",
             &format!("epsilon = 0.1, days = 3, {options}"),
-            "COUNT(*) AS n FROM warnings",
+            "COUNT(*) AS uploads FROM warnings",
         );
         eventually(|| site.run("job create lasting.sql"));
     }
@@ -226,7 +231,7 @@ async fn the_successors_of_a_job_that_renews_are_retired_from_the_last_one_back(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_that_renews_cannot_be_put_before_a_later_one_of_its_name() {
     let stage = Stage::start(Options::default()).await;
-    let (site, what) = (&stage.site, "COUNT(*) AS n FROM warnings");
+    let (site, what) = (&stage.site, "COUNT(*) AS uploads FROM warnings");
     write(&stage, "lasting", "epsilon = 0.2, days = 7, start = '2030-01-03'", what);
     eventually(|| site.run("job create lasting.sql"));
     write(&stage, "lasting", LASTING, what);
@@ -244,7 +249,7 @@ async fn a_job_that_renews_cannot_be_put_before_a_later_one_of_its_name() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_successor_cannot_leave_a_gap_after_a_job_that_renews() {
     let stage = Stage::start(Options::default()).await;
-    let (site, what) = (&stage.site, "COUNT(*) AS n FROM warnings");
+    let (site, what) = (&stage.site, "COUNT(*) AS uploads FROM warnings");
     write(&stage, "lasting", "epsilon = 0.1, days = 3, renew = TRUE", what);
     eventually(|| site.run("job create lasting.sql"));
     write(&stage, "lasting", "epsilon = 0.2, start = '2030-02-01'", what);

@@ -11,6 +11,7 @@ mod changing;
 mod clocks;
 mod company;
 mod console;
+mod defaults;
 mod demo;
 mod distant;
 mod endorsing;

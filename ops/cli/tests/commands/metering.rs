@@ -86,7 +86,10 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
     for command in ["export sharp", "get sharp --json", "get sharp --format jsonl"] {
         assert!(stage.site.ok(&format!("release {command}")).contains("may_hold_back"), "{command}");
     }
-    assert_eq!(stage.api.release(sharp, days[1]).await.unwrap().caveats, [query::Caveat::MayHoldBack]);
+    assert_eq!(
+        stage.api.release(sharp, days[1]).await.unwrap().caveats,
+        [query::Caveat::Bounded, query::Caveat::MayHoldBack]
+    );
     assert!(!stage.site.ok("release export rate").contains("may_hold_back"));
     assert!(!stage.site.ok("release get rate").contains("held back"));
 }
@@ -103,7 +106,7 @@ async fn a_release_is_marked_once_other_jobs_could_have_used_up_a_phone_s_limit(
     // Together they then pass the limit.
     create("first", "epsilon = 0.78, noise = 12, days = 1, start = '2030-01-01'");
     create("second", "epsilon = 4.33, noise = 2, start = '2030-01-02'");
-    create("safe", "epsilon = 0.05, days = 3, start = '2030-01-01'");
+    create("safe", "epsilon = 0.05, max_groups_contributed = 1, days = 3, start = '2030-01-01'");
     let safe = stage.api.job("safe").await.unwrap().summary.id;
     for day in 0..3 {
         stage.advance_to(START.plus(24 * day)).await;
@@ -114,7 +117,10 @@ async fn a_release_is_marked_once_other_jobs_could_have_used_up_a_phone_s_limit(
         let slots = Slots::starting(START.plus(24 * day), 24);
         let served = persist(async || stage.api.release(safe, slots).await).await.caveats;
         let said = stage.site.ok(&format!("release get safe {} --wait", day + 1));
-        let marks = (served == [query::Caveat::SharedLimit], said.contains("May be too low: other jobs"));
+        let marks = (
+            served == [query::Caveat::Bounded, query::Caveat::SharedLimit],
+            said.contains("May be too low: other jobs"),
+        );
         assert_eq!(marks, (is_marked, is_marked), "{said}");
     }
 }

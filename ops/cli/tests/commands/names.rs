@@ -52,7 +52,7 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     check_in(&stage, first, START).await;
     stage.advance_to(START.plus(13)).await;
     site.ok("release get sites --wait");
-    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,12,older_apps,a,1,1,1,2,2,2";
+    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,12,bounded older_apps,a,1,1,1,2,2,2";
     eventually(|| {
         site.run("release export sites").and_then(|csv| csv.contains(row).then_some(()).ok_or(csv))
     });
@@ -60,7 +60,7 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     let second = create(&stage, START.plus(24), "shown").await;
     stage.advance_to(START.plus(14)).await;
     assert!(site.ok("release export sites").contains(row));
-    assert!(has_row(&site.ok("release get sites"), "a 1 ± 0 2 ± 0"));
+    assert!(has_row(&site.ok("release get sites"), "a at least 1 ± 0 at least 2 ± 0"));
     assert!(site.ok("job show sites").contains(&first.to_string()), "the one that is running");
     let list = site.ok("release list sites");
     assert!(has_row(&list, "1 2030-01-01 00:00") && has_row(&list, "4 2030-01-02 12:00"), "{list}");
@@ -73,8 +73,10 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
         site.ok("release export sites"),
         format!(
             "job_id,subtotal,release_start,release_end,hours_missed,hours_uneven,caveats,site,uploads,uploads_low,uploads_high,\
-             warnings,warnings_low,warnings_high,shown,shown_low,shown_high\n\
-             {first},0,{row},,,\n{second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,23,older_apps,a,1,1,1,,,,2,2,2\n"
+             warnings,warnings_low,warnings_high,can_answer,uploads_at_least,warnings_at_least,\
+             shown,shown_low,shown_high,shown_at_least\n\
+             {first},0,{row},1.0,1,1,,,,\n\
+             {second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,23,bounded older_apps,a,1,1,1,,,,1.0,1,,2,2,2,1\n"
         )
     );
     assert_eq!(site.ok(&format!("release export {}", second.short())).lines().count(), 2, "an id is one job");

@@ -15,7 +15,7 @@ use crate::{
 
 /// Without noise, so that every number can be checked. Cohorts of fewer than two phones are withheld.
 async fn create(stage: &Stage, name: &str, what: &str) -> Hash {
-    let options = "epsilon = 1, threshold = 2, days = 1, releases = '1h', start = '2030-01-01'";
+    let options = "epsilon = 1, max_groups_contributed = 1, threshold = 2, days = 1, releases = '1h', start = '2030-01-01'";
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {what}");
     let job = query::compile(name, &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();
     let exact = Job { budget: None, ..job }.calibrated().unwrap();
@@ -74,10 +74,10 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
 
     let table = get("rates");
     for row in [
-        "3 sure 40 ± 0 40 ± 0 50% (",
-        "4 sure 39 ± 0 39 ± 0 10% (",
-        "4 (all) 40 ± 0 40 ± 0 10% (",
-        "(all) (all) 80 ± 0 80 ± 0 30% (",
+        "3 sure at least 40 ± 0 at least 40 ± 0 50% (",
+        "4 sure at least 39 ± 0 at least 39 ± 0 10% (",
+        "4 (all) at least 40 ± 0 at least 40 ± 0 10% (",
+        "(all) (all) at least 80 ± 0 at least 80 ± 0 30% (",
     ] {
         assert!(has_row(&table, row), "{row:?} is not in {table}");
     }
@@ -89,7 +89,8 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let difference = get("rates --compare model_version=3,4");
     assert!(has_row(&difference, "(all) +0 ± 0 +0 ± 0 -40% ("), "{difference}");
     let csv = stage.site.ok("release export rates");
-    assert!(csv.lines().next().unwrap().ends_with(",overruled,overruled_low,overruled_high"), "{csv}");
+    let last = ",overruled,overruled_low,overruled_high,can_answer,uploads_at_least,warnings_at_least";
+    assert!(csv.lines().next().unwrap().ends_with(last), "{csv}");
     assert!(csv.contains(",4,,40,40,40,40,40,40,4,4,4,0.1,") && csv.contains(",,,80,80,80,"), "{csv}");
     assert!(stage.site.output("release export rates --format parquet").0.starts_with(b"PAR1"));
     // The example adds up the released cohorts, and not their subtotals too.
@@ -109,20 +110,23 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     }
 
     let scores = get("scores");
-    assert!(has_row(&scores, "80 ± 0 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"), "{scores}");
+    assert!(
+        has_row(&scores, "80 ± 0 at least 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"),
+        "{scores}"
+    );
     assert!(scores.contains("phones whose app lacks them are left out"), "{scores}");
-    assert!(stage.site.ok("release export scores").contains(",older_apps may_be_outgrown,"));
-    assert!(csv.contains(",older_apps,"));
+    assert!(stage.site.ok("release export scores").contains(",bounded older_apps may_be_outgrown,"));
+    assert!(csv.contains(",bounded older_apps,"));
     let reports = get("reports");
-    assert!(stage.site.ok("release export reports").contains(",older_apps,"));
+    assert!(stage.site.ok("release export reports").contains(",bounded older_apps,"));
     get("phones");
     let phones = stage.site.ok("release export phones");
     assert!(phones.lines().count() > 1 && !phones.contains("older_apps"), "{phones}");
     // Nothing shows what share of the fleet uploads in a deployment's first hour. `uneven_hours.rs` has later ones.
     for row in [
         "hours_ago uploads reports reports_per_hour",
-        "3 40 ± 0 40 ± 0 unknown",
-        "4 40 ± 0 40 ± 0 unknown",
+        "3 at least 40 ± 0 at least 40 ± 0 unknown",
+        "4 at least 40 ± 0 at least 40 ± 0 unknown",
         "Uneven: in 25 of the hours",
     ] {
         assert!(has_row(&reports, row), "{row:?} is not in {reports}");
@@ -130,7 +134,7 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let domains = get("domains");
     let rows: Vec<_> =
         domains.lines().filter(|line| line.ends_with("± 0")).flat_map(str::split_whitespace).collect();
-    assert_eq!(rows, ["parcel-fee.co.uk", "40", "±", "0", "prize.top", "4", "±", "0"], "{domains}");
+    assert_eq!(rows.join(" "), "parcel-fee.co.uk at least 40 ± 0 prize.top at least 4 ± 0", "{domains}");
 
     // Once the schema allows scores above 9, every form of a release says that this job would cut them.
     let deployment = stage.site.deployment();

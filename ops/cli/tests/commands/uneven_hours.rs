@@ -34,7 +34,7 @@ impl Fleet {
         let cluster = start(&site, options).await;
         let api = site.deployment().api(api::Role::Engineer).unwrap();
         let sql = "SELECT WITH DIFFERENTIAL_PRIVACY \
-                   OPTIONS (epsilon = 1, threshold = 2, days = 1, releases = '1h', start = '2030-01-01') \
+                   OPTIONS (epsilon = 1, max_groups_contributed = 1, threshold = 2, days = 1, releases = '1h', start = '2030-01-01') \
                    COUNT(*) AS warnings FROM warnings WHERE hours_ago <= 1";
         let job = query::compile("waves", sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();
         let exact = Job { budget: None, ..job }.calibrated().unwrap();
@@ -137,17 +137,17 @@ async fn an_outage_of_the_ledger_is_not_released_as_a_wave() {
     fleet.check_in(16).await;
     assert_eq!(fleet.marked(9..17).await, [11, 12, 13, 14, 15]);
 
-    assert!(has_row(&fleet.site.ok("release get waves 11"), "40 ± 0 60 ± 0 960 ("));
+    assert!(has_row(&fleet.site.ok("release get waves 11"), "40 ± 0 at least 60 ± 0 at least 960 ("));
     // The mark reaches the command line and its exports.
     assert!(fleet.site.ok("release get waves 12").contains("Uneven: in 1 of the hours"));
     assert!(fleet.site.ok("release export waves").contains("2030-01-01T12:00:00Z,0,1,"));
     assert_eq!(fleet.api.releases(fleet.job).await.unwrap()[11].hours_uneven, 1);
 
     // No day has shown that uploads are even around the clock, and a release that has no other mark says so.
-    assert_eq!(fleet.release(10).await.caveats, [query::Caveat::TimeOfDay]);
-    assert_eq!(fleet.release(11).await.caveats, []);
+    assert_eq!(fleet.release(10).await.caveats, [query::Caveat::Bounded, query::Caveat::TimeOfDay]);
+    assert_eq!(fleet.release(11).await.caveats, [query::Caveat::Bounded]);
     assert!(fleet.site.ok("release get waves 11").contains("Time of day: "));
-    assert!(fleet.site.ok("release export waves").contains("2030-01-01T11:00:00Z,0,0,time_of_day,"));
+    assert!(fleet.site.ok("release export waves").contains("2030-01-01T11:00:00Z,0,0,bounded time_of_day,"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

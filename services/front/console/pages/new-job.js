@@ -131,10 +131,8 @@ function example(columns) {
   OPTIONS (epsilon = 3, noise = 'typical', threshold = 100,
            days = 28, releases = '6h, 1d')
   ${by},
-  COUNT(*,
-    contribution_bounds_per_group => (0, 3)) AS warnings,
-  COUNTIF(action = 'reported',
-    contribution_bounds_per_group => (0, 3)) AS reported
+  COUNT(*) AS warnings,
+  COUNTIF(action = 'reported') AS reported
 FROM warnings
 GROUP BY ${by}
 `;

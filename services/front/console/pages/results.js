@@ -7,12 +7,14 @@ import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
 import { TIME_OF_DAY, TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
-import { size, total } from "../results/totals.js";
+import { isSampled, size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
 import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
 /** How often the page asks whether another release is out. */
 const POLL_MS = 4000;
+/** The owner of the jobs that a front logs for itself. */
+const OWN_JOBS = "tally";
 /** If more values than this have nothing released, one line stands for them all. */
 const MAX_WITHHELD_ROWS = 8;
 
@@ -27,7 +29,7 @@ export async function results({ id, query, signal }) {
     );
   }
   // The address holds a name, which covers every job that has had it, or one job's id.
-  id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0) ?? jobs[0]).name);
+  id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
   const [report, fetched] = [await get(`jobs/${id}`), new Map()];
   const [body, trouble] = [h("div", { class: "page" }), h("div")];
@@ -164,7 +166,7 @@ function overTime(view, choose) {
       "ul",
       { class: "legend" },
       totals.some(({ state }) => state === "released") &&
-        h("li", {}, h("i", { class: "swatch" }), "A band holds the value that phones sent 95 times in 100. That leaves out what the job’s bounds cut off, and what phones held back."),
+        h("li", {}, h("i", { class: "swatch" }), band(view.job)),
       totals.some(({ withheld }) => withheld > 0) &&
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, a + or a * leaves out withheld cohorts, which can differ between models and releases."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
@@ -172,6 +174,21 @@ function overTime(view, choose) {
     ),
     h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
   );
+}
+
+/** Whether the job measures what its caps cut off. */
+const isPaired = (job) => parsed(job.notes).pairs?.length > 0;
+
+const band = (job) =>
+  isPaired(job)
+    ? "A band holds the true value 95 times in 100."
+    : "A band holds the value that phones sent 95 times in 100. That leaves out what the job’s bounds cut off, and what phones held back.";
+
+function canAnswer({ can_answer: share }) {
+  if (!share) return "The share of phones that can answer this job is unknown.";
+  if (share.low === 1) return "100.0% of phones can answer this job.";
+  const [value, low, high] = [share.value, share.low, share.high].map((it) => `${(100 * it).toFixed(1)}%`);
+  return `${value} of phones (${low} to ${high}) can answer this job.`;
 }
 
 function inOneRelease(view, choose) {
@@ -237,7 +254,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
   return [
     breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
-    aside(`${bounds(job, metric)} A phone keeps the cohorts in which most rows add to any of the job’s numbers. Phones that installed the app after the job began may be left out. So are phones that cannot reach the service, which is marked only if fewer upload than before.`),
+    aside(`${whatIsCounted(job, metric)} ${canAnswer(release.report)}`),
     caveats(release, "older_apps").length > 0 &&
       aside("If the schema gained tables, columns or values that this job reads, phones whose app lacks them are left out, or count as having none of the new values, until it is updated."),
     caveats(release, "may_be_outgrown").length > 0 &&
@@ -258,6 +275,14 @@ function cohorts({ job, release, metric, series, filter, by }) {
 }
 
 /** Which truth the intervals are about. */
+function whatIsCounted(job, metric) {
+  if (isPaired(job)) return "The intervals are for all the events of the phones that uploaded, unless a very few phones had very many.";
+  const choice = isSampled(job)
+    ? "A phone draws its cohort at random, and weights its counts."
+    : "A phone keeps the cohorts in which most rows add to any of the job’s numbers.";
+  return `${bounds(job, metric)} ${choice} Phones that installed the app after the job began may be left out. So are phones that cannot reach the service, which is marked only if fewer upload than before.`;
+}
+
 function bounds(job, { column, measure }) {
   const { from, select, rollup } = parsed(job.question);
   const counter = job.counters[(column ?? measure.ratio?.numerator ?? measure.hourly?.column ?? measure.percentile.buckets[0]) - 1];
@@ -269,7 +294,7 @@ function bounds(job, { column, measure }) {
   const { ratio, percentile } = measure;
   const [least, most] = percentile ? [percentile.edges[0], percentile.edges.at(-1) - 1] : [ratio.offset, ratio.offset + ratio.most_per_row];
   const ends = (percentile || ratio.most_per_row) && !isRate(measure) ? ` It is for values from ${number(least)} to ${number(most)}, and cuts any that lie beyond.` : "";
-  return (from === "check_ins" ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`) + ends;
+  return (from === "check_ins" || isSampled(job) ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`) + ends;
 }
 
 function whyNot({ release: { job, standing, slots }, now }) {

@@ -45,8 +45,17 @@ export const OUTGROWN = {
   meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
 };
 
+/** The mark of a cohort in which so many uploads were over even the wide caps. */
+export const beyondBounds = (uploads) => ({
+  name: "beyond bounds",
+  words: `beyond bounds, ${number(uploads)}\u00a0uploads`,
+  meaning: "Some phones had more events than even the wide cap holds, so the counts are lower bounds.",
+});
+
 /** Why the counts may be too low, by the kind of caveat. These hold for weeks on end, so the chart has no stripes for them. */
 export const TOO_LOW = {
+  bounded: "What a phone saw beyond this job’s bounds is left out, and nothing measures how much. So its counts are lower bounds.",
+  older_sdks: "Phones with version 0.1 of the SDK skip this job, and it is not known that 99% of phones can answer. So its counts are lower bounds.",
   may_hold_back:
     "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
   shared_limit:
@@ -94,8 +103,8 @@ export function chip(state) {
 }
 
 /** A released total's value and its interval, in words. A plus on a count, or a star on another number, says that it leaves out withheld cohorts. */
-export function figures({ value, low, high, margin, withheld, isRate }) {
-  if (margin !== undefined) return [`${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
+export function figures({ value, low, high, margin, withheld, isRate, atLeast }) {
+  if (margin !== undefined) return [`${atLeast ? "at least " : ""}${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
   const scale = isRate ? 100 : 1;
   // Enough decimals to give the interval's width two digits.
   const decimals = Math.max(0, Math.min(3, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));

@@ -2,7 +2,7 @@
 
 import { aside, h, table } from "../dom.js";
 import { count, number, span } from "../words.js";
-import { chip, figures, markChip } from "./states.js";
+import { beyondBounds, chip, figures, markChip } from "./states.js";
 import { difference } from "./totals.js";
 
 const MAX_ROWS = 30;
@@ -40,11 +40,12 @@ export function byRelease(releases, series) {
 function bar(total, scale, colour) {
   if (total.state !== "released") return chip(total.state);
   const [{ value, low, high, withheld }, [figure, interval]] = [total, figures(total)];
+  const mark = total.beyondBounds && beyondBounds(total.beyondBounds);
   const at = (number) => (100 * Math.max(0, number)) / scale;
   return h(
     "div",
     { class: "bar", style: `--colour: ${colour}`, title: withheld > 0 && "Leaves out withheld cohorts" },
-    h("span", {}, h("strong", {}, figure), h("span", { class: "aside" }, ` ${interval}`)),
+    h("span", {}, h("strong", {}, figure), h("span", { class: "aside" }, ` ${interval}`), mark && [" ", markChip(mark, mark.words)]),
     h(
       "div",
       {},

@@ -2,7 +2,7 @@
 
 import { label, parsed } from "../words.js";
 import { Z_95, estimate, isRate } from "./measures.js";
-import { OUTGROWN, marksOf } from "./states.js";
+import { OUTGROWN, beyondBounds, marksOf } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
@@ -14,6 +14,15 @@ export function size(job, at) {
   const { domain } = job.dimensions[at];
   if (domain === "opaque") return Infinity;
   return (domain.names?.length ?? (domain.range ?? domain.listed).count) - (parsed(job.question).rollup ? 1 : 0);
+}
+
+/** Whether phones draw their cohort and weight it. Only the front can then add cohorts up: see `sums.rs`. */
+export const isSampled = (job) => Boolean(parsed(job.question).sample);
+
+/** The query for a release whose rows are added up as `wanted` needs. Empty if the release's own rows will do. */
+export function summedBy(job, wanted) {
+  const kept = job.dimensions.filter((_, at) => wanted[at] !== null).map(({ column }) => encodeURIComponent(column));
+  return isSampled(job) && kept.length < wanted.length ? `?by=${kept.join(",")}` : "";
 }
 
 /** What can be charted: the job's rates, averages and percentiles, its counts, and last its uploads. */
@@ -61,55 +70,87 @@ const matches = (labels, wanted) => wanted.every((value, at) => value === null |
 /**
  * One of the `metrics` over the `wanted` cohorts. Only if `state` is "released" has it a `value`, a 95% interval from
  * `low` to `high`, and the number of its cohorts that it leaves out as `withheld`. A count also has that interval's
- * `margin`. Other states are "withheld", "unknown", "no_estimate" or the release's own. `marks` say what the release lacks.
+ * `margin`, and `atLeast` if it is only a lower bound. Other states are "withheld", "unknown", "no_estimate" or the release's own. `marks` say what the release lacks.
  */
 export function total(job, release, metric, wanted) {
   if (!release.report) return { state: release.standing, marks: [] };
   const isPartOfIt = !subtotalIn(release.report, wanted) && wanted.some((value, at) => value === null && release.outgrown[at]);
-  return { ...inReport(job, release, metric, wanted), marks: [...marksOf(release), ...(isPartOfIt ? [OUTGROWN] : [])] };
+  const found = inReport(job, release, metric, wanted);
+  const marks = [...marksOf(release), isPartOfIt && OUTGROWN, found.beyondBounds && beyondBounds(found.beyondBounds)];
+  return { ...found, marks: marks.filter(Boolean) };
 }
 
 /** A subtotal that phones counted themselves is better than a sum, since it includes the withheld cohorts. */
 const subtotalIn = ({ totals }, wanted) =>
   totals.find(({ labels }) => wanted.every((value, at) => value === (at < labels.length ? label(labels[at]) : null)));
 
-function inReport(job, { slots, report }, metric, wanted) {
+function inReport(job, release, metric, wanted) {
+  const { report, sums } = release;
   if (metric.measure?.hourly && report.hours_missed + report.hours_uneven > 0) return { state: "no_estimate" };
   const subtotal = subtotalIn(report, wanted);
   const rows = subtotal ? [subtotal] : report.rows.filter((row) => matches(row.labels.map(label), wanted));
   if (rows.length === 0) return { state: "withheld" };
   const cohorts = wanted.reduce((product, value, at) => product * (value === null && !subtotal ? size(job, at) : 1), 1);
-  const sum = (column, weights = rows.map(() => 1)) => ({
-    value: d3.sum(rows, (row, at) => weights[at] * row.estimates[column].value),
-    // Each cohort has noise of its own, so variances add.
-    variance: report.columns[column].standard_deviation ** 2 * d3.sum(weights, (weight) => weight ** 2),
-    // A phone uploads on each day, and may answer alike on all of them.
-    cap: (job.counters[column - 1]?.cap ?? 1) * (Math.ceil(slots.end / 24) - Math.floor(slots.start / 24)),
-  });
-  const found = { state: "released", withheld: cohorts - rows.length };
+  const column = metric.column ?? metric.measure.hourly?.column;
+  const atLeast = column !== undefined && rows.some(({ estimates }) => estimates[column].at_least);
+  const found = { state: "released", withheld: cohorts - rows.length, atLeast };
   if (metric.measure?.hourly) return perHour(report, rows, metric.measure, found);
-  if (metric.measure) {
-    // One phone may be in several of the cohorts that are added up, and then weighs that much more.
-    const levels = parsed(job.question).rollup ? 1 + job.dimensions.length : 1;
-    const most = Math.min(rows.length, job.max_cohorts / levels);
-    // `weights` has one for each row, from 0 to 1.
-    const weighed = (weights) => {
-      const columns = report.columns.map((_, column) => sum(column, weights));
-      return estimate(metric.measure, columns.map((it) => ({ ...it, cap: it.cap * most })));
+  const added = addedUp(job, release, metric, wanted, rows, Boolean(subtotal));
+  if (!isSampled(job)) return added ? { ...found, ...added } : { state: "unknown" };
+
+  const kept = wanted.filter((value) => value !== null);
+  const row = subtotal ?? (sums?.[summedBy(job, wanted)] ?? report).rows.find(({ labels }) => matches(labels.map(label), kept));
+  const estimated = metric.measure ? row.measures[report.measures.findIndex(({ name }) => name === metric.name)] : row.estimates[column];
+  if (!estimated) return { state: "unknown" };
+  const { value, low, high } = estimated;
+  const whole = { ...found, value, low, high, beyondBounds: row.beyond_bounds };
+  if (!metric.measure) return { ...whole, margin: high - value, atLeast: atLeast || (found.withheld === 0 && estimated.at_least) };
+  // Weighing the cohorts afresh moves the front's estimate, and never makes it surer.
+  const weighed = (weights) => {
+    const moved = added?.weighed(weights);
+    if (!moved) return null;
+    const by = moved.value - added.value;
+    return { value: value + by, low: by + Math.min(low, value - moved.value + moved.low), high: by + Math.max(high, value - moved.value + moved.high) };
+  };
+  return { ...whole, isRate: metric.isRate, sizes: added?.sizes ?? new Map(), weighed };
+}
+
+/** The `metric` of `rows` together, if their errors are independent. Null if there is too little to go on. */
+function addedUp(job, { slots, report }, metric, wanted, rows, isSubtotal) {
+  const { pairs = [] } = parsed(job.notes);
+  const sum = (column, weights = rows.map(() => 1)) => {
+    const pair = pairs.find(({ wide }) => wide === column);
+    const deviation = ({ value, low }) => (pair ? (value - low) / Z_95 : report.columns[column].standard_deviation);
+    // A phone uploads on each day, and may answer alike on all of them.
+    const days = isSampled(job) ? 1 : Math.ceil(slots.end / 24) - Math.floor(slots.start / 24);
+    return {
+      value: d3.sum(rows, (row, at) => weights[at] * row.estimates[column].value),
+      // Each cohort has noise of its own, so variances add.
+      variance: d3.sum(rows, (row, at) => (weights[at] * deviation(row.estimates[column])) ** 2),
+      cap: (job.counters[(pair?.narrow ?? column) - 1]?.cap ?? 1) * days,
     };
-    const { ratio, percentile } = metric.measure;
-    const part = (row) => [
-      JSON.stringify(row.labels.filter((_, at) => wanted[at] === null)),
-      d3.sum(ratio ? [ratio.denominator] : percentile.buckets, (column) => row.estimates[column].value),
-    ];
-    const interval = weighed();
-    // `sizes` say how many values each cohort has, by its labels in the dimensions that are added up.
-    const sizes = subtotal ? new Map() : new Map(rows.map(part));
-    return interval ? { ...found, ...interval, isRate: metric.isRate, sizes, weighed } : { state: "unknown" };
+  };
+  if (!metric.measure) {
+    const { value, variance } = sum(metric.column);
+    const margin = Math.ceil(Z_95 * Math.sqrt(variance));
+    return { value, margin, low: value - margin, high: value + margin };
   }
-  const { value, variance } = sum(metric.column);
-  const margin = Math.ceil(Z_95 * Math.sqrt(variance));
-  return { ...found, value, margin, low: value - margin, high: value + margin };
+  // One phone may be in several of the cohorts that are added up, and then weighs that much more.
+  const levels = parsed(job.question).rollup ? 1 + job.dimensions.length : 1;
+  const most = Math.min(rows.length, job.max_cohorts / levels);
+  // `weights` has one for each row, from 0 to 1.
+  const weighed = (weights) => {
+    const columns = report.columns.map((_, column) => sum(column, weights));
+    return estimate(metric.measure, columns.map((it) => ({ ...it, cap: it.cap * most })));
+  };
+  const { ratio, percentile } = metric.measure;
+  const part = (row) => [
+    JSON.stringify(row.labels.filter((_, at) => wanted[at] === null)),
+    d3.sum(ratio ? [ratio.denominator] : percentile.buckets, (column) => row.estimates[column].value),
+  ];
+  const interval = weighed();
+  // `sizes` say how many values each cohort has, by its labels in the dimensions that are added up.
+  return interval && { ...interval, isRate: metric.isRate, sizes: new Map(isSubtotal ? [] : rows.map(part)), weighed };
 }
 
 /** The front's estimates for these rows: added up over cohorts, and averaged over the hours that they are about. */

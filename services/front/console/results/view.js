@@ -3,7 +3,7 @@
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
 import { outgrown } from "./outgrown.js";
-import { isComparable, isOfLength, metrics, releasedValues, total, valuesOf } from "./totals.js";
+import { isComparable, isOfLength, isSampled, metrics, releasedValues, summedBy, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
 const COLOURS = ["var(--newer)", "var(--older)"];
@@ -37,9 +37,20 @@ export async function load(series, { summary, job }, query, fetched) {
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   const chosen = choices(job, releases, query);
+  const fetchSums = async (release, wanted) => {
+    const [query, { start, end }] = [summedBy(job, wanted), release.slots];
+    if (!release.report || !query) return;
+    const sum = await once(`jobs/${release.job}/releases/${start}/${end}${query}`);
+    release.sums = { ...release.sums, [query]: sum };
+  };
+  // The series differ only in their model, so they are added up by the same dimensions.
+  const [{ wanted }] = chosen.series;
+  await Promise.all(releases.map((release) => fetchSums(release, wanted)));
+  if (chosen.by) await fetchSums(chosen.release, wanted.with(chosen.by.at, ""));
+  for (const line of chosen.series) line.totals = releases.map((release) => total(job, release, chosen.metric, line.wanted));
   // The numbers are worth showing even if this fails, but a front must not hide a warning by making it fail.
   const { job: id, slots, report } = chosen.release;
-  const heldBack = report && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
+  const heldBack = report && !isSampled(job) && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
   return { job, now, length, back, pages, releases, heldBack, ...chosen };
 }
 
@@ -67,13 +78,7 @@ function choices(job, releases, query) {
   const series = versions.map((version, at) => {
     const wanted = model ? filter.with(model.at, version) : filter;
     const name = version === null ? "Total" : `Model ${version}`;
-    return {
-      name,
-      version,
-      wanted,
-      colour: COLOURS[versions.length - 1 - at],
-      totals: releases.map((release) => total(job, release, metric, wanted)),
-    };
+    return { name, version, wanted, colour: COLOURS[versions.length - 1 - at] };
   });
 
   const by = dimensions.find(({ name }) => name === query.get("by")) ?? dimensions[0];

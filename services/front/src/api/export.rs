@@ -2,7 +2,8 @@
 //!
 //! The columns depend on the job alone, and are the same in every format: `job_id`, `subtotal`, `release_start`, `release_end`,
 //! `hours_missed`, `hours_uneven` and `caveats`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
-//! and then each rate, average and percentile likewise. A subtotal is empty in the dimensions that it rolls up.
+//! and then each rate, average and percentile likewise; then `can_answer`, and `_at_least` for each selected count.
+//! A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
 
@@ -21,7 +22,7 @@ use query::Caveat;
 use question::{Notes, Value};
 
 use super::ReleaseReport;
-use crate::engineers::report::column_names;
+use crate::engineers::report::Columns;
 
 /// How a [`Table`] is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,7 @@ enum Source {
     HoursUneven,
     /// Their names, with spaces between.
     Caveats,
+    CanAnswer,
     Dimension {
         name: String,
         kind: Kind,
@@ -97,6 +99,8 @@ enum Part {
     Value,
     Low,
     High,
+    /// 1 if the count is only a lower bound, and otherwise 0.
+    AtLeast,
 }
 
 impl Format {
@@ -148,7 +152,7 @@ impl Table {
             release.hours_missed.into(),
             release.hours_uneven.into(),
         ];
-        let caveats = release.caveats.iter().map(Caveat::to_string).collect::<Vec<_>>().join(" ");
+        let caveats: Vec<_> = release.caveats.iter().map(Caveat::to_string).collect();
         let label = |value: &Value| match value {
             Value::Name(name) => Cell::Text(name.clone()),
             Value::Integer(integer) => Cell::Integer(*integer),
@@ -158,7 +162,9 @@ impl Table {
             let mut cells =
                 vec![Some(Cell::Text(release.job.to_string())), Some(Cell::Integer(is_subtotal.into()))];
             cells.extend(when.iter().map(|number| Some(Cell::Integer(*number as i64))));
-            cells.push(Some(Cell::Text(caveats.clone())));
+            let caveats =
+                caveats.iter().map(String::as_str).chain(row.beyond_bounds.map(|_| "beyond_bounds"));
+            cells.push(Some(Cell::Text(caveats.collect::<Vec<_>>().join(" "))));
             cells.extend((0..job.dimensions.len()).map(|at| row.labels.get(at).map(label)));
             let counts = row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]);
             cells.extend(counts.map(|count| Some(Cell::Integer(count))));
@@ -169,6 +175,9 @@ impl Table {
                         .map(|it| it.map(Cell::Real)),
                 );
             }
+            cells.push(release.can_answer.map(|share| Cell::Real(share.value)));
+            let selected = row.estimates.iter().zip(&release.columns).filter(|(_, column)| !column.is_part);
+            cells.extend(selected.map(|(count, _)| Some(Cell::Integer(count.at_least.into()))));
             if cells.len() != places.len() {
                 return None;
             }
@@ -285,9 +294,10 @@ fn sources(job: &Job) -> Vec<Source> {
         let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
         Source::Dimension { name: dimension.column.clone(), kind }
     }));
-    for (at, name) in column_names(job).enumerate() {
-        let count = |part| Source::Count { name: name.into(), is_counter: at > 0, part };
-        sources.extend([Part::Value, Part::Low, Part::High].map(count));
+    let columns = Columns::of(job);
+    let count = |at: usize, part| Source::Count { name: columns.names[at].clone(), is_counter: at > 0, part };
+    for at in 0..columns.names.len() {
+        sources.extend([Part::Value, Part::Low, Part::High].map(|part| count(at, part)));
     }
     for measure in Notes::of(job).measures {
         sources.extend(
@@ -295,6 +305,9 @@ fn sources(job: &Job) -> Vec<Source> {
                 .map(|part| Source::Measure { name: measure.name.clone(), part }),
         );
     }
+    sources.push(Source::CanAnswer);
+    let selected = (0..columns.names.len()).filter(|at| !columns.is_part(*at));
+    sources.extend(selected.map(|at| count(at, Part::AtLeast)));
     sources
 }
 
@@ -318,11 +331,13 @@ impl Source {
             Self::HoursMissed => "hours_missed".into(),
             Self::HoursUneven => "hours_uneven".into(),
             Self::Caveats => "caveats".into(),
+            Self::CanAnswer => "can_answer".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Count { name, part, .. } | Self::Measure { name, part } => match part {
                 Part::Value => name.clone(),
                 Part::Low => format!("{name}_low"),
                 Part::High => format!("{name}_high"),
+                Part::AtLeast => format!("{name}_at_least"),
             },
         }
     }
@@ -334,7 +349,7 @@ impl Source {
             Self::Start | Self::End => Kind::Time,
             Self::HoursMissed | Self::HoursUneven | Self::Count { .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
-            Self::Measure { .. } => Kind::Real,
+            Self::CanAnswer | Self::Measure { .. } => Kind::Real,
         }
     }
 }

@@ -13,11 +13,12 @@ const MAX_COHORTS: usize = 1000;
 /// The labels that mean something already, here or to Prometheus and the shipped rules.
 const TAKEN_LABELS: [&str; 9] =
     ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
-/// Each metric's name and help. The first three are for each number, and the rest for the release as a whole.
-const METRICS: [(&str, &str); 9] = [
+/// Each metric's name and help. The first four are for each number, and the rest for the release as a whole.
+const METRICS: [(&str, &str); 11] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
+    ("result_at_least", "Is 1 for each count that is only a lower bound."),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
@@ -26,6 +27,7 @@ const METRICS: [(&str, &str); 9] = [
         "Hours in which far more or fewer phones uploaded than usual, as around an outage.",
     ),
     ("result_cohorts_omitted", "Released cohorts that are left off this page, which has only the largest."),
+    ("result_can_answer_ratio", "The share of phones whose SDK can answer the job, if that is known."),
     ("result_caveat", "Is 1 for each thing that the numbers may lack, and their intervals do not cover."),
 ];
 
@@ -64,7 +66,8 @@ impl Samples {
             report.hours_uneven.into(),
             (dropped + rows.len().saturating_sub(MAX_COHORTS)) as u64,
         ];
-        samples.add(3, &release, &about_the_release.map(|number| number as f64));
+        samples.add(4, &release, &about_the_release.map(|number| number as f64));
+        samples.add(METRICS.len() - 2, &release, report.can_answer.map(|share| share.value).as_slice());
         for caveat in &report.caveats {
             samples.add(
                 METRICS.len() - 1,
@@ -92,14 +95,18 @@ impl Samples {
     }
 }
 
-/// The value and the interval of each column that the job selected.
-fn numbers<'a>(report: &'a ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = (&'a str, [f64; 3])> {
+/// The value and the interval of each column that the job selected, and then 1 if it is only a lower bound.
+fn numbers<'a>(report: &'a ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = (&'a str, Vec<f64>)> {
     let counts = report.columns.iter().zip(&row.estimates).filter(|(column, _)| !column.is_part);
-    let counts = counts.map(|(column, it)| (&*column.name, [it.value, it.low, it.high].map(|it| it as f64)));
+    let counts = counts.map(|(column, it)| {
+        let numbers = [it.value, it.low, it.high].into_iter().chain(it.at_least.then_some(1));
+        (&*column.name, numbers.map(|it| it as f64).collect())
+    });
     let measures = report.measures.iter().zip(&row.measures);
-    counts.chain(
-        measures.filter_map(|(measure, it)| it.map(|it| (&*measure.name, [it.value, it.low, it.high]))),
-    )
+    counts.chain(measures.filter_map(|(measure, it)| {
+        let at_least = row.is_lower_bound(&measure.formula).then_some(1.0);
+        it.map(|it| (&*measure.name, [it.value, it.low, it.high].into_iter().chain(at_least).collect()))
+    }))
 }
 
 /// One malformed or repeated label would make Prometheus drop the page, and with it every other job's results.

@@ -1,7 +1,10 @@
-//! Which of a job's releases an export holds.
+//! Which of a job's releases an export holds, and by which dimensions a release is read.
 
-use protocol::{Job, Slots};
+use percent_encoding::percent_decode_str;
+use protocol::{CheckedJob, Job, Slots};
 use transport::Problem;
+
+use super::{ReleaseReport, sum};
 
 /// Releases of one length from each job. They never overlap, so an export's rows can be summed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -12,6 +15,20 @@ pub struct Selection {
     pub from: Option<u32>,
     /// Only those that start before this slot.
     pub to: Option<u32>,
+}
+
+/// The report that a release's query string asks for: with `by=a,b`, its cohorts are added up by those dimensions.
+pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result<ReleaseReport, Problem> {
+    let bad = |why: &dyn ToString| Problem::bad_request("bad_query", why.to_string());
+    if query.is_empty() {
+        return Ok(report);
+    }
+    let list = query.strip_prefix("by=").filter(|list| !list.contains('&'));
+    let list =
+        list.ok_or_else(|| bad(&"the only parameter is `by`, which lists dimensions with commas between"))?;
+    let names = list.split(',').filter(|name| !name.is_empty());
+    let by: Vec<_> = names.map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned()).collect();
+    sum(&[(job, &report)], Some(&by)).map_err(|why| bad(&why))
 }
 
 impl Selection {

@@ -5,20 +5,20 @@
 //! It works out the marks, and the share that phones held back, from its own copy of the log. What stays the front's word
 //! is which releases exist, and why one is not out.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use admission::{Evenness, hours_missed, hours_uneven};
 use bytes::Bytes;
 use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use protocol::{
     Catalog, CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, ReleaseEntry, Slot, Slots, Trust,
     decode,
 };
-use query::{Caveat, HeldBack, Schema};
+use query::{Caveat, HeldBack, Interval, Schema};
 use question::{Notes, Question};
 use tlog::Ed25519;
 use tokio::sync::MutexGuard;
@@ -27,7 +27,7 @@ use super::{
     Client, Error, JobReport, JobSummary, Query, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
     Table, VerifiedLog, label, logged_caveats, move_long_lists_out,
 };
-use crate::engineers::held_back;
+use crate::engineers::{coverage::Source, held_back};
 
 /// How many releases an export fetches at once.
 const PARALLEL_FETCHES: usize = 8;
@@ -61,6 +61,12 @@ pub struct VerifiedRelease {
     pub report: ReleaseReport,
     /// The bytes that the ledger's entry names.
     pub raw: Bytes,
+}
+
+/// The releases of a series that a [`Selection`] chose and that are out, in order, and all the series' jobs.
+struct Selected {
+    jobs: Vec<VerifiedJob>,
+    releases: Vec<ReleaseSummary>,
 }
 
 /// Why there is no figure for what phones held back. It is shown beside verified numbers, so it has none of a front's words.
@@ -131,9 +137,10 @@ impl VerifyingClient {
     /// The release of `job` over `slots`.
     pub async fn release(&self, job: &VerifiedJob, slots: Slots) -> Result<VerifiedRelease, Error> {
         let id = job.job.id();
-        let (checked, catalog) = (self.checked(id, slots).await?, self.log.catalog().await);
+        let checked = self.checked(id, slots).await?;
+        let (can_answer, catalog) = (self.coverage(&job.job, slots).await, self.log.catalog().await);
         let (missed, uneven) = (hours_missed(&catalog, &id, slots), hours_uneven(&catalog, &id, slots));
-        job.label(checked, missed, uneven, catalog)
+        job.label(checked, missed, uneven, can_answer, catalog)
     }
 
     /// The selected releases of `series` that are out, and the last of those. One that fails its check fails the whole export.
@@ -142,46 +149,64 @@ impl VerifyingClient {
         series: &str,
         selection: Selection,
     ) -> Result<(Table, Option<ReleaseSummary>), Error> {
+        let Selected { jobs, releases } = self.select(series, selection).await?;
+        let mut table = Table::default();
+        jobs.iter().filter(|it| selection.suits(&it.job)).for_each(|it| table.add_columns(&it.job));
+        let mut fetched = self.fetch(&jobs, &releases);
+        while let Some((job, report)) = fetched.try_next().await? {
+            table.add_rows(job, &report).ok_or_else(|| refused("it does not fit its job"))?;
+        }
+        Ok((table, releases.last().copied()))
+    }
+
+    /// The same releases, each with its job, for a [`sum`](super::sum).
+    pub async fn reports(
+        &self,
+        series: &str,
+        selection: Selection,
+    ) -> Result<Vec<(CheckedJob, ReleaseReport)>, Error> {
+        let Selected { jobs, releases } = self.select(series, selection).await?;
+        self.fetch(&jobs, &releases).map_ok(|(job, report)| (job.clone(), report)).try_collect().await
+    }
+
+    async fn select(&self, series: &str, selection: Selection) -> Result<Selected, Error> {
         let current = self.client.job(series).await?.job;
         let mut releases = self.client.releases(series).await?;
-
-        let (mut table, mut jobs) = (Table::default(), BTreeMap::new());
+        let mut jobs = Vec::new();
         for release in &releases {
-            if let Entry::Vacant(place) = jobs.entry(release.job) {
-                let verified = self.job(series, release.job).await?;
-                if selection.suits(&verified.job) {
-                    table.add_columns(&verified.job);
-                }
-                place.insert(verified);
+            if job_of(&jobs, release).is_none() {
+                jobs.push(self.job(series, release.job).await?);
             }
         }
-        if !jobs.values().any(|verified| selection.suits(&verified.job)) {
+        if !jobs.iter().any(|verified| selection.suits(&verified.job)) {
             return Err(Selection::no_such_length(&current).into());
         }
-
         releases.retain(|it| {
-            it.standing == ReleaseStanding::Released && selection.includes(&jobs[&it.job].job, it.slots)
+            it.standing == ReleaseStanding::Released
+                && job_of(&jobs, it).is_some_and(|verified| selection.includes(&verified.job, it.slots))
         });
         // A front that listed a release twice would double its numbers in every sum over the table.
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
         self.mark(&mut releases).await?;
         refuse_overlaps(&*self.log.catalog().await, &releases)?;
-        let latest = releases.last().copied();
-        let fetches = releases.into_iter().map(|it| {
-            let job = &jobs[&it.job];
-            async move {
-                let checked = self.checked(it.job, it.slots).await?;
-                job.label(checked, it.hours_missed, it.hours_uneven, self.log.catalog().await)
-            }
-        });
-        let mut fetched = stream::iter(fetches.collect::<Vec<_>>()).buffered(PARALLEL_FETCHES);
-        while let Some(VerifiedRelease { report, .. }) = fetched.try_next().await? {
-            table
-                .add_rows(&jobs[&report.job].job, &report)
-                .ok_or_else(|| refused("it does not fit its job"))?;
-        }
-        Ok((table, latest))
+        Ok(Selected { jobs, releases })
+    }
+
+    fn fetch<'a>(
+        &'a self,
+        jobs: &'a [VerifiedJob],
+        releases: &[ReleaseSummary],
+    ) -> BoxStream<'a, Result<(&'a CheckedJob, ReleaseReport), Error>> {
+        let fetch = move |job: &'a VerifiedJob, it: ReleaseSummary| async move {
+            let (checked, can_answer) =
+                (self.checked(it.job, it.slots).await?, self.coverage(&job.job, it.slots).await);
+            let release =
+                job.label(checked, it.hours_missed, it.hours_uneven, can_answer, self.log.catalog().await)?;
+            Ok((&job.job, release.report))
+        };
+        let fetches: Vec<_> = releases.iter().filter_map(|it| Some(fetch(job_of(jobs, it)?, *it))).collect();
+        stream::iter(fetches).buffered(PARALLEL_FETCHES).boxed()
     }
 
     /// How much of `job` the phones' meters were holding back as of the slot `end`. It is measured from verified releases,
@@ -207,6 +232,13 @@ impl VerifyingClient {
         }
         let schema = schema.filter(|schema| describes(schema, job));
         schema.and_then(|schema| held_back::forecast(job, schema).ok()).ok_or(UnknownShare::NoSchema)
+    }
+
+    /// The share of phones that can answer `job` in `slots`. A front that keeps it back only has the counts marked.
+    async fn coverage(&self, job: &Job, slots: Slots) -> Option<Interval> {
+        let source = Source::of(&*self.log.catalog().await, job, slots)?;
+        let (checked, _) = self.checked(source.entry.job, source.entry.slots).await.ok()?;
+        source.share(checked.release())
     }
 
     /// A release that an endorsed build produced and the log charged, and its bytes.
@@ -276,6 +308,7 @@ impl VerifiedJob {
         (checked, raw): (CheckedRelease, Bytes),
         missed: u32,
         uneven: u32,
+        can_answer: Option<Interval>,
         catalog: MutexGuard<'_, Catalog>,
     ) -> Result<VerifiedRelease, Error> {
         let caveats = logged_caveats(&catalog, &self.job, checked.release().slots, uneven)
@@ -285,7 +318,8 @@ impl VerifiedJob {
         let report = label(&self.job, &self.domains, checked.release(), checked.hash(), missed, uneven);
         let report =
             report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
-        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()).with_caveats(caveats), raw })
+        let report = report.raised_by(checked.raised_by()).with_caveats(caveats);
+        Ok(VerifiedRelease { report: report.with_coverage(&self.job, can_answer), raw })
     }
 }
 
@@ -336,6 +370,10 @@ fn check_job(job: Job, id: Hash, series: &str, trust: &Trust) -> Result<CheckedJ
     };
     let job = job.check(trust).ok().filter(|job| job.id() == id && is_of_series(job));
     job.ok_or_else(|| refused("it comes with another job than was asked for"))
+}
+
+fn job_of<'a>(jobs: &'a [VerifiedJob], release: &ReleaseSummary) -> Option<&'a VerifiedJob> {
+    jobs.iter().find(|verified| verified.job.id() == release.job)
 }
 
 fn charged(catalog: &Catalog, job: Hash, slots: Slots) -> Option<&ReleaseEntry> {

@@ -35,6 +35,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
 
 /// What a job would join: the jobs that still count, as of one state of the log.
+#[derive(Clone)]
 pub(super) struct Neighbours {
     trust: Arc<Trust>,
     pub now: Slot,
@@ -43,7 +44,9 @@ pub(super) struct Neighbours {
     /// Those that are not retired and did not end before today, oldest first.
     pub jobs: Vec<Arc<CheckedJob>>,
     /// Those that will be followed by another term.
-    renewing: Vec<Arc<CheckedJob>>,
+    pub renewing: Vec<Arc<CheckedJob>>,
+    /// The ids of the jobs that were withdrawn, among others.
+    pub retired: BTreeSet<Hash>,
     /// How many jobs the log held, of any kind.
     logged: usize,
 }
@@ -91,13 +94,21 @@ pub(super) async fn log(
     for list in lists {
         shared.ledger.put_blob(Visibility::Public, list).await.map_err(ledger_down)?;
     }
+    // This comes first, so that a request that fails in between and is repeated leaves the job with it.
+    if let Some(coverage) = shared.read(|catalog| Ok(shared.neighbours(catalog)))?.coverage_for(&job) {
+        _ = append(shared, &coverage, token).await?;
+    }
+    append(shared, &job, token).await
+}
+
+async fn append(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<Json<JobReport>, Problem> {
     let mut obstacle = not_witnessed();
     let (id, name) = (job.id().short(), &job.name);
     let logging = async {
-        let entry = Entry::Job(Job::clone(&job));
+        let entry = Entry::Job(Job::clone(job));
         // Optimistic concurrency: the ledger refuses the job if another was logged since the check. So of two
         // fronts that race for the last room, one wins, and the other checks again and finds none.
-        while let Some(logged) = shared.admit(&job).await? {
+        while let Some(logged) = shared.admit(job).await? {
             if let Err(error) = shared.ledger.append_job(&entry, logged).await {
                 obstacle = ledger_down(error);
                 if obstacle.status.is_client_error() {
@@ -163,8 +174,8 @@ impl Shared {
         let counts =
             |job: &&Arc<CheckedJob>| job.slots.end > now.day().slots().start && !self.groups.is_retired(job);
         let jobs = jobs.filter(counts).cloned().collect();
-        let renewing =
-            admission::renewing(catalog, &self.groups.configuration().retired).into_iter().cloned().collect();
+        let retired = self.groups.configuration().retired.clone();
+        let renewing = admission::renewing(catalog, &retired).into_iter().cloned().collect();
         let earliest = admission::earliest_start(catalog.position().time());
         Neighbours {
             trust: catalog.trust().clone(),
@@ -172,6 +183,7 @@ impl Shared {
             earliest,
             jobs,
             renewing,
+            retired,
             logged: catalog.job_entries() as usize,
         }
     }
@@ -211,8 +223,11 @@ impl Neighbours {
         &self.trust
     }
 
-    /// Takes `job`, which was admitted, as logged.
+    /// Takes `job`, which was admitted, as logged, and with it any that it needs.
     pub fn add(&mut self, job: Arc<CheckedJob>) {
+        if let Some(coverage) = self.coverage_for(&job) {
+            self.add(coverage);
+        }
         if self.jobs.iter().any(|logged| logged.id() == job.id()) {
             return;
         }
@@ -235,6 +250,12 @@ impl Neighbours {
                 "the job's start is in the past, or under ten minutes away; start it with a later hour"
                     .into(),
             ));
+        }
+        if let Some(coverage) = self.coverage_for(job) {
+            self.admit(&coverage)?;
+            let mut with_it = self.clone();
+            with_it.add(coverage);
+            return with_it.admit(job);
         }
         let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();
         let namesakes: Vec<_> = others.iter().filter(|other| other.name == job.name).collect();

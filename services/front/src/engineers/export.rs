@@ -41,10 +41,10 @@ pub(super) async fn export(
             None => Arc::new(shared.domains(&release.job).await?),
         };
         domains_of = HashMap::from([(entry.job, domains.clone())]);
-        let caveats = shared.caveats(&release).await?;
+        let marks = shared.marks(&release).await?;
         (table, room) = compute(move || {
-            let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
-            let report = report.with_caveats(caveats);
+            let report =
+                report(&release, &domains, &blob, marks, |rows| room.take(&release.job, &domains, rows))?;
             if table.rows() > 0 && table.rows() + report.rows.len() > MAX_ROWS {
                 let detail =
                     format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");

@@ -11,7 +11,7 @@ use question::Question;
 use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, compute_plan, releases::unfit};
+use super::{Shared, compute, compute_plan, coverage::uploads_in, releases::unfit};
 
 /// How many periods back to look for one whose releases are all out.
 const PERIODS_TRIED: usize = 3;
@@ -84,8 +84,7 @@ pub(crate) fn sources(catalog: &Catalog, job: &CheckedJob, end: Slot) -> Option<
         let (phones, counted) = references.iter().find_map(|(job, column)| {
             tiling(catalog, job, *column, slots).zip(tiling(catalog, job, 0, slots))
         })?;
-        let hours = catalog.uploads_until(slots.end, u64::MAX).take_while(|it| it.0 >= slots.start);
-        let uploads = hours.filter(|it| it.0 < slots.end).map(|it| it.1 as f64).sum();
+        let uploads = uploads_in(catalog, slots) as f64;
         Some(Sources { slots, answers: tiling(catalog, job, 0, slots)?, phones, counted, uploads })
     };
     let mut periods = HeldBack::periods(job, end);

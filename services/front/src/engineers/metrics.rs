@@ -8,12 +8,11 @@ use std::{
 use axum::{extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
 use protocol::{Catalog, Entry, Hash, Slot, Slots};
-use query::Caveat;
 use transport::Problem;
 
 use super::{
     Shared, compute,
-    releases::{charged, report},
+    releases::{Marks, charged, report},
     room::keep_largest,
     series::{Listed, Series},
 };
@@ -23,9 +22,9 @@ use crate::api::Samples;
 const KEPT_HOURS: u32 = 24;
 
 /// The releases of the last page, since a page is asked for every minute.
-pub(super) type Rendered = HashMap<Key, Arc<Samples>>;
-/// The id of a release's entry, and the caveats that do not follow from its job. Nothing else of it can change.
-type Key = (Hash, Vec<Caveat>);
+pub(super) type Rendered = HashMap<Hash, Kept>;
+/// What is kept under the id of a release's entry. Nothing but the marks can change.
+type Kept = (Marks, Arc<Samples>);
 
 pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
     let reader = shared.clone();
@@ -41,7 +40,7 @@ pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoRes
         }
     }
     *rendered = page.iter().cloned().collect();
-    let page: Vec<_> = page.into_iter().map(|(_, samples)| samples).collect();
+    let page: Vec<_> = page.into_iter().map(|(_, (_, samples))| samples).collect();
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], compute(move || Ok(Samples::page(&page))).await?))
 }
 
@@ -63,16 +62,11 @@ impl Shared {
     }
 
     /// `None` if the release is not out.
-    async fn samples(
-        &self,
-        release: Listed,
-        rendered: &Rendered,
-    ) -> Result<Option<(Key, Arc<Samples>)>, Problem> {
+    async fn samples(&self, release: Listed, rendered: &Rendered) -> Result<Option<(Hash, Kept)>, Problem> {
         let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
-        let caveats = self.caveats(&release).await?;
-        let key = (Entry::Release(entry).id(), caveats.clone());
-        if let Some(samples) = rendered.get(&key) {
-            return Ok(Some((key, samples.clone())));
+        let (id, marks) = (Entry::Release(entry).id(), self.marks(&release).await?);
+        if let Some(kept) = rendered.get(&id).filter(|(known, _)| *known == marks) {
+            return Ok(Some((id, kept.clone())));
         }
         let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
         let domains = self.domains(&release.job).await?;
@@ -83,9 +77,9 @@ impl Shared {
                 dropped = keep_largest(&release.job, &domains, rows);
                 Ok(())
             };
-            let report = report(&release, &domains, &blob, keep).ok();
-            Ok(report.map(|report| Samples::of(&release.job.name, &report.with_caveats(caveats), dropped)))
+            let report = report(&release, &domains, &blob, marks.clone(), keep).ok();
+            Ok(report.map(|report| (id, (marks, Samples::of(&release.job.name, &report, dropped).into()))))
         };
-        Ok(compute(render).await?.map(|samples| (key, samples.into())))
+        compute(render).await
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, RawQuery, State},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -19,17 +19,17 @@ use protocol::{
     AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, ReleaseStatus, Slot, Slots,
     coordinator, decode, encode,
 };
-use query::Caveat;
+use query::{Caveat, Interval};
 use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
 use super::{
     Shared, compute, ledger_down,
-    report::{label, logged_caveats},
+    report::{label_rows, logged_caveats},
     room::Room,
     series::Listed,
 };
-use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
+use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -40,6 +40,13 @@ static LISTS: Semaphore = Semaphore::const_new(4);
 
 /// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
+
+/// What the log, the newest schema and other jobs' releases add to a release.
+#[derive(Clone, PartialEq)]
+pub(super) struct Marks {
+    caveats: Vec<Caveat>,
+    can_answer: Option<Interval>,
+}
 
 pub(super) async fn list(
     State(shared): State<Shared>,
@@ -62,13 +69,18 @@ pub(super) async fn raw(State(shared): State<Shared>, path: ReleasePath) -> Resu
     shared.release(path).await.map(|(_, blob)| blob)
 }
 
-pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) -> Result<Response, Problem> {
+pub(super) async fn labelled(
+    State(shared): State<Shared>,
+    path: ReleasePath,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Problem> {
     let mut room = Room::wait().await?;
     let (release, blob) = shared.release(path).await?;
-    let (domains, caveats) = (shared.domains(&release.job).await?, shared.caveats(&release).await?);
+    let (domains, marks) = (shared.domains(&release.job).await?, shared.marks(&release).await?);
     compute(move || {
-        let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
-        Ok(Json(report.with_caveats(caveats)).into_response())
+        let report =
+            report(&release, &domains, &blob, marks, |rows| room.take(&release.job, &domains, rows))?;
+        Ok(Json(summed_by(&query.unwrap_or_default(), &release.job, report)?).into_response())
     })
     .await
 }
@@ -78,28 +90,29 @@ pub(super) fn report(
     release: &Listed,
     domains: &[Domain],
     blob: &[u8],
+    marks: Marks,
     make_fit: impl FnOnce(&mut Vec<protocol::Row>) -> Result<(), Problem>,
 ) -> Result<ReleaseReport, Problem> {
-    let AttestedRelease { release: mut numbers, attestation } = decode(blob).map_err(|_| unfit())?;
+    let AttestedRelease { release: numbers, attestation } = decode(blob).map_err(|_| unfit())?;
     if !numbers.rows.is_sorted_by(|a, b| a.cohort < b.cohort) {
         return Err(unfit());
     }
-    make_fit(&mut numbers.rows)?;
-    let report =
-        label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed, release.hours_uneven);
+    let (mut shown, hours) = (numbers.rows.clone(), [release.hours_missed, release.hours_uneven]);
+    make_fit(&mut shown)?;
+    let report = label_rows(&release.job, domains, &numbers, &shown, Hash::of(blob), hours);
     let report = report.filter(|report| report.slots == release.slots).ok_or_else(unfit)?;
-    Ok(report.raised_by(attestation.terms.raised_by))
+    let report = report.raised_by(attestation.terms.raised_by).with_caveats(marks.caveats);
+    Ok(report.with_coverage(&release.job, marks.can_answer))
 }
 
 impl Shared {
-    /// Those that the log and the newest schema add to a release.
-    pub(super) async fn caveats(&self, release: &Listed) -> Result<Vec<Caveat>, Problem> {
+    pub(super) async fn marks(&self, release: &Listed) -> Result<Marks, Problem> {
         let Listed { job, slots, hours_uneven, .. } = release;
         let mut caveats = self.read(|catalog| Ok(logged_caveats(catalog, job, *slots, *hours_uneven)))?;
         if Caveat::can_be_outgrown(job) {
             caveats.extend(Caveat::outgrown(job, &self.schema().await?));
         }
-        Ok(caveats)
+        Ok(Marks { caveats, can_answer: self.coverage(job, *slots).await? })
     }
 
     /// The job's domains, with any lists fetched.

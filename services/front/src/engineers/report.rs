@@ -1,10 +1,24 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Slots};
-use query::{Caveat, Total, Z_95};
+use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Row, Scheduled, Slots};
+use query::{Caveat, Estimator, Interval, Total, coverage};
 use question::{Formula, Measure, Notes, Question, Value, domain_name};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
+
+/// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
+/// Then come those wide totals, as they were released.
+pub(crate) struct Columns {
+    pub names: Vec<String>,
+    /// How many cohorts an upload may name, subtotals aside.
+    pub cohorts_of_an_upload: u32,
+    /// For each, the release's column that it comes from.
+    sources: Vec<usize>,
+    /// For each of the release's columns, whether it is only a lower bound.
+    is_bounded: Vec<bool>,
+    notes: Notes,
+    rollup: bool,
+}
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
 /// release does not fit the job.
@@ -16,71 +30,181 @@ pub fn label(
     hours_missed: u32,
     hours_uneven: u32,
 ) -> Option<ReleaseReport> {
-    let scheduled = job.scheduled(release.slots)?;
-    let (notes, variances) = (Notes::of(job), &scheduled.calibration.variances);
-    let rollup = job.question.parse().is_ok_and(|question: Question| question.rollup);
-    let columns: Vec<_> = (column_names(job).zip(variances))
-        .map(|(name, &variance)| Column {
-            name: name.to_owned(),
-            standard_deviation: (variance as f64).sqrt(),
-            is_part: notes.parts.contains(name),
-        })
-        .collect();
-    if !release.rows.is_sorted_by(|a, b| a.cohort < b.cohort) {
+    label_rows(job, domains, release, &release.rows, numbers, [hours_missed, hours_uneven])
+}
+
+/// [`label`], for the rows that are to be `shown`. Their estimates rest on all the release's rows, and on no others.
+pub fn label_rows(
+    job: &CheckedJob,
+    domains: &[Domain],
+    release: &Release,
+    shown: &[Row],
+    numbers: Hash,
+    [hours_missed, hours_uneven]: [u32; 2],
+) -> Option<ReleaseReport> {
+    let (scheduled, columns) = (job.scheduled(release.slots)?, Columns::of(job));
+    let fits = |rows: &[Row]| {
+        rows.is_sorted_by(|a, b| a.cohort < b.cohort)
+            && rows.iter().all(|row| job.has_cohort(row.cohort) && row.values.len() == job.columns())
+    };
+    if release.job != job.id() || !fits(&release.rows) || !fits(shown) {
         return None;
     }
-    let (mut rows, mut totals) = (Vec::new(), Vec::new());
-    for row in &release.rows {
-        if !job.has_cohort(row.cohort) || row.values.len() != columns.len() {
-            return None;
-        }
-        // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
-        let Some(labels) = labels(job, domains, row.cohort, rollup) else { continue };
-        let caps = [1].into_iter().chain(job.counters.iter().map(|counter| counter.cap));
-        let noisy: Vec<_> = (row.values.iter().zip(variances).zip(caps))
-            .map(|((&value, &variance), cap)| Total {
-                value: value as f64,
-                variance: variance as f64,
-                // A phone uploads on each day, and may answer alike on all of them.
-                cap: f64::from(cap) * f64::from(release.slots.days_touched()),
-            })
-            .collect();
-        let list = if labels.len() == domains.len() { &mut rows } else { &mut totals };
-        let measure = |Measure { formula, .. }: &Measure| {
-            // The fleet's count cannot be told from hours in which phones did not answer, or did not keep their schedule.
-            let is_short =
-                (hours_missed > 0 || hours_uneven > 0) && matches!(formula, Formula::Hourly { .. });
-            query::estimate(formula, &noisy, release.slots, &labels).filter(|_| !is_short)
-        };
-        let measures = notes.measures.iter().map(measure).collect();
-        list.push(LabelledRow {
-            cohort: row.cohort.number().filter(|_| !job.is_opaque()),
-            labels,
-            estimates: row
-                .values
-                .iter()
-                .zip(&columns)
-                .map(|(&value, column)| estimate(value, column))
-                .collect(),
-            measures,
-        });
-    }
-    let cohorts: u64 = job.dimensions.iter().map(|it| it.domain.size() - u64::from(rollup)).product();
-    (release.job == job.id()).then_some(ReleaseReport {
+    let level_and_totals = |row: &Row| (columns.level(job, row.cohort), noisy(job, &scheduled, &row.values));
+    let estimator = Estimator::new(job, release.rows.iter().map(level_and_totals));
+    let mut report = ReleaseReport {
         job: release.job,
         slots: release.slots,
         hours_missed,
         hours_uneven,
         caveats: Caveat::of(job),
+        can_answer: None,
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
-        columns,
+        columns: columns.described(&scheduled.calibration.variances),
         threshold: scheduled.calibration.threshold,
-        measures: notes.measures,
-        withheld: (!job.is_opaque()).then(|| cohorts - rows.len() as u64),
-        rows,
-        totals,
-    })
+        measures: columns.notes.measures.clone(),
+        withheld: None,
+        rows: Vec::new(),
+        totals: Vec::new(),
+    };
+    for row in shown {
+        // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
+        let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
+        let (level, totals) = level_and_totals(row);
+        let cohort = row.cohort.number().filter(|_| !job.is_opaque());
+        let row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
+        if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
+    }
+    let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
+    Some(ReleaseReport { withheld: (!job.is_opaque()).then(withheld), ..report })
+}
+
+/// A released row's `values`, with their noise.
+pub(super) fn noisy(job: &Job, scheduled: &Scheduled<'_>, values: &[i64]) -> Vec<Total> {
+    let caps = [1].into_iter().chain(job.counters.iter().map(|counter| counter.cap));
+    (values.iter().zip(&scheduled.calibration.variances).zip(caps))
+        .map(|((&value, &variance), cap)| Total {
+            value: value as f64,
+            variance: variance as f64,
+            // A phone uploads on each day, and may answer alike on all of them.
+            cap: f64::from(cap) * f64::from(scheduled.slots.days_touched()),
+        })
+        .collect()
+}
+
+impl Columns {
+    pub fn of(job: &Job) -> Self {
+        let (notes, question) = (Notes::of(job), job.question.parse::<Question>().ok());
+        let counters = job.counters.iter().map(|counter| counter.name.clone());
+        let mut names: Vec<_> = ["uploads".to_owned()].into_iter().chain(counters).collect();
+        for pair in &notes.pairs {
+            let mut name = format!("{}_wide", names[pair.wide]);
+            while names.contains(&name) {
+                name.push('_');
+            }
+            names.push(name);
+        }
+        Self {
+            names,
+            cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
+            sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
+            is_bounded: Caveat::bounded_columns(job),
+            rollup: question.is_some_and(|it| it.rollup),
+            notes,
+        }
+    }
+
+    /// Whether the number at this place is there only for others, and was not selected itself.
+    pub fn is_part(&self, at: usize) -> bool {
+        at != self.sources[at] || self.notes.parts.contains(&self.names[at])
+    }
+
+    /// The numbers for these `totals`, in a row of `report` that rolls up `level` dimensions.
+    pub(super) fn row(
+        &self,
+        estimator: &Estimator,
+        level: usize,
+        totals: &[Total],
+        labels: Vec<Value>,
+        report: &ReleaseReport,
+    ) -> LabelledRow {
+        let estimated = estimator.row(level, totals);
+        let wide_totals = self.sources[totals.len()..].iter().map(|at| totals[*at].interval());
+        let estimate = |(at, Interval { value, low, high })| Estimate {
+            value: value.round() as i64,
+            low: low.floor() as i64,
+            high: high.ceil() as i64,
+            at_least: self.is_bounded[self.sources[at]]
+                || self.is_paired(at) && estimated.beyond_bounds.is_some(),
+        };
+        let measure = |it: &Measure| estimated.measure(&it.formula, report.slots, &labels);
+        let mut row = LabelledRow {
+            cohort: None,
+            estimates: estimated
+                .counts
+                .iter()
+                .copied()
+                .chain(wide_totals)
+                .enumerate()
+                .map(estimate)
+                .collect(),
+            measures: self.notes.measures.iter().map(measure).collect(),
+            beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
+            labels,
+        };
+        // The fleet's count cannot be told from hours in which phones did not answer, or did not keep their schedule.
+        if report.hours_missed > 0 || report.hours_uneven > 0 {
+            self.drop_hourly(&mut row);
+        }
+        row
+    }
+
+    /// The values from which `row` was made.
+    pub(super) fn as_released(&self, row: &LabelledRow) -> Vec<i64> {
+        let mut values = vec![0; self.is_bounded.len()];
+        self.sources.iter().zip(&row.estimates).for_each(|(source, it)| values[*source] = it.value);
+        values
+    }
+
+    /// How many combinations of values these `dimensions` of the job have.
+    pub(super) fn cohorts(&self, job: &Job, dimensions: impl Iterator<Item = usize>) -> u64 {
+        dimensions
+            .map(|at| job.dimensions[at].domain.size() - u64::from(self.rollup))
+            .fold(1, u64::saturating_mul)
+    }
+
+    /// Whether some estimate for each hour goes by a dimension's labels.
+    pub(super) fn is_grouped_by_age(&self) -> bool {
+        self.notes.measures.iter().any(|it| matches!(it.formula, Formula::Hourly { dimension: Some(_), .. }))
+    }
+
+    pub(super) fn drop_hourly(&self, row: &mut LabelledRow) {
+        for (found, measure) in row.measures.iter_mut().zip(&self.notes.measures) {
+            *found = found.filter(|_| !matches!(measure.formula, Formula::Hourly { .. }));
+        }
+    }
+
+    fn described(&self, variances: &[u64]) -> Vec<Column> {
+        let column = |(at, name): (usize, &String)| Column {
+            name: name.clone(),
+            standard_deviation: (variances[self.sources[at]] as f64).sqrt(),
+            is_part: self.is_part(at),
+        };
+        self.names.iter().enumerate().map(column).collect()
+    }
+
+    fn is_paired(&self, at: usize) -> bool {
+        self.notes.pairs.iter().any(|pair| pair.wide == self.sources[at])
+    }
+
+    /// How many dimensions are rolled up in `cohort`.
+    fn level(&self, job: &CheckedJob, cohort: CohortKey) -> usize {
+        let positions =
+            cohort.number().filter(|_| self.rollup && !job.is_opaque()).map(|it| job.positions(it));
+        let places = positions.unwrap_or_default().into_iter().zip(&job.dimensions).rev();
+        places.take_while(|(at, dimension)| at + 1 == dimension.domain.size()).count()
+    }
 }
 
 /// The caveats that the log adds to the release of `job` over `slots`. One that has uneven hours needs no second mark for
@@ -97,6 +221,18 @@ impl ReleaseReport {
     /// The report of a release whose quote says that its threshold was so much above its job's.
     pub fn raised_by(self, excess: u64) -> Self {
         Self { threshold: self.threshold.saturating_add(excess), ..self }
+    }
+
+    /// With the share of phones that can answer its `job`, if that is `measured`. Unless it is nearly all, every count
+    /// becomes a lower bound.
+    pub fn with_coverage(mut self, job: &Job, measured: Option<Interval>) -> Self {
+        self.can_answer = if coverage::matters_to(job) { measured } else { Some(coverage::ALL) };
+        if !self.can_answer.is_some_and(coverage::is_nearly_all) {
+            self.caveats.push(Caveat::OlderSdks);
+            let counts = self.rows.iter_mut().chain(&mut self.totals).flat_map(|row| &mut row.estimates);
+            counts.for_each(|count| count.at_least = true);
+        }
+        self
     }
 
     /// With the caveats that follow from the schema and the log, which [`label`] does not know.
@@ -119,11 +255,6 @@ fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, rollup: bool)
     places.iter().map(|place| value_at(place.0, place.1).filter(|_| !is_rolled_up(place))).collect()
 }
 
-/// What each number of a released row is called.
-pub fn column_names(job: &Job) -> impl Iterator<Item = &str> {
-    ["uploads"].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()))
-}
-
 fn value_at(domain: &Domain, position: u64) -> Option<Value> {
     match domain {
         Domain::Names(names) => names.get(usize::try_from(position).ok()?).cloned().map(Value::Name),
@@ -132,15 +263,10 @@ fn value_at(domain: &Domain, position: u64) -> Option<Value> {
     }
 }
 
-fn estimate(value: i64, column: &Column) -> Estimate {
-    let margin = (Z_95 * column.standard_deviation).ceil() as i64;
-    Estimate { value, low: value.saturating_sub(margin), high: value.saturating_add(margin) }
-}
-
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Row, Slot};
+    use protocol::{ReleaseKind, Slot};
 
     use super::*;
 
@@ -176,7 +302,7 @@ mod tests {
 
     #[test]
     fn only_a_release_whose_hours_were_all_answered_and_even_estimates_the_fleet() {
-        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '1h') \
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1, releases = '1h') \
                    hours_ago, COUNT(*) AS reports FROM scam_reports GROUP BY ALL";
         let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(48)).unwrap();
         let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
@@ -281,7 +407,7 @@ mod tests {
         const TRUTHS: [f64; 4] = [0.5, 0.5, 103.0 / 14.0, 103.0 / 14.0];
         for (length, hours, days) in [("1h", 1, 1), ("1d", 24, 1), ("1w", 168, 7)] {
             let sql = format!(
-                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 4, noise = 'worst case', releases = '{length}') \
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 4, max_groups_contributed = 1, releases = '{length}') \
                  COUNT(*) AS n, SUM(score) AS scores, COUNTIF(action = 'blocked') / n AS rate, \
                  COUNTIF(action = 'blocked') / COUNTIF(action <> 'none') AS of_those_who_acted, \
                  scores / n AS quotient, AVG(score) AS mean FROM warnings"

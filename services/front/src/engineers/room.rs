@@ -11,7 +11,7 @@ use tokio::{
 };
 use transport::Problem;
 
-use super::report::column_names;
+use super::report::Columns;
 
 /// For one request: about a million rows of a few columns.
 const MAX_BYTES: usize = 1 << 30;
@@ -55,9 +55,9 @@ impl Room {
 pub(super) fn keep_largest(job: &CheckedJob, domains: &[Domain], rows: &mut Vec<Row>) -> usize {
     let ((numbers, names), before, mut bytes) = (numbers_of(job), rows.len(), 0);
     rows.sort_by_key(|row| Reverse(row.values.first().copied()));
-    // Each number is three lines, and each line repeats the labels.
+    // Each number is up to four lines, and each line repeats the labels.
     let fits = |row: &&Row| {
-        bytes += 3 * (names + numbers * (64 + job.name.len() + label_bytes(job, domains, row)));
+        bytes += 4 * (names + numbers * (64 + job.name.len() + label_bytes(job, domains, row)));
         bytes <= MAX_SAMPLE_BYTES
     };
     let kept = rows.iter().take(MAX_SAMPLED_ROWS).take_while(fits).count();
@@ -68,8 +68,8 @@ pub(super) fn keep_largest(job: &CheckedJob, domains: &[Domain], rows: &mut Vec<
 
 /// How many numbers a labelled row has, and the length of all their names.
 fn numbers_of(job: &CheckedJob) -> (usize, usize) {
-    let measures = Notes::of(job).measures;
-    let names = column_names(job).chain(measures.iter().map(|measure| &*measure.name));
+    let (columns, measures) = (Columns::of(job), Notes::of(job).measures);
+    let names = columns.names.iter().chain(measures.iter().map(|measure| &measure.name));
     names.fold((0, 0), |(count, bytes), name| (count + 1, bytes + name.len()))
 }
 

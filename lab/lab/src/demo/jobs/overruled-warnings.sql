@@ -1,5 +1,5 @@
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 4, noise = 'typical', delta = 1e-6, threshold = 10, renew = TRUE)
+  OPTIONS (epsilon = 8, noise = 'typical', delta = 1e-6, threshold = 10, renew = TRUE)
   model_version,
   COUNT(*) AS warnings,
   COUNTIF(action = 'trusted') / COUNT(*) AS overruled

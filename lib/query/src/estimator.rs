@@ -1,0 +1,244 @@
+//! From the noisy totals of a release's rows to its counts and measures. Every form of a release gets them from here.
+//!
+//! A [sampled](crate::sampling) job has two totals for each count. The wide one is unbiased and noisy. The narrow one is
+//! precise and too low, by a ratio that all the rows measure together. A row's estimate weighs its own wide total against
+//! its narrow one times that ratio (empirical Bayes). So large cohorts go by their own measurement, and small ones by the
+//! pooled ratio. See journal/right-answers-by-default.md.
+
+use std::collections::BTreeMap;
+
+use protocol::{Job, Slots};
+use question::{Formula, Notes, Pair, Question, Value};
+
+use crate::{Interval, Total, estimate, noise::affords_every_cap};
+
+/// The variance of the compiler's guess at a ratio.
+const GUESS_VARIANCE: f64 = 0.09;
+/// A cohort's own ratio differs from the pooled one by about this much, and this share of the pooled one's excess over 1.
+const LEAST_SPREAD: f64 = 0.01;
+const SPREAD_PER_EXCESS: f64 = 0.8;
+/// Wide totals so many times the guess mean that many phones sent no narrow counts.
+const FAR_ABOVE_GUESS: f64 = 1.5;
+/// Phones that leave their narrow counts out may have so many times as many rows as the others.
+const BUSIER: f64 = 1.5;
+/// Standard deviations beyond which a sign begins to widen an interval, and beyond which noise explains nothing. More are
+/// needed to mark a row, since a release has many.
+const LIKELY: f64 = 2.0;
+const SURE: f64 = 3.5;
+const SURE_OF_CUT: f64 = 4.0;
+/// What the wide cap may cut off unseen, as a share of a count and of a rate.
+const UNSEEN_IN_COUNT: f64 = 0.01;
+const UNSEEN_IN_RATE: f64 = 0.005;
+/// Phones that are over a wide cap are taken to be over it by at most so many times the cap, on average.
+const BEYOND_CAP: f64 = 4.0;
+
+/// What the rows of one release, or of one sum of releases, show together.
+pub struct Estimator {
+    /// `None` for a job whose phones draw nothing.
+    sampled: Option<Sampled>,
+    /// For each level of subtotals.
+    pools: BTreeMap<usize, Pool>,
+}
+
+/// One row, estimated.
+pub struct Estimated {
+    /// Each column's count. In place of a wide total is the estimate of the count that no cap has cut.
+    pub counts: Vec<Interval>,
+    /// How many uploads were over a wide cap, if there surely were some.
+    pub beyond_bounds: Option<f64>,
+    totals: Vec<Total>,
+    is_paired: bool,
+}
+
+/// The parts that the columns of a sampled job play.
+struct Sampled {
+    pairs: Vec<Pair>,
+    cut: Option<usize>,
+    /// Of each column, for one upload.
+    caps: Vec<f64>,
+    /// The narrow columns that, added up, have at least 1 from each upload that sent them.
+    of_all_rows: Vec<usize>,
+    /// Whether a phone can have several cohorts to draw from.
+    is_drawn: bool,
+    /// Whether the job's own budget can make phones leave the narrow counts out.
+    is_rationed: bool,
+}
+
+/// What the rows of one level show.
+struct Pool {
+    /// One for each pair. `None` if the narrow totals are of no use.
+    ratios: Vec<Option<Ratio>>,
+    /// How many narrow rows each upload should have.
+    rows_per_upload: f64,
+    /// How many of those the level as a whole lacks.
+    missing_per_upload: f64,
+}
+
+/// Of a true total to a narrow one.
+#[derive(Clone, Copy)]
+struct Ratio {
+    value: f64,
+    variance: f64,
+}
+
+impl Estimator {
+    /// `rows` are all that were released, each with the number of dimensions that it rolls up, and a total for each of
+    /// the job's columns.
+    pub fn new(job: &Job, rows: impl Iterator<Item = (usize, Vec<Total>)>) -> Self {
+        let sampled = Sampled::of(job);
+        let mut levels = BTreeMap::<_, Vec<_>>::new();
+        if sampled.as_ref().is_some_and(|it| !it.pairs.is_empty()) {
+            rows.for_each(|(level, row)| levels.entry(level).or_default().push(row));
+        }
+        let pool = |(level, rows): (_, Vec<_>)| Some((level, sampled.as_ref()?.pool(&rows)));
+        Self { pools: levels.into_iter().filter_map(pool).collect(), sampled }
+    }
+
+    /// For one of those rows.
+    pub fn row(&self, level: usize, row: &[Total]) -> Estimated {
+        let (mut totals, mut counts) = (row.to_vec(), row.iter().map(|it| it.interval()).collect::<Vec<_>>());
+        let Some(job) = &self.sampled else {
+            return Estimated { counts, beyond_bounds: None, totals, is_paired: false };
+        };
+        let with_the_draw = |total: Total| {
+            let of_draw = if job.is_drawn { total.cap * total.value.max(0.0) } else { 0.0 };
+            Total { variance: total.variance + of_draw, ..total }.interval()
+        };
+        if job.pairs.is_empty() {
+            for column in 1..row.len() {
+                totals[column].cap = job.caps[column];
+                counts[column] = with_the_draw(totals[column]);
+            }
+        }
+        let cut = job.cut.map(|column| row[column]);
+        let beyond_bounds = cut.filter(|it| it.value > SURE_OF_CUT * it.variance.sqrt()).map(|it| it.value);
+        let likely_beyond = cut.map_or(0.0, |it| (it.value - LIKELY * it.variance.sqrt()).max(0.0));
+        for (at, pair) in job.pairs.iter().enumerate() {
+            let total = job.count(at, row, self.pools.get(&level));
+            let unseen = UNSEEN_IN_COUNT * total.value.max(0.0)
+                + BEYOND_CAP * job.caps[pair.wide] * beyond_bounds.unwrap_or(likely_beyond / 2.0);
+            let count = with_the_draw(total);
+            (totals[pair.wide], counts[pair.wide]) = (total, Interval { high: count.high + unseen, ..count });
+        }
+        Estimated { counts, beyond_bounds, totals, is_paired: !job.pairs.is_empty() }
+    }
+}
+
+impl Estimated {
+    /// As [`estimate`], from the estimated counts.
+    pub fn measure(&self, formula: &Formula, slots: Slots, labels: &[Value]) -> Option<Interval> {
+        let found = estimate(formula, &self.totals, slots, labels)?;
+        let Formula::Ratio { offset, most_per_row, .. } = formula else { return Some(found) };
+        let least = *offset as f64;
+        let most = least + most_per_row.map_or(f64::INFINITY, f64::from);
+        let unseen = if self.is_paired { UNSEEN_IN_RATE * (found.value - least) } else { 0.0 };
+        Some(Interval {
+            low: (found.low - unseen).max(least),
+            high: (found.high + unseen).min(most),
+            ..found
+        })
+    }
+}
+
+impl Sampled {
+    fn of(job: &Job) -> Option<Self> {
+        let (question, notes) = (job.question.parse::<Question>().ok()?, Notes::of(job));
+        let sample = question.sample.as_ref()?;
+        let narrow = notes.pairs.iter().map(|pair| pair.narrow);
+        let is_plain = |column: &usize| !question.select.contains_key(&job.counters[column - 1].name);
+        Some(Self {
+            cut: job.counters.iter().position(|counter| sample.is_cut(counter)).map(|at| 1 + at),
+            caps: [1].into_iter().chain(job.counters.iter().map(|it| it.cap)).map(f64::from).collect(),
+            of_all_rows: narrow.clone().find(is_plain).map_or_else(|| narrow.collect(), |it| vec![it]),
+            is_drawn: !notes.one_cohort,
+            is_rationed: !affords_every_cap(job),
+            pairs: notes.pairs,
+        })
+    }
+
+    fn pool(&self, rows: &[Vec<Total>]) -> Pool {
+        let sum: Vec<_> =
+            (0..self.caps.len()).map(|column| Total::sum(rows.iter().map(|row| row[column]))).collect();
+        // Only where phones ration them are fewer narrow rows than other cohorts' a sign that some are missing.
+        let usual = if self.is_rationed { self.all_rows(&sum).value / sum[0].value.max(1.0) } else { 1.0 };
+        // Noise can hide from each small row what their sum shows.
+        let mut pool = Pool { ratios: Vec::new(), rows_per_upload: usual.max(1.0), missing_per_upload: 0.0 };
+        pool.missing_per_upload = self.missing_rows(&sum, &pool) / sum[0].value.max(1.0);
+        let ratio = |pair: &Pair| {
+            let (most, narrow, wide) = (FAR_ABOVE_GUESS * pair.ratio, sum[pair.narrow], sum[pair.wide]);
+            let noise = (wide.variance + most.powi(2) * narrow.variance).sqrt();
+            let rows: Vec<_> =
+                rows.iter().map(|row| (self.narrow(pair, row, &pool), row[pair.wide])).collect();
+            (wide.value - most * narrow.value <= SURE * noise).then(|| Ratio::pooled(&rows, pair.ratio))
+        };
+        Pool { ratios: self.pairs.iter().map(ratio).collect(), ..pool }
+    }
+
+    /// The estimate from the pair numbered `at`. Its `cap` is what a typical one of its events shares an upload with.
+    fn count(&self, at: usize, row: &[Total], pool: Option<&Pool>) -> Total {
+        let pair @ &Pair { narrow, wide, .. } = &self.pairs[at];
+        let pooled =
+            pool.and_then(|pool| Some(pool.ratios[at]?.estimate(self.narrow(pair, row, pool), row[wide])));
+        let total = pooled.unwrap_or(row[wide]);
+        let (within, beyond) = (row[narrow].value.max(0.0), (total.value - row[narrow].value).max(0.0));
+        let clumped = self.caps[narrow] * within + self.caps[wide] / 2.0 * beyond;
+        Total { cap: (clumped / total.value.max(1.0)).min(self.caps[wide]), ..total }
+    }
+
+    /// The narrow total of `pair`, with a variance that also allows for the uploads which seem to have left it out. Their
+    /// phones may only be quieter than the others, and nothing but the wide total can tell.
+    fn narrow(&self, pair: &Pair, row: &[Total], pool: &Pool) -> Total {
+        let size = |total: Total| total.value.max(0.0).hypot(total.variance.sqrt()).max(1.0);
+        let narrow = row[pair.narrow];
+        let missing = BUSIER * self.missing_rows(row, pool) * size(narrow) / size(self.all_rows(row));
+        Total { variance: narrow.variance + missing.powi(2), ..narrow }
+    }
+
+    /// How many narrow rows the uploads of `row` lack, beyond what noise may explain.
+    fn missing_rows(&self, row: &[Total], pool: &Pool) -> f64 {
+        let (uploads, rows) = (row[0], self.all_rows(row));
+        let shortfall = (pool.rows_per_upload * uploads.value - rows.value).max(0.0);
+        let variance = pool.rows_per_upload.powi(2) * uploads.variance + rows.variance;
+        let own = (shortfall.powi(2) - LIKELY.powi(2) * variance).max(0.0).sqrt();
+        own.max(pool.missing_per_upload * uploads.value)
+    }
+
+    fn all_rows(&self, row: &[Total]) -> Total {
+        Total::sum(self.of_all_rows.iter().map(|column| row[*column]))
+    }
+}
+
+impl Ratio {
+    /// From each row's narrow and wide total, by weighted least squares, with the compiler's `guess` as a prior.
+    fn pooled(rows: &[(Total, Total)], guess: f64) -> Self {
+        // The weights depend on the answer, and three rounds settle it.
+        let mut ratio = Self { value: guess, variance: GUESS_VARIANCE };
+        for _ in 0..3 {
+            let (mut precision, mut sum) = (1.0 / GUESS_VARIANCE, guess / GUESS_VARIANCE);
+            for (narrow, wide) in rows {
+                let size = narrow.value.max(0.0);
+                let variance =
+                    wide.variance + ratio.value.powi(2) * narrow.variance + (ratio.spread() * size).powi(2);
+                precision += size * size / variance.max(1.0);
+                sum += size * wide.value / variance.max(1.0);
+            }
+            ratio = Self { value: (sum / precision).max(1.0), variance: 1.0 / precision };
+        }
+        ratio
+    }
+
+    fn spread(self) -> f64 {
+        LEAST_SPREAD + SPREAD_PER_EXCESS * (self.value - 1.0)
+    }
+
+    fn estimate(self, narrow: Total, wide: Total) -> Total {
+        let expected = self.value * narrow.value;
+        let relative = self.variance + self.spread().powi(2);
+        let variance = self.value.powi(2) * narrow.variance + narrow.value.max(0.0).powi(2) * relative;
+        // A wide total that is higher than noise explains shows that this cohort is unlike the others. It cannot be far
+        // lower, since it holds all that the narrow one does.
+        let variance = variance.max((wide.value - expected).max(0.0).powi(2) - SURE.powi(2) * wide.variance);
+        let weight = if variance > 0.0 { variance / (variance + wide.variance) } else { 0.0 };
+        Total { value: expected + weight * (wide.value - expected), variance: weight * wide.variance, ..wide }
+    }
+}

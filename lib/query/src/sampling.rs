@@ -1,0 +1,192 @@
+//! The form of a job on events that gives no bounds of its own.
+//!
+//! A phone [draws](question::Sample) one cohort, and sends each count under a narrow cap and under a wide one. The
+//! narrow total has little noise, and the wide total shows what the narrow one lost. The guesses about the fleet only
+//! set the caps, and so how wide the intervals are. See journal/right-answers-by-default.md.
+
+use privacy::MAX_VARIANCE;
+use protocol::{Counter, Job, JobError, ReleaseKind};
+use question::{Formula, Notes, Pair, Question, Sample};
+
+use crate::{
+    Fleet, Schema,
+    aggregate::{Count, MAX_CAP, MAX_COUNTERS, unused},
+    forecast::{Cohorts, Forecast},
+    plan::Outlook,
+    weighted::Weighted,
+};
+
+/// The parts of a job's ρ. The counters of one kind divide theirs equally.
+#[derive(Clone, Copy)]
+struct Shares {
+    uploads: f64,
+    narrow: f64,
+    wide: f64,
+    cut: f64,
+}
+
+const USUAL: Shares = Shares { uploads: 0.30, narrow: 0.35, wide: 0.30, cut: 0.05 };
+/// For a job with many small cohorts. The noise on `uploads` sets how large a cohort must be to appear.
+const FOR_SMALL_COHORTS: Shares = Shares { uploads: 0.60, narrow: 0.20, wide: 0.17, cut: 0.03 };
+/// The share of its rows that a job must be expected to release, to keep the usual shares.
+const ENOUGH_RELEASED: f64 = 0.95;
+
+/// Caps, as multiples of the mean of a count that is not zero.
+const NARROWEST: f64 = 1.3;
+const WIDEST_NARROW: f64 = 4.0;
+const WIDE: f64 = 16.0;
+/// About the share of a heavy tail that a cap of that mean cuts off. The loss falls in inverse proportion to the cap.
+const TAIL: f64 = 0.1;
+/// Phones round each column's price up, so variances are this much above the exact ones.
+const ROUNDING: f64 = 1.001;
+
+/// A job whose counters are still those that its SQL names, with what goes into its texts.
+#[derive(Clone)]
+pub(crate) struct Draft<'a> {
+    pub job: Job,
+    pub question: Question,
+    pub notes: Notes,
+    /// One for each counter.
+    pub counts: &'a [(String, Count)],
+    /// The names that a new counter cannot have.
+    pub taken: &'a [String],
+    pub is_typical: bool,
+}
+
+impl Draft<'_> {
+    /// The calibrated job.
+    pub fn sampled(mut self, schema: &Schema) -> Result<Job, JobError> {
+        self.job.counters.iter_mut().for_each(|counter| counter.cap = 1);
+        let guesses = Weighted::guess(&self.job, &self.question, schema, &Fleet::default());
+        let has_percentile =
+            self.notes.measures.iter().any(|it| matches!(it.formula, Formula::Percentile { .. }));
+        if !has_percentile
+            && 2 * self.counts.len() < MAX_COUNTERS
+            && let Some(job) = self.clone().in_pairs(&guesses, schema)?
+        {
+            return Ok(job);
+        }
+        self.singly(&guesses, schema)
+    }
+
+    /// Each counter of the draft becomes the wide one, so measures keep their columns. `None` if a wide cap would need
+    /// more noise than aggregators can draw.
+    fn in_pairs(mut self, guesses: &[Weighted], schema: &Schema) -> Result<Option<Job>, JobError> {
+        let sample = self.add_counters();
+        let (shares, unit, cohorts) = self.divide_budget(sample, schema)?;
+        let outlook = Outlook::of(&unit, main_kind(&unit), &Fleet::default());
+        let middling = outlook.median_rows(&cohorts);
+        for (wide, guess) in guesses.iter().enumerate() {
+            let narrow = self.counts.len() + wide;
+            // This makes the noise equal to what a heavy tail would lose, in a cohort of middling size.
+            let balanced = (TAIL * guess.mean * guess.per_row * middling / outlook.noise(1 + narrow)).sqrt();
+            let rows = balanced.clamp(NARROWEST * guess.mean, WIDEST_NARROW * guess.mean).round();
+            self.job.counters[narrow].cap = self.cap(wide, rows);
+            self.job.counters[wide].cap = self.cap(wide, WIDE * guess.mean).min(largest_cap(&unit, wide));
+            if self.job.counters[wide].cap < self.cap(wide, WIDEST_NARROW * guess.mean) {
+                return Ok(None);
+            }
+            let ratio = (100.0 * guess.ratio_to(rows)).round() / 100.0;
+            self.notes.pairs.push(Pair { wide: 1 + wide, narrow: 1 + narrow, ratio });
+        }
+        self.job.notes = self.notes.text();
+        self.calibrated(shares, self.is_typical).map(Some)
+    }
+
+    /// For a job that has no room for pairs.
+    fn singly(mut self, guesses: &[Weighted], schema: &Schema) -> Result<Job, JobError> {
+        let (shares, unit, _) = self.divide_budget(Sample::default(), schema)?;
+        for (at, guess) in guesses.iter().enumerate() {
+            self.job.counters[at].cap = self.cap(at, WIDEST_NARROW * guess.mean).min(largest_cap(&unit, at));
+        }
+        // Or else the caps would favour some values over others.
+        for measure in &self.notes.measures {
+            let Formula::Percentile { buckets, .. } = &measure.formula else { continue };
+            let widest = buckets.iter().map(|column| self.job.counters[column - 1].cap).fold(1, u32::max);
+            buckets.iter().for_each(|column| self.job.counters[column - 1].cap = widest);
+        }
+        self.calibrated(shares, false)
+    }
+
+    /// Gives the question its `sample`. With the shares come the job, whose caps are still 1, and its forecast.
+    fn divide_budget(
+        &mut self,
+        sample: Sample,
+        schema: &Schema,
+    ) -> Result<(Shares, Job, Vec<Cohorts>), JobError> {
+        self.question.sample = Some(sample);
+        self.job.question = self.question.text();
+        let (fleet, usual) = (Fleet::default(), self.calibrated(USUAL, false)?);
+        let cohorts = Forecast::of(&self.job, &self.question, schema, &fleet).cohorts;
+        if Outlook::of(&usual, main_kind(&usual), &fleet).share_released(&cohorts) >= ENOUGH_RELEASED {
+            return Ok((USUAL, usual, cohorts));
+        }
+        Ok((FOR_SMALL_COHORTS, self.calibrated(FOR_SMALL_COHORTS, false)?, cohorts))
+    }
+
+    /// Adds a narrow counter for each count, and then `cut`.
+    fn add_counters(&mut self) -> Sample {
+        let mut add = |name: String| {
+            let counters = &mut self.job.counters;
+            let name = unused(name, self.taken.iter().chain(counters.iter().map(|it| &it.name)));
+            counters.push(Counter { name: name.clone(), cap: 1 });
+            self.notes.parts.insert(name.clone());
+            name
+        };
+        let narrow: Vec<_> = self.counts.iter().map(|(name, _)| add(format!("{name}_narrow"))).collect();
+        let cut = Some(add("cut".into()));
+        let conditional = narrow.iter().zip(self.counts).filter(|(_, (_, count))| !count.is_plain());
+        self.question.select.extend(conditional.map(|(name, (_, count))| (name.clone(), count.adds.clone())));
+        Sample { narrow, cut }
+    }
+
+    /// The cap under which so many `rows` fit, whatever their values. A schema seldom says how those are spread.
+    fn cap(&self, count: usize, rows: f64) -> u32 {
+        (rows.round() * self.counts[count].1.most_per_row as f64).min(MAX_CAP.into()) as u32
+    }
+
+    /// With noise at which a phone can reach every cap on every day, unless it is to be halved on the narrow counters.
+    fn calibrated(&self, shares: Shares, is_halved: bool) -> Result<Job, JobError> {
+        let (sample, counts) = (self.question.sample.clone().unwrap_or_default(), self.counts.len() as f64);
+        let noise = |counter: &Counter| {
+            let cap = f64::from(counter.cap);
+            match &sample {
+                it if it.is_cut(counter) => cap / shares.cut.sqrt(),
+                it if it.is_narrow(counter) => {
+                    cap / (shares.narrow / counts).sqrt() / if is_halved { 2.0 } else { 1.0 }
+                }
+                it if it.narrow.is_empty() => cap / ((1.0 - shares.uploads) / counts).sqrt(),
+                _ => cap / (shares.wide / counts).sqrt(),
+            }
+        };
+        let relative: Vec<_> =
+            [shares.uploads.sqrt().recip()].into_iter().chain(self.job.counters.iter().map(noise)).collect();
+        // There each column has an equal share. The noise on `uploads` then gives that of a column with all of ρ.
+        let unit = self.job.counters.iter().map(|it| Counter { cap: 1, ..it.clone() }).collect();
+        let releases = Job { counters: unit, ..self.job.clone() }.calibrated()?.releases;
+        let mut job = Job { releases, ..self.job.clone() };
+        let columns = job.columns() as f64;
+        for (at, kind) in job.releases.iter_mut().enumerate() {
+            for (days, calibration) in &mut kind.calibrations {
+                let whole =
+                    (ROUNDING * calibration.variances[0] as f64 * kind.share.to_f64() / columns).sqrt();
+                let noise: Vec<_> = relative.iter().map(|it| it * whole).collect();
+                *calibration = self.job.clone().with_noise(&noise)?.releases[at].calibrations[days].clone();
+            }
+        }
+        Ok(job)
+    }
+}
+
+/// The largest cap of a `counter` whose noise aggregators can draw, from the job in which its cap is 1.
+fn largest_cap(unit: &Job, counter: usize) -> u32 {
+    let calibrations = unit.releases.iter().flat_map(|kind| kind.calibrations.values());
+    let variance = calibrations.map(|it| it.variances[1 + counter]).fold(1, u64::max);
+    (MAX_VARIANCE / variance).isqrt() as u32
+}
+
+/// The kind of release that the caps are chosen for: the one with most of the budget, and of those the longest.
+fn main_kind(job: &Job) -> &ReleaseKind {
+    let by_share = |a: &&ReleaseKind, b: &&ReleaseKind| a.share.to_f64().total_cmp(&b.share.to_f64());
+    job.releases.iter().max_by(by_share).expect("a calibrated job has releases")
+}

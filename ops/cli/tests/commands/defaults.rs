@@ -1,0 +1,181 @@
+//! Jobs with the default options, from whole phones through real aggregators to every form of a release.
+
+use std::fs;
+
+use deployment::Options;
+use front::api::{Estimate, ReleaseReport, Role};
+use futures_util::future::join_all;
+use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
+use protocol::{Job, Slot, Slots};
+use query::Caveat;
+use transport::{Bytes, Method};
+
+use crate::{
+    admission::{START, Stage},
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
+    site::{PATIENCE, eventually, has_row},
+};
+
+/// So many new phones check in with these `limits`. Each ignored six warnings, and reported two.
+async fn check_in(stage: &Stage, count: usize, limits: Limits, platform: &str, slot: Slot) {
+    let deployment = stage.site.deployment();
+    let config = Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), limits);
+    let (https, front) = to_front(&stage.site);
+    let phones = Phones { config: config.clone(), https, front };
+    let one = |_| {
+        let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+        phone.describe(Columns::default().name("platform", platform)).unwrap();
+        for action in [[Action::None; 6].as_slice(), &[Action::Reported; 2]].concat() {
+            phone.record(Warning { columns: Columns::default(), action }).unwrap();
+        }
+        phones.upload(phone, slot.time())
+    };
+    for _ in 0..count / 20 {
+        join_all((0..20).map(one)).await;
+    }
+}
+
+async fn served(stage: &Stage, path: &str) -> String {
+    let (https, front) = to_front(&stage.site);
+    let reader = https.with_token(stage.site.deployment().token(Role::Reader).unwrap());
+    let answer = persist(async || reader.call(Method::GET, &front, path, Bytes::new(), PATIENCE).await).await;
+    String::from_utf8(answer.ok().unwrap().body.into()).unwrap()
+}
+
+/// The newest release of the job `did`, once its coverage is out. Every form of it must say the same of its last count.
+async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
+    let id = stage.api.job("did").await.unwrap().summary.id;
+    persist(async || stage.api.release("coverage", slots).await).await;
+    let report = persist(async || stage.api.release(id, slots).await).await;
+    let verified: ReleaseReport =
+        serde_json::from_str(&eventually(|| stage.site.run("release get did --json"))).unwrap();
+    assert_eq!(verified, report);
+
+    let Estimate { value, low, high, at_least } = report.rows.last().unwrap().estimates[1];
+    let (table, words) = (stage.site.ok("release get did"), if at_least { "at least " } else { "" });
+    let row = table.lines().rfind(|line| line.contains("reported ")).unwrap();
+    assert!(row.ends_with(&format!("  {words}{value} ± {}", high - value)), "{table}");
+    let share = report.can_answer.unwrap().value;
+    assert!(table.contains(&format!("{:.1}% of phones", 100.0 * share)), "{table}");
+
+    let lines = stage.site.ok("release export did --format jsonl");
+    assert_eq!(lines, served(stage, "/api/jobs/did/export/jsonl").await);
+    let line: serde_json::Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+    let columns = ["n", "n_low", "n_high", "n_at_least"].map(|name| line[name].as_i64().unwrap());
+    assert_eq!((columns, line["can_answer"].as_f64()), ([value, low, high, at_least.into()], Some(share)));
+    let raw: protocol::AttestedRelease =
+        protocol::decode(&stage.api.raw_release(id, slots).await.unwrap()).unwrap();
+    let totals = ["uploads", "n_wide", "n_narrow", "cut"].map(|name| line[name].as_i64().unwrap());
+    assert_eq!(totals[..], raw.release.rows.last().unwrap().values);
+
+    let page = served(stage, "/api/metrics").await;
+    let metric = |name: &str| {
+        let is_it = |line: &&str| {
+            line.starts_with(&format!("{name}{{name=\"did\"")) && line.contains("\"reported\",column=\"n\"")
+        };
+        page.lines()
+            .filter(is_it)
+            .map(|line| line.rsplit(' ').next().unwrap().parse().unwrap())
+            .collect::<Vec<i64>>()
+    };
+    assert!(
+        metric("tally_result").contains(&value) && metric("tally_result_at_least").is_empty() != at_least,
+        "{page}"
+    );
+    assert!(
+        page.contains(&format!("tally_result_can_answer_ratio{{name=\"did\",hours=\"24\"}} {share}")),
+        "{page}"
+    );
+    report
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that_measures_coverage() {
+    const PHONES: usize = 3000;
+    let stage = Stage::start(Options::default()).await;
+    for (name, epsilon) in [("did", 0.65), ("other", 0.1)] {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = {epsilon}, days = 1, start = '2030-01-01') \
+             action, COUNT(*) AS n FROM warnings GROUP BY action"
+        );
+        fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+        eventually(|| stage.site.run(&format!("job create {name}.sql")));
+    }
+    let jobs =
+        persist(async || stage.api.jobs().await.ok().filter(|it| it.len() >= 3).ok_or("a front is behind"))
+            .await;
+    let names: Vec<_> = jobs.iter().map(|job| (job.name.as_str(), job.renews)).collect();
+    assert_eq!(names, [("coverage", true), ("did", false), ("other", false)]);
+
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, jobs[2].id).await;
+    check_in(&stage, PHONES, Limits::default(), "ios", START).await;
+    stage.advance_to(START.plus(26)).await;
+    let report = in_every_form(&stage, Slots::starting(START, 24)).await;
+    // A phone that kept its busiest cohort would never name the second, and one with a cap of 3 would halve the first.
+    assert_eq!(report.rows.len(), 2);
+    for (row, truth) in report.rows.iter().zip([6 * PHONES as i64, 2 * PHONES as i64]) {
+        let Estimate { value, high, at_least, .. } = row.estimates[1];
+        // Nearly six standard deviations.
+        assert!((value - truth).abs() <= 3 * (high - value) && high - value < truth / 3, "{report:?}");
+        assert!(at_least, "so few phones cannot show that 99% can answer");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases_add_up() {
+    let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 2, start = '2030-01-01') \
+               platform, action, COUNT(*) AS n FROM warnings GROUP BY ALL";
+    let job = query::compile("did", sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();
+    for job in [query::coverage::job("coverage", START), job] {
+        let exact = Job { budget: None, k: 1, ..job }.calibrated().unwrap();
+        persist(async || stage.api.create_job(&exact).await).await;
+    }
+    let id = persist(async || stage.api.job("did").await).await.summary.id;
+
+    // Phones with the default limits skip both of these jobs, as phones with an older SDK would.
+    let mut reports = Vec::new();
+    for (day, skipping) in [(START, 40), (START.plus(24), 0)] {
+        let slot = day.plus(2);
+        stage.advance_to(slot).await;
+        wait_until_offered(&stage.site, id).await;
+        check_in(&stage, skipping, Limits::default(), "ios", slot).await;
+        for platform in ["android", "ios"] {
+            check_in(&stage, 80, Limits::for_tests(), platform, slot).await;
+        }
+        stage.advance_to(day.plus(26)).await;
+        reports.push(in_every_form(&stage, Slots::starting(day, 24)).await);
+    }
+    for (report, (share, is_marked)) in reports.iter().zip([(0.8, true), (1.0, false)]) {
+        assert_eq!(
+            (report.can_answer.unwrap().value, report.caveats.contains(&Caveat::OlderSdks)),
+            (share, is_marked)
+        );
+        assert!(report.rows.iter().all(|row| row.estimates[1].at_least == is_marked), "{report:?}");
+        assert_eq!(report.rows.iter().map(|row| row.estimates[1].value).sum::<i64>(), 8 * 160);
+    }
+    assert_eq!(
+        stage.api.release(id, reports[0].slots).await.unwrap(),
+        reports[0],
+        "a later share changes nothing"
+    );
+
+    let table = stage.site.ok("release sum did --by platform");
+    assert!(
+        has_row(&table, "ios at least 160 ± 0 at least 1280 ±") && table.contains("sum of 2 release(s)"),
+        "{table}"
+    );
+    let whole: ReleaseReport =
+        serde_json::from_str(&stage.site.ok("release sum did --from 2030-01-02 --json")).unwrap();
+    assert_eq!(whole.rows, reports[1].rows);
+    let path = format!("/api/jobs/did/releases/{}/{}?by=action", START.0 + 24, START.0 + 48);
+    let by_action: ReleaseReport = serde_json::from_str(&served(&stage, &path).await).unwrap();
+    let [first, second] =
+        [0, 1].map(|at| reports[1].rows[at].estimates[1].value + reports[1].rows[at + 2].estimates[1].value);
+    let counts: Vec<_> =
+        by_action.rows.iter().map(|row| (row.estimates[1].value, row.estimates[1].at_least)).collect();
+    assert_eq!(counts, [(first, false), (second, false)]);
+    stage.site.fails("release sum did --by region", "does not group by region");
+}
