@@ -2,7 +2,8 @@
 
 use configuration::{
     Access, Change, Configuration, Document, FORMAT, Grant, History, Issuer, IssuerReport, Key, Refusal,
-    Role, Swap, TokenGrant, Unreadable, from_wire, to_wire, v0_1::FrontImport,
+    Role, Swap, TokenGrant, Unreadable, from_wire, to_wire,
+    v0_1::{FrontImport, Powers},
 };
 use protocol::{
     Catalog, ConfigEntry, Day, Entry, Hash, IssuerKey, MAX_ENTRY_BYTES, RunLength, Trust, encode,
@@ -177,4 +178,35 @@ fn a_front_brings_its_old_settings_once_for_itself_and_never_after_the_operator_
     assert_eq!(config.document.access(Some("b")), None);
     config.document.fronts = Some(Access::default());
     assert_eq!(import(&config, "b", "second"), config);
+}
+
+/// The key and the revocations are those of a real 0.1 front. It lost a role and an endorser, and raised its quorum.
+#[test]
+fn what_release_0_1_revoked_is_not_imported_unless_the_file_gave_it_again_on_purpose() {
+    let key = "a5c439cd54f09fb894e2177f6a424a01a416fa93ce3a87d645211b006ba175e4".parse().unwrap();
+    let revoked = [
+        "6761696e6564c0989c8f40ba5a8345b4d8e936eaf38dcf778bddd7b000000000",
+        "6761696e6564c0989c8f40ba85cd747a3b34974efd25ae304bf7341200000000",
+        "04235ba4650a96e97da04d57d118c39f00000000000000000000000000000000",
+        "5a8345b4d8e936eaf38dcf778bddd7b000000000000000000000000000000000",
+        "63a5a7b3a026eecaa9be3f08e38df698fa3778c5e304efda0000000000000003",
+        "6ec47cb9fc957e18d34b924de27b11cb00000000000000000000000000000000",
+    ];
+    let revoked = revoked.map(|id| id.parse().unwrap()).into();
+    let file = serde_json::json!({
+        "endorsers": { "quorum": 2, "keys": {
+            "trial-1": "ea388bb2c8f6dbedf24b852150f2a88b14ca94a610921a58dd7dfa6f8fe7ff2f",
+            "trial-2": "0e437afab09466a4732d6fd2337a3d89ad4270dbc599edbed21c237c512f7bf9",
+        } },
+        "oidc": {
+            "issuer": "https://127.77.13.5:1", "client_id": "console", "api_audience": "api", "scope": "openid",
+            "name_claim": "email", "groups_claim": "groups", "roles": { "analysts": "engineer", "dashboards": "reader" },
+        },
+    });
+    let file: Access = serde_json::from_value(file).unwrap();
+    let at = |revision| Powers { revision, key, ..Powers::default() }.access(file.clone(), &revoked);
+    let Access { endorsers, oidc, .. } = at(0);
+    assert!(endorsers.quorum == 3 && endorsers.keys.keys().eq(["trial-2"]), "{endorsers:?}");
+    assert!(oidc.unwrap().roles.keys().eq(["analysts"]));
+    assert_eq!(at(1), file);
 }

@@ -72,7 +72,11 @@ impl Settings {
         let mut reading = ledger.reading().await?;
         if let Some(import) = self.old_file.import(&reading.configuration).filter(|_| reading.doubt.is_none())
         {
-            reading = ledger.change(&Change::ImportFront(import.into())).await?;
+            match ledger.change(&Change::ImportFront(import.into())).await {
+                Ok(imported) => reading = imported,
+                // It cannot judge tokens yet, but phones' uploads must still find their groups.
+                Err(why) => reading.doubt = Some(why.to_string()),
+            }
         }
         let (outcome, witnessed) = (reading.require_confirmed(), reading.witnessed);
         self.learn(reading, began);
@@ -135,8 +139,7 @@ impl Settings {
 
     /// For the status. An operator who edits the file, as he did in release 0.1, must hear that this does nothing.
     pub fn problem(&self) -> Option<&'static str> {
-        self.confirmed_at()?;
-        let in_file = self.old_file.heeded(&self.current());
+        let in_file = self.old_file.heeded(Some(&*self.current()).filter(|it| it.exists())?);
         match self.access(|access| in_file == Access::default() || in_file == *access) {
             Some(true) => None,
             Some(false) => Some(

@@ -79,6 +79,25 @@ fn every_setting_is_imported_and_outlives_the_disks_and_the_files_that_it_came_f
     });
 }
 
+#[test]
+fn a_front_whose_old_settings_are_refused_says_so_and_still_finds_the_later_groups() {
+    with_fixture(|old| {
+        let path = old.site.deployment().machine("front-1").config(Role::Front);
+        let mut file: toml::Table = read_toml(&path).unwrap();
+        file["powers"]["node"] = "another/front".into();
+        fs::write(path, file.to_string()).unwrap();
+        let _up = old.site.up();
+        eventually(|| match old.site.run("status") {
+            Err(said) if said.contains("does not say whom it heeds") => Ok(()),
+            Ok(said) | Err(said) => Err(said),
+        });
+        assert!(current(old).document.imported.is_empty(), "it spoke for another node");
+        for name in ["waiting", "pending", "unconfirmed"] {
+            assert_eq!(old.phone(name, "check-in")["code"], "saved", "{name}");
+        }
+    });
+}
+
 fn current(old: &Fixture) -> Configuration {
     serde_json::from_value(old.json("config show")).unwrap()
 }
