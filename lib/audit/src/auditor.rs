@@ -193,11 +193,13 @@ impl Auditor {
         Ok((answers, head))
     }
 
-    /// Catches up, and gives the server a few more chances if several `witnesses` are ahead of it.
+    /// Catches up, and gives the server a few more chances if several `witnesses` are ahead of it, or one whose word is needed.
     async fn catch_up_with(&mut self, witnesses: &[WitnessAnswer]) -> Result<Witnessed, Error> {
+        let answered = witnesses.iter().filter(|answer| answer.size.is_some()).count();
+        let may_be_ahead = usize::from(answered > self.catalog.trust().ledger.quorum);
         for _ in 0..SECOND_CHANCES {
             let head = self.catch_up().await?;
-            if ahead_of(witnesses, head.checkpoint().size).len() < 2 {
+            if ahead_of(witnesses, head.checkpoint().size).len() <= may_be_ahead {
                 return Ok(head);
             }
             tokio::time::sleep(SECOND_CHANCE_AFTER).await;
