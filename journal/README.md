@@ -8,7 +8,9 @@ Where a later decision replaced part of a page, this index says so.
 ## What a phone does
 - [A check-in is one GET and one POST](one-get-per-check-in.md)
 - [The phone's limits](phone-limits.md)
-- [What a phone stores, and in what order](phone-storage.md). Replaced in part (how a recorded event is written): see [cheap-recording](cheap-recording.md).
+- [What a phone stores, and in what order](phone-storage.md). Replaced in part (how a recorded event is written, and when it is erased): see [cheap-recording](cheap-recording.md), [carrying-forward](carrying-forward.md).
+- [Carrying events forward, and waiting for actions](carrying-forward.md)
+- [Consent first, and files of other versions](consent-and-formats.md)
 - [Making it cheap to record an event](cheap-recording.md)
 - [Hiding a phone's warnings from a stopwatch](phone-timing.md)
 - [What a phone computes](questions.md)
@@ -22,13 +24,14 @@ Where a later decision replaced part of a page, this index says so.
 ## The SDK and the packages
 - [The phone SDK](sdk.md). Replaced in part (recording, the daily work and the library's size): see [sdk-recording](sdk-recording.md), [sdk-daily-work](sdk-daily-work.md), [sdk-size](sdk-size.md).
 - [Recording without waiting](sdk-recording.md)
-- [One call for the daily work, and the SDK's own HTTPS](sdk-daily-work.md)
+- [One call for the daily work, and the SDK's own HTTPS](sdk-daily-work.md). Replaced in part (late runs, and models after an opt-out): see [carrying-forward](carrying-forward.md), [consent-and-formats](consent-and-formats.md).
 - [Typed calls from the schema](sdk-typed-calls.md)
 - [Keeping the library under 3 MB](sdk-size.md)
 - [Packages](packages.md)
 
 ## Tokens
-- [A token for a run of days](tokens-for-a-run-of-days.md)
+- [A token for a run of days](tokens-for-a-run-of-days.md). Replaced in part (the wait after a reinstall): see [the-recovery-secret](the-recovery-secret.md).
+- [The recovery secret](the-recovery-secret.md)
 - [Issuing tokens](issuing-tokens.md). Replaced in part (daily tokens and the register's file): see [tokens-for-a-run-of-days](tokens-for-a-run-of-days.md).
 - [Verdicts on late uploads](verdicts-on-late-uploads.md)
 - [One table of ids](one-table-of-ids.md)

@@ -6,6 +6,7 @@ import tally.events.* // made by `tally sdk generate kotlin`
 import tally.sdk.*
 
 fun describe(events: Events) {
+    events.tally.optIn() // only when the user agrees; until then, nothing is recorded or sent
     // The daily work keeps the model fresh, but the first launch has none.
     val model = try { events.tally.loadModel() } catch (_: TallyException.Model) { events.tally.updateModel() }
     events.phone.describe(model.version.toInt(), appVersion = 6, Platform.ANDROID, Language.PT, Region.PT)
@@ -32,7 +33,8 @@ fun usage(): Nothing {
 fun main(args: Array<String>) {
     if (args.size < 3) usage()
     val deployment = Deployment.read(File(args[0]))
-    val events = Events(File(args[1]), deployment)
+    // With what it keeps in the vault, a reinstalled app gets its tokens again.
+    val events = Events(File(args[1]), deployment, vault = vaultInFolder("${args[1]}-vault"))
     val (tally, account) = events.tally to deployment.issuer { args[3] }
     if (args[2] != "warn") describe(events)
     when (args[2]) {

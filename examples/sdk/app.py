@@ -9,16 +9,18 @@ To try it without waiting for the daily work's random moments:
     app.py PUBLIC FOLDER check-in
 
 PUBLIC is the deployment's public/ folder. FOLDER is where this phone keeps its files, and is made if it is missing.
-CREDENTIAL is what `tally credential ACCOUNT` prints. Every task but `warn` describes the phone, so run one of them first.
+FOLDER-vault keeps its recovery secret.
+CREDENTIAL is what `tally credential ACCOUNT` prints. Every task but `warn` opts in and describes the phone, so run one of them first.
 """
 
 import sys
 
 from events import Events  # made by `tally sdk generate python`
-from tally_sdk import Action, issuer, read_deployment
+from tally_sdk import Action, issuer, read_deployment, vault_in_folder
 
 
 def describe(events: Events) -> None:
+    events.tally.opt_in()  # only when the user agrees; until then, nothing is recorded or sent
     try:
         model = events.tally.load_model()  # the daily work keeps it fresh
     except Exception:
@@ -41,7 +43,8 @@ def warn(events: Events) -> None:
 
 def main(public: str, folder: str, *task: str) -> None:
     deployment = read_deployment(public)
-    events = Events(folder, deployment)
+    # With what it keeps in the vault, a reinstalled app gets its tokens again.
+    events = Events(folder, deployment, vault=vault_in_folder(f"{folder}-vault"))
     tally, account = events.tally, issuer(deployment, lambda: task[1])
     match task:
         case ["warn"]:

@@ -67,10 +67,13 @@ def play(public: Path, task: str, folder: str) -> dict[str, object]:
     account, code = issuer(deployment, Path(f"{folder}.credential").read_text), None
     match task:
         case "install":
+            tally.opt_in()
             tally.describe(columns(PHONE))
             tally.name_domains(True)
             code = persist(lambda: tally.fetch_tokens(account), lambda result: result.code == "stocked")
             tally.update_model()
+        case "opt-in":
+            tally.opt_in()
         case "fetch-tokens":
             code = persist(lambda: tally.fetch_tokens(account), lambda result: result.code in ("stocked", "unissued"))
         case "warn":

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// A slot stays open for at least an hour after its view was fresh. This leaves most of that for sending the upload.
-const MAX_TIME_TO_SEAL: Duration = Duration::from_mins(10);
+pub(crate) const MAX_TIME_TO_SEAL: Duration = Duration::from_mins(10);
 
 /// The pause before each retry within a check-in. Together they outlast an election, and fit in a background task on iOS.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3)];
@@ -153,7 +153,8 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
-        if self.knows_issuer_keys(now) {
+        self.hold_secret()?;
+        if self.knows_issuer_keys(now) && !self.state.has_doubts() {
             self.ask_issuer(now)
         } else {
             Ok(self.ask_for_view(Goal::Tokens, now))
@@ -327,14 +328,15 @@ impl<S: Storage> Phone<S> {
             return Err(Refusal::Stale { hours: behind / 3600 });
         }
         // The view may be stale, and the clock may be slow.
-        let present = Slot::at(now.max(head.time));
+        let present = now.max(head.time);
         if self.state.installed.is_none() && !self.config.is_first_installation() {
-            self.commit(|state| state.installed = Some(present))?;
+            self.commit(|state| state.installed = Some(Slot::at(present)))?;
         }
-        if self.state.is_meter_in_doubt {
-            self.commit(|state| {
-                (state.meter, state.is_meter_in_doubt) = (state.meter.wiped(Some(present.day())), false)
-            })?;
+        if is_upload && self.state.recovery.is_some() {
+            self.hold_secret()?;
+        }
+        if self.state.has_doubts() {
+            self.commit(|state| state.resolve_doubts(present))?;
         }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {

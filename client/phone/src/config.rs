@@ -63,6 +63,7 @@ impl Config {
     }
 
     /// For a simulated phone that has never had the app before, and so may answer jobs that are already running.
+    /// Its user has opted in.
     pub fn first_installation(self) -> Self {
         Self { is_first_installation: true, ..self }
     }

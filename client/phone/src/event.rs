@@ -7,9 +7,10 @@ use zeroize::Zeroize;
 
 use crate::Config;
 
-/// The most warnings kept between uploads, and the most events of any other table. Beyond it the oldest make way.
+/// The most rows that a phone holds of the warnings, or of any other table. Beyond it equal events share a row, and only if
+/// that is not enough do the oldest make way.
 pub const MAX_WARNINGS: usize = 1000;
-/// The most that all events take up in the state file. Beyond it the oldest of the largest table make way.
+/// The most that all rows take up in the state file. Beyond it the same happens, to the largest table.
 pub const MAX_WARNINGS_BYTES: usize = 256 << 10;
 /// The most that one set of columns takes up. A column that would exceed it is left out.
 pub const MAX_COLUMNS_BYTES: usize = 1024;

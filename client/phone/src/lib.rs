@@ -10,6 +10,7 @@
 //! # fn https(_: &Request) -> Option<bytes::Bytes> { None }
 //! fn one_day(config: Config, now: u64) -> Result<Outcome, Refusal> {
 //!     let mut phone = Phone::open(config, MemoryStorage::default())?;
+//!     phone.opt_in()?; // once the user has agreed
 //!     phone.describe(Columns::default().name("region", "PT"))?;
 //!     let warning = phone.record(Warning::new(Columns::default().integer("model_version", 2)))?;
 //!     phone.record_action(warning, phone::Action::Blocked)?;
@@ -53,6 +54,7 @@ mod padding;
 mod phone;
 mod price;
 mod reading;
+mod recovery;
 mod refusal;
 mod relayed;
 mod request;

@@ -19,10 +19,14 @@ use crate::{
     head::Head,
     known::{Known, Sources},
     pace::{CHANGES_TIME, STATE_TIME, WIPE_TIME},
+    recovery::Recovery,
     rows::Cursor,
     state::State,
     storage::unless_damaged,
 };
+
+/// What [`File::OptOut`] and [`File::NoDomains`] hold once the user has agreed.
+const UNMARKED: Bytes = Bytes::from_static(b"no");
 
 /// One phone. It may be dropped, or its process killed, at any moment.
 pub struct Phone<S> {
@@ -44,11 +48,17 @@ impl<S: Storage> Phone<S> {
         let state = File::State.read(&mut storage)?.unwrap_or_default();
         let state = unless_damaged(State::from_file(&state, &config))?;
         let head = Head::open(&mut storage, &config)?;
-        let (mut state, free_blocks) =
-            state.unwrap_or_else(|| (State::after_loss(head.as_deref()), FreeBlocks::default()));
+        let mark = File::OptOut.read(&mut storage)?;
+        let (mut state, free_blocks) = state.unwrap_or_else(|| {
+            // Without a state, only the mark shows that the user has agreed. So no recovery turns collection on.
+            let has_agreed = config.is_first_installation() || mark == Some(UNMARKED);
+            (State { opted_out: !has_agreed, ..State::after_loss(head.as_deref()) }, FreeBlocks::default())
+        });
         // The file stays a copy until it is replaced, and what replaces it holds this.
-        state.is_meter_in_doubt |=
-            storage.holds_a_copy().map_err(|why| StorageError::Failed(File::State, why))?;
+        if storage.holds_a_copy().map_err(|why| StorageError::Failed(File::State, why))? {
+            // It may be on another device, so it has the secret only if this device does.
+            (state.is_meter_in_doubt, state.recovery) = (true, None);
+        }
         if head.is_none() && (state.last_day.is_some() || state.installed > Some(Slot(0))) {
             return Err(StorageError::Damaged(File::Checkpoint));
         }
@@ -58,17 +68,13 @@ impl<S: Storage> Phone<S> {
             Some(Err(Refusal::Storage(unknown @ StorageError::UnknownFormat(_)))) => return Err(unknown),
             known => known.and_then(Result::ok).unwrap_or_default(),
         };
-        let has_opted_out = File::OptOut.read(&mut storage)?.is_some_and(|file| file.is_empty());
         let mut phone =
             Self { config, storage, state, free_blocks, head, known, waiting: None, fates: Vec::new() };
-        if has_opted_out && !phone.state.opted_out {
-            // It takes effect even if it cannot be written, and the next opening tries again.
-            phone.opt_out().ok();
-        }
+        phone.agree_with(mark);
         if phone.state.names_domains
             && File::NoDomains.read(&mut phone.storage)?.is_some_and(|file| file.is_empty())
         {
-            // So does this.
+            // It takes effect even if it cannot be written.
             phone.name_domains(false).ok();
         }
         let our_log = phone.config.trust().ledger.log.name();
@@ -76,6 +82,21 @@ impl<S: Storage> Phone<S> {
             phone.leave_earlier_deployment()?;
         }
         Ok(phone)
+    }
+
+    /// Makes the state and the opt-out's `mark` agree, so that either may be lost. If one says that the user has opted out,
+    /// that takes effect even if it cannot be written, and the next opening tries again.
+    fn agree_with(&mut self, mark: Option<Bytes>) {
+        match (self.state.opted_out, mark) {
+            (false, Some(mark)) if mark.is_empty() => self.opt_out(),
+            (true, Some(mark)) if !mark.is_empty() => File::OptOut.write(&mut self.storage, Bytes::new()),
+            // Format 1 had no mark for a phone that had never opted out.
+            (false, mark) if mark != Some(UNMARKED) && !self.config.is_first_installation() => {
+                File::OptOut.write(&mut self.storage, UNMARKED)
+            }
+            _ => Ok(()),
+        }
+        .ok();
     }
 
     /// An update of the app has moved the phone to another deployment, which is how witnesses and vendors are changed.
@@ -133,9 +154,8 @@ impl<S: Storage> Phone<S> {
             self.free_blocks.use_first();
             self.state.apply(changes, &self.config);
         } else {
-            let (state, padded) = self.changed(|state| state.apply(changes, &self.config));
-            self.replace_file(&state, padded)?;
-            self.state = state;
+            let config = self.config.clone();
+            self.commit_at_once(|state| state.apply(changes, &config))?;
         }
         Ok(())
     }
@@ -162,6 +182,11 @@ impl<S: Storage> Phone<S> {
         self.state.rows.waiting()
     }
 
+    /// How many events have been dropped for lack of room since the phone was opened. It follows from what the user saw.
+    pub fn dropped_events(&self) -> u64 {
+        self.state.rows.dropped
+    }
+
     /// The events in the pending upload, oldest first, as the jobs that read no action see them.
     pub fn sealed_events(&self) -> impl Iterator<Item = &Event> {
         self.state.rows.sealed(Cursor::Prompt)
@@ -184,7 +209,7 @@ impl<S: Storage> Phone<S> {
         if is_on {
             // The mark goes last, since the old state may still hold domains that the user withdrew.
             self.commit(|state| state.names_domains = true)?;
-            let unmarked = File::NoDomains.write(&mut self.storage, Bytes::from_static(b"no"));
+            let unmarked = File::NoDomains.write(&mut self.storage, UNMARKED);
             self.state.names_domains = was_on || unmarked.is_ok();
             return unmarked;
         }
@@ -213,12 +238,12 @@ impl<S: Storage> Phone<S> {
 
     /// For tests: has the next upload count the warnings so far for every job, without waiting for what the user does.
     pub fn settle_warnings(&mut self) -> Result<(), StorageError> {
-        self.commit(|state| state.rows.settle())
+        self.commit_at_once(|state| state.rows.settle())
     }
 
-    /// Stops recording and uploading, and wipes all but the checkpoint, its time, the hour of installation and the last day used. Those
-    /// stay so that opting in again allows neither a second history nor a second upload that day. The tokens go too,
-    /// and are not issued again, so a phone that opts in again may have to wait until their runs are over.
+    /// Stops recording and uploading, and wipes all but the checkpoint, its time, the hour of installation, the last day used and
+    /// the recovery secret. Those stay so that opting in again allows neither a second history nor a second upload that day, and
+    /// gets the same tokens again.
     /// The meter is wiped as well, so its uploads are empty until 28 days after its last one, and it never again answers
     /// a job that had started by then.
     ///
@@ -226,9 +251,18 @@ impl<S: Storage> Phone<S> {
     /// [`refresh`](Self::refresh) before they load again.
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
         let (last_day, meter) = (self.state.last_day, self.state.meter.wiped(self.state.last_day));
-        let State { installed, is_meter_in_doubt, .. } = self.state;
-        self.state =
-            State { opted_out: true, last_day, installed, meter, is_meter_in_doubt, ..State::default() };
+        let recovery = self.state.recovery.take();
+        let State { installed, is_meter_in_doubt, follows_another, .. } = self.state;
+        self.state = State {
+            opted_out: true,
+            last_day,
+            installed,
+            meter,
+            is_meter_in_doubt,
+            recovery,
+            follows_another,
+            ..State::default()
+        };
         (self.known, self.waiting) = (Arc::default(), None);
         // Commit point. Empty files need no room, so this works on a full disk.
         let marked = File::OptOut.write(&mut self.storage, Bytes::new());
@@ -242,10 +276,16 @@ impl<S: Storage> Phone<S> {
         [marked, wiped].into_iter().chain(emptied).collect()
     }
 
-    /// Takes part again. A new phone takes part from the start.
+    /// Says that the user has agreed to take part. Until then a new phone records and uploads nothing.
     pub fn opt_in(&mut self) -> Result<(), StorageError> {
-        File::OptOut.write(&mut self.storage, Bytes::from_static(b"no"))?;
-        self.commit(|state| state.opted_out = false)
+        File::OptOut.write(&mut self.storage, UNMARKED)?;
+        let change = |state: &mut State| {
+            state.opted_out = false;
+            // This saves the first fetch of tokens a write.
+            state.recovery.get_or_insert_with(Recovery::new);
+        };
+        // A phone that has opted out has no rows whose time to hide.
+        if self.state.opted_out { self.commit_at_once(change) } else { self.commit(change) }
     }
 
     /// For tests: has the phone answer jobs that began before it was installed, or before its files were copied. **A phone
@@ -254,7 +294,7 @@ impl<S: Storage> Phone<S> {
         self.commit(|state| (state.installed, state.is_meter_in_doubt) = (Some(Slot(0)), false))
     }
 
-    /// Whether the user has opted out.
+    /// Whether the user has opted out, or has yet to opt in.
     pub fn is_opted_out(&self) -> bool {
         self.state.opted_out
     }
@@ -322,6 +362,14 @@ impl<S: Storage> Phone<S> {
         }
         self.config.in_fixed_time(WIPE_TIME, |_| drop(state));
         written
+    }
+
+    /// Writes a change, in a time that may show what the phone holds.
+    fn commit_at_once(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
+        let (state, padded) = self.changed(change);
+        self.replace_file(&state, padded)?;
+        self.state = state;
+        Ok(())
     }
 
     /// Writes a setting. An app may well do that between two requests, so it takes a fixed time too.

@@ -10,7 +10,7 @@ use crate::StorageError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
-    #[error("the user has opted out")]
+    #[error("the user has opted out, or has yet to opt in")]
     OptedOut,
     #[error("the phone has already sealed an upload today")]
     DayUsed,

@@ -4,16 +4,15 @@
 //! clocks move. Sealing an upload takes the flags of the rows that it counts. Its verdict either erases them, or puts them back
 //! for the next upload. A row goes when it has no flag left.
 
-use std::collections::{BTreeMap, VecDeque};
+mod bounds;
+
+use std::iter;
 
 use protocol::{Job, Slot};
 use question::{Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Action, Config, Event, HOURS_AGO, MAX_WARNINGS, MAX_WARNINGS_BYTES, WarningId, event::Actions,
-    padding::encoded_len,
-};
+use crate::{Action, Config, Event, HOURS_AGO, WarningId, event::Actions};
 
 /// How many whole hours a user has to act on a warning before jobs that read the action count it.
 pub const HOURS_TO_ACT: u32 = 3;
@@ -41,11 +40,18 @@ pub(crate) struct Rows {
     /// The uploads whose rows are held because none is known to have counted, oldest first. The pending one is the last.
     /// It is public, since it lists empty uploads too.
     uploads: Vec<Slot>,
+    /// How many events have made way since the phone was opened, before every job had counted them.
+    #[serde(skip)]
+    pub dropped: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Row {
     id: WarningId,
+    /// How many equal events it stands for.
+    pub times: u32,
+    /// The names of the others, if they are warnings.
+    twins: Vec<WarningId>,
     pub event: Event,
     pub actions: Actions,
     /// The cursors that have yet to pass it.
@@ -72,6 +78,14 @@ impl Cursor {
 }
 
 impl Row {
+    fn is_warning(&self, warning: WarningId) -> bool {
+        (self.id == warning || self.twins.contains(&warning)) && self.event.table == WARNINGS
+    }
+
+    fn events(&self) -> impl Iterator<Item = &Event> {
+        iter::repeat_n(&self.event, self.times as usize)
+    }
+
     /// Whether an upload that is sealed in the hour `now`, by the clock that dated the row, counts it for `cursor`.
     fn is_due(&self, cursor: Cursor, now: Slot) -> bool {
         // A row that is dated far ahead is from a clock that has been set back, so its age is unknown.
@@ -85,21 +99,39 @@ impl Row {
 impl Rows {
     pub fn push(&mut self, id: WarningId, event: Event) {
         let (actions, waiting) = (Actions::of(&event), Cursor::ALL.iter().map(|it| it.bit()).sum());
-        self.rows.push(Row { id, event, actions, waiting, sealed: 0, first_upload: None });
+        self.rows.push(Row {
+            id,
+            times: 1,
+            twins: Vec::new(),
+            event,
+            actions,
+            waiting,
+            sealed: 0,
+            first_upload: None,
+        });
     }
 
     /// Notes what the user did about a warning, if that is still held.
     pub fn act(&mut self, warning: WarningId, action: Action) {
-        if let Some(row) = self.rows.iter_mut().rfind(|row| row.id == warning && row.event.table == WARNINGS)
-        {
-            row.actions.add(action, &mut row.event);
+        let Some(mut place) = self.rows.iter().rposition(|row| row.is_warning(warning)) else { return };
+        let shared = &mut self.rows[place];
+        if let Some(last) = shared.twins.pop() {
+            // It leaves the row that it shared, and the last twin takes its place there.
+            let mut names = iter::once(&mut shared.id).chain(&mut shared.twins);
+            names.find(|id| **id == warning).into_iter().for_each(|id| *id = last);
+            shared.times -= 1;
+            let own =
+                Row { id: warning, times: 1, twins: Vec::new(), event: shared.event.clone(), ..*shared };
+            place += 1;
+            self.rows.insert(place, own);
         }
+        let row = &mut self.rows[place];
+        row.actions.add(action, &mut row.event);
     }
 
     /// Whether some later upload has yet to count what the user did about `warning`.
     pub fn awaits_action(&self, warning: WarningId) -> bool {
-        let is_open = |row: &Row| row.event.table == WARNINGS && row.waiting & Cursor::Settled.bit() != 0;
-        self.rows.iter().any(|row| row.id == warning && is_open(row))
+        self.rows.iter().any(|row| row.is_warning(warning) && row.waiting & Cursor::Settled.bit() != 0)
     }
 
     /// Ends the wait for actions on every warning so far.
@@ -109,12 +141,12 @@ impl Rows {
 
     /// The events that some cursor has yet to pass.
     pub fn waiting(&self) -> impl Iterator<Item = &Event> {
-        self.rows.iter().filter(|row| row.waiting != 0).map(|row| &row.event)
+        self.rows.iter().filter(|row| row.waiting != 0).flat_map(Row::events)
     }
 
     /// The events that the pending upload counts for `cursor`.
     pub fn sealed(&self, cursor: Cursor) -> impl Iterator<Item = &Event> {
-        self.rows.iter().filter(move |row| row.sealed & cursor.bit() != 0).map(|row| &row.event)
+        self.rows.iter().filter(move |row| row.sealed & cursor.bit() != 0).flat_map(Row::events)
     }
 
     /// The rows that [`seal`](Self::seal) will take for `cursor`.
@@ -166,26 +198,5 @@ impl Rows {
         let abandoned = &self.uploads[..oldest];
         self.rows.retain(|row| row.first_upload.is_none_or(|slot| !abandoned.contains(&slot)));
         self.uploads.drain(..oldest);
-    }
-
-    /// Drops events until the rest are within their bounds. The oldest of the largest table go first, so that a flood of
-    /// one kind of event cannot push out a rare kind.
-    pub fn make_way(&mut self) {
-        let mut tables = BTreeMap::<&str, (usize, VecDeque<(usize, usize)>)>::new();
-        for (place, Row { id, event, .. }) in self.rows.iter().enumerate() {
-            let ((bytes, rows), size) = (tables.entry(&event.table).or_default(), encoded_len(&(id, event)));
-            rows.push_back((place, size));
-            *bytes += size;
-        }
-        let mut is_kept = vec![true; self.rows.len()];
-        loop {
-            let is_too_large = tables.values().map(|(bytes, _)| bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
-            let too_full = tables.values_mut().filter(|(_, rows)| is_too_large || rows.len() > MAX_WARNINGS);
-            let Some((bytes, rows)) = too_full.max_by_key(|(bytes, _)| *bytes) else { break };
-            let (place, size) = rows.pop_front().expect("a table that is too full has a row");
-            (is_kept[place], *bytes) = (false, *bytes - size);
-        }
-        let mut is_kept = is_kept.into_iter();
-        self.rows.retain(|_| is_kept.next() == Some(true));
     }
 }

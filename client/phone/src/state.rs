@@ -1,6 +1,8 @@
 //! The private part of a phone's storage. It is one file, so that warnings turn into an upload and use up the
 //! day and its token in one atomic step.
 
+use std::mem;
+
 use bytes::Bytes;
 use protocol::{Day, Slot};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -9,10 +11,12 @@ use zeroize::Zeroizing;
 use crate::{
     Change, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
     change_log::FreeBlocks,
+    check_in::MAX_TIME_TO_SEAL,
     head::Head,
     migration::{Pending1, State1},
     pace::STATE_TIME,
     padding::{pad, unpad},
+    recovery::Recovery,
     rows::Rows,
     tokens::Tokens,
     upload::Pending,
@@ -41,6 +45,11 @@ pub(crate) struct State {
     /// Whether the files may have been put back, so that the phone may have spent anything up to the present. The next timely
     /// view says when that is, and wipes the meter as of then.
     pub is_meter_in_doubt: bool,
+    /// What the requests for tokens are derived from.
+    pub recovery: Option<Recovery>,
+    /// Whether another installation held that secret, and so may have used its tokens up to the present. The next timely view
+    /// says when that is.
+    pub follows_another: bool,
 }
 
 impl State {
@@ -61,6 +70,8 @@ impl State {
         let log = |state: &mut Self| {
             let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
             state.apply(changes, config);
+            // They were counted when they were first dropped.
+            state.rows.dropped = 0;
             free
         };
         match File::State.open_frame(frame)? {
@@ -111,6 +122,25 @@ impl State {
         changes.into_iter().for_each(|change| change.apply_to(self));
         self.keep_to_consent(config);
         self.rows.make_way();
+    }
+
+    /// Takes the worst view of what a restored copy, or another installation, did up to the `present`.
+    pub fn resolve_doubts(&mut self, present: u64) {
+        if mem::take(&mut self.is_meter_in_doubt) {
+            self.meter = self.meter.wiped(Some(Slot::at(present).day()));
+            // The original may still be using them, on another device.
+            self.tokens.clear();
+        }
+        if mem::take(&mut self.follows_another) {
+            // The other may be sealing even now.
+            let last = Slot::at(present.saturating_add(MAX_TIME_TO_SEAL.as_secs()));
+            (self.last_day, self.installed) =
+                (self.last_day.max(Some(last.day())), self.installed.max(Some(last)));
+        }
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        self.is_meter_in_doubt || self.follows_another
     }
 
     /// Destroys the pending upload, and erases its rows or keeps them for the next.

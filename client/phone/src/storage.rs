@@ -42,14 +42,18 @@ pub enum File {
     /// A second copy of the checkpoint, for when the first is lost.
     CheckpointCopy,
     /// It is empty while the user has opted out. So it can be written on a full disk, and outlasts the loss of the state.
+    /// A new phone has none.
     OptOut,
     /// It is empty while the user has turned domains off, for the same reasons.
     NoDomains,
+    /// The recovery secret. Keep it where it outlasts a reinstall, and where **neither the operator nor any other device** can
+    /// ever read it. Storage that has no such place may forget it at once.
+    Secret,
 }
 
 /// Storage for simulated phones. A clone shares the bytes of every file until it rewrites them.
 #[derive(Clone, Default)]
-pub struct MemoryStorage([Option<Bytes>; 7]);
+pub struct MemoryStorage([Option<Bytes>; 8]);
 
 /// The phone's storage let it down.
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +96,7 @@ impl File {
             Self::CheckpointCopy => "checkpoint-copy",
             Self::OptOut => "opt-out",
             Self::NoDomains => "no-domains",
+            Self::Secret => "secret",
         }
     }
 

@@ -6,7 +6,7 @@ use protocol::Slot;
 use question::{CHECK_INS, Value};
 
 use crate::{
-    Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO,
+    Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
     rows::{self, Cursor},
     state::State,
 };
@@ -42,9 +42,12 @@ impl<'a> Tables<'a> {
                 let age = |hour: Slot| Value::Integer(now.0.saturating_sub(hour.0).min(MAX_HOURS_AGO).into());
                 let (table, hours_ago) = (row.event.table.as_str(), row.event.hour.map(age));
                 tables.entry((cursor, table)).or_default().push(Row::Event { row, hours_ago, ever });
-                *seen.entry(table).or_default() += 1;
+                *seen.entry(table).or_default() += i64::from(row.times);
             }
-            let seen = seen.into_iter().map(|(table, rows)| (table, Value::Integer(rows))).collect();
+            let seen = seen
+                .into_iter()
+                .map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64))))
+                .collect();
             tables.insert((cursor, CHECK_INS), vec![Row::CheckIn { columns: &state.columns, seen }]);
         }
         Self(tables)
@@ -68,5 +71,9 @@ impl question::Row for &Row<'_> {
                 None => columns.get(column),
             },
         }
+    }
+
+    fn times(&self) -> u32 {
+        if let Row::Event { row, .. } = self { row.times } else { 1 }
     }
 }

@@ -71,9 +71,11 @@ impl<S: Storage> Phone<S> {
     /// One request for each token that is due at `now` and has not come.
     pub(crate) fn token_requests(&mut self, now: u64) -> Result<Vec<(Day, Request)>, Refusal> {
         let (mut tokens, mut requests) = (self.state.tokens.clone(), Vec::new());
+        let recovery = self.state.recovery.as_ref().ok_or(Refusal::OutOfStep)?;
         for (run, (key, progress)) in &mut tokens {
             if matches!(progress, Progress::Due(due) if *due <= self.today(now)) {
-                let blinding = Blinding::new(key, self.config.digest(), *run).ok_or(OfferError::Issuers)?;
+                let blinding = Blinding::derive(&recovery.secret, key, self.config.digest(), *run)
+                    .ok_or(OfferError::Issuers)?;
                 *progress = Progress::Asked(blinding);
             }
             if let Progress::Asked(blinding) = progress {

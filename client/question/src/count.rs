@@ -1,11 +1,11 @@
 //! From a phone's rows to its cells for one job.
 
-use std::cmp::Reverse;
+use std::{cell::LazyCell, cmp::Reverse, collections::BTreeSet};
 
 use protocol::{Cell, CheckedJob, CohortKey, Dimension, Domain, Hash};
 use zeroize::Zeroizing;
 
-use crate::{Question, Row, Value, domain_name};
+use crate::{Expr, Question, Row, Value, domain_name};
 
 /// The long lists of names that jobs keep in blobs.
 pub trait Lists {
@@ -72,7 +72,7 @@ impl Question {
         rows: impl Iterator<Item = impl Row>,
         lists: &impl Lists,
     ) -> Vec<Touched> {
-        let mut touched: Vec<Touched> = Vec::new();
+        let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
         for row in rows.filter(|row| self.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true)))
         {
             for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
@@ -82,7 +82,13 @@ impl Question {
                     touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
                     touched.len() - 1
                 });
-                self.add(job, &row, &mut touched[place]);
+                let (to, mut left) = (&mut touched[place], row.times());
+                while left > 0 {
+                    let step = if left > 1 { steps.iter().find(|step| **step > to.rows) } else { None };
+                    let alike = step.map_or(left, |step| left.min(step - to.rows));
+                    self.add(job, &row, alike, to);
+                    left -= alike;
+                }
             }
         }
         touched.retain(|it| it.counted_rows > 0);
@@ -90,7 +96,16 @@ impl Question {
         touched
     }
 
-    fn add(&self, job: &CheckedJob, row: &impl Row, to: &mut Touched) {
+    /// The numbers of earlier rows at which a row begins to add something else, in order. Only so many are heeded that the time
+    /// to count a row which stands for many is bounded, and that is one for each counter that a job can have.
+    fn steps(&self) -> Vec<u32> {
+        const MOST: usize = 16;
+        let nodes = self.select.values().flat_map(Expr::nodes);
+        let steps = nodes.filter_map(|node| if let Expr::First(rows, _) = node { Some(*rows) } else { None });
+        steps.collect::<BTreeSet<_>>().into_iter().take(MOST).collect()
+    }
+
+    fn add(&self, job: &CheckedJob, row: &impl Row, times: u32, to: &mut Touched) {
         let mut is_counted = job.counters.is_empty();
         for (count, counter) in to.cell.counts.iter_mut().zip(&job.counters) {
             let most = match &self.sample {
@@ -101,11 +116,11 @@ impl Question {
             };
             let amount = self.select.get(&counter.name).map_or(Some(1), |expr| expr.integer(row, to.rows));
             let amount = amount.unwrap_or(0).clamp(0, most.into()) as u32;
-            *count = count.saturating_add(amount);
+            *count = count.saturating_add(amount.saturating_mul(times));
             is_counted |= amount > 0;
         }
-        to.rows += 1;
-        to.counted_rows += u32::from(is_counted);
+        to.rows = to.rows.saturating_add(times);
+        to.counted_rows = to.counted_rows.saturating_add(u32::from(is_counted) * times);
     }
 
     /// The row's own cohort, and then its subtotals. A row that has no place in some dimension has no cohort of its own,

@@ -4,9 +4,12 @@
 //! that someone bought, such as `example.co.uk`. The Public Suffix List says where that begins. The list is compiled
 //! into the app, because an operator who could choose it could make any subdomain count as registrable.
 
-use protocol::CohortKey;
+use idna::AsciiDenyList;
+use percent_encoding::percent_decode_str;
+use protocol::{CohortKey, Hash};
+use zeroize::Zeroizing;
 
-/// The longest domain that fits in a key. Longer ones are left out.
+/// The longest domain that fits in a key. Longer ones are abbreviated.
 pub const MAX_LENGTH: usize = 4 * DIGITS_PER_WORD;
 
 /// A key is a number in base 39, whose digit 0 ends the name. These are the digits from 1 up, in the order of ASCII.
@@ -14,23 +17,64 @@ const ALPHABET: &[u8] = b"-.0123456789abcdefghijklmnopqrstuvwxyz";
 const BASE: u64 = ALPHABET.len() as u64 + 1;
 const DIGITS_PER_WORD: usize = 12;
 
-/// The registrable domain of a link or a host, in lower case. `None` for an IP address, a bare suffix, a host that is
-/// not in ASCII, and a domain that does not fit in a key.
+/// What stands for the middle of an abbreviated domain, and comes before its hash. No real domain has it.
+const GAP: &str = "..";
+/// How many characters of an abbreviation are the domain's first, and how many are its last, and how many its hash.
+const HEAD: usize = 24;
+const TAIL: usize = 10;
+const HASH_DIGITS: usize = MAX_LENGTH - HEAD - TAIL - 2 * GAP.len();
+
+/// The registrable domain of a link or a host, in lower case and in Punycode. `None` for an IP address, a bare suffix, and
+/// whatever is no host at all.
+///
+/// One that does not fit in a key is abbreviated, as in `secure-account-verificat..in.example..c9c90666e9`. That has its
+/// start, its end and the start of its SHA-256, so different domains stay different.
 pub fn registrable(link: &str) -> Option<String> {
-    let is_scheme = |text: &str| text.bytes().all(|byte| byte.is_ascii_alphabetic());
-    let rest = link.split_once("://").filter(|(scheme, _)| is_scheme(scheme)).map_or(link, |(_, rest)| rest);
-    // Browsers end the host at a backslash too, and take what comes before an @ for a user's name.
-    let authority = rest.split(['/', '\\', '?', '#']).next()?.rsplit('@').next()?;
-    let host =
-        zeroize::Zeroizing::new(authority.split(':').next()?.trim_end_matches('.').to_ascii_lowercase());
-    let domain = psl2::lookup(&host)?.registrable_domain()?;
+    let host = host(link)?;
+    let domain = psl2::lookup(host.trim_end_matches('.'))?.registrable_domain()?;
     let is_address = domain.rsplit('.').next()?.starts_with(|first: char| first.is_ascii_digit());
-    (is_well_formed(domain) && !is_address).then(|| domain.to_owned())
+    if is_address || domain.split('.').any(str::is_empty) {
+        return None;
+    }
+    Some(if is_whole(domain) { domain.to_owned() } else { abbreviate(domain) })
 }
 
-/// The key of the [`registrable`] domain of `link`. Nothing else of a link can get into a key.
+/// The host that a browser would go to, in ASCII. The link may have brought along the spaces and punctuation around it.
+fn host(link: &str) -> Option<Zeroizing<String>> {
+    let is_around =
+        |it: char| it.is_whitespace() || it.is_control() || "\"'()<>,;!\u{200b}\u{feff}«»‘’“”".contains(it);
+    let link = Zeroizing::new(link.trim_matches(is_around).replace(['\t', '\n', '\r'], ""));
+    let is_slash = |it: char| it == '/' || it == '\\';
+    let is_scheme = |text: &str| text.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it));
+    let after_scheme =
+        link.split_once(':').filter(|(scheme, rest)| is_scheme(scheme) && rest.starts_with(is_slash));
+    let rest = after_scheme.map_or(&**link, |(_, rest)| rest.trim_start_matches(is_slash));
+    // Browsers end the host at a backslash too, and take what comes before an @ for a user's name.
+    let authority =
+        rest.strip_prefix("//").unwrap_or(rest).split(['/', '\\', '?', '#']).next()?.rsplit('@').next()?;
+    let host = Zeroizing::new(percent_decode_str(authority.split(':').next()?).collect::<Vec<_>>());
+    match idna::domain_to_ascii_cow(&host, AsciiDenyList::URL) {
+        Ok(ascii) => Some(ascii.into_owned().into()),
+        // Some browsers open a host whose Punycode is not valid.
+        Err(_) if host.iter().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(it)) => {
+            Some(str::from_utf8(&host).ok()?.to_ascii_lowercase().into())
+        }
+        Err(_) => None,
+    }
+}
+
+fn abbreviate(domain: &str) -> String {
+    let in_alphabet = |byte: u8| if ALPHABET.contains(&byte) { char::from(byte) } else { '-' };
+    let mut text: String = domain.bytes().map(in_alphabet).collect();
+    if text.len() > HEAD + GAP.len() + TAIL {
+        text.replace_range(HEAD..text.len() - TAIL, GAP);
+    }
+    text + GAP + &Hash::of(domain.as_bytes()).to_string()[..HASH_DIGITS]
+}
+
+/// The key of the [`registrable`] domain of `link`, which may be what that has given already. Nothing else of a link can get into a key.
 pub fn pack(link: &str) -> Option<CohortKey> {
-    let domain = zeroize::Zeroizing::new(registrable(link)?);
+    let domain = Zeroizing::new(if is_abbreviation(link) { link.into() } else { registrable(link)? });
     let mut digits = domain.bytes().map(|byte| 1 + ALPHABET.partition_point(|known| *known < byte) as u64);
     let word = |_| (0..DIGITS_PER_WORD).fold(0, |word, _| word * BASE + digits.next().unwrap_or(0));
     Some(CohortKey([(); 4].map(word)))
@@ -50,13 +94,22 @@ pub fn unpack(key: CohortKey) -> Option<String> {
     }
     let (name, padding) = digits.split_at(digits.iter().take_while(|digit| **digit > 0).count());
     let domain: String = name.iter().map(|digit| char::from(ALPHABET[digit - 1])).collect();
-    (padding.iter().all(|digit| *digit == 0) && is_well_formed(&domain)).then_some(domain)
+    (padding.iter().all(|digit| *digit == 0) && (is_whole(&domain) || is_abbreviation(&domain)))
+        .then_some(domain)
 }
 
-fn is_well_formed(domain: &str) -> bool {
-    domain.len() <= MAX_LENGTH
+fn fits(text: &str) -> bool {
+    text.len() <= MAX_LENGTH && text.bytes().all(|byte| ALPHABET.contains(&byte))
+}
+
+fn is_abbreviation(text: &str) -> bool {
+    let is_hash = |hash: &str| hash.len() == HASH_DIGITS && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
+    fits(text) && text.rsplit_once(GAP).is_some_and(|(start, hash)| start.contains('.') && is_hash(hash))
+}
+
+fn is_whole(domain: &str) -> bool {
+    fits(domain)
         && domain.contains('.')
-        && domain.bytes().all(|byte| ALPHABET.contains(&byte))
         && domain.split('.').all(|label| !label.is_empty() && !label.starts_with('-'))
 }
 
@@ -77,7 +130,21 @@ mod tests {
             ("localhost", None),
             ("http://192.168.0.1/", None),
             ("http://[2001:db8::1]/", None),
-            ("https://аpple.com", None),
+            ("https://аpple.com", Some("xn--pple-43d.com")),
+            ("https://www.BÜCHER.example/ü", Some("xn--bcher-kva.example")),
+            ("https://b%C3%BCcher.example", Some("xn--bcher-kva.example")),
+            ("http://ｅｖｉｌ。ｔｏｐ/", Some("evil.top")),
+            ("https://zoe.пример.рф", Some("xn--e1afmkfd.xn--p1ai")),
+            ("https://xn--0.evil.top", Some("evil.top")),
+            (" https://evil.top/", Some("evil.top")),
+            ("\u{a0}<https://ev\til.top>,\r\n", Some("evil.top")),
+            ("https:\\\\evil.top", Some("evil.top")),
+            ("//evil.top", Some("evil.top")),
+            ("web+app://evil.top:1", Some("evil.top")),
+            ("evil.top:8443/x", Some("evil.top")),
+            ("see evil.top", None),
+            ("https://zoe..com", None),
+            ("http://０x7f.1/", None),
             ("", None),
         ] {
             assert_eq!(registrable(link).as_deref(), expected, "{link}");
@@ -89,8 +156,27 @@ mod tests {
     fn the_longest_domain_fits_and_keys_sort_as_their_domains_do() {
         let longest = format!("{}.zw", "z".repeat(MAX_LENGTH - 3));
         assert_eq!(unpack(pack(&longest).unwrap()), Some(longest.clone()));
-        assert_eq!(pack(&format!("z{longest}")), None);
         assert!(["a-b.com", "a.co", "a.com", "a0.com", "b.com", &longest].map(pack).is_sorted());
+    }
+
+    #[test]
+    fn domains_that_do_not_fit_are_abbreviated_and_stay_apart() {
+        let long = |middle| format!("secure-account-verification-{middle}-support-login.example");
+        let domains = [
+            long("center"),
+            long("centre"),
+            "a_b.web.app".into(),
+            "-ab.web.app".into(),
+            "a-b.web.app".into(),
+        ];
+        let kept =
+            domains.each_ref().map(|domain| registrable(&format!("https://zoe.{domain}/pay")).unwrap());
+        assert_eq!(kept[0], "secure-account-verificat..in.example..c9c90666e9");
+        assert_eq!(std::collections::BTreeSet::from_iter(&kept).len(), domains.len());
+        for (kept, domain) in kept.iter().zip(&domains) {
+            assert_eq!((pack(kept), unpack(pack(domain).unwrap()).as_ref()), (pack(domain), Some(kept)));
+        }
+        assert_eq!(registrable("zoe.secret..0123456789"), None, "a link must not pass for an abbreviation");
     }
 
     #[test]

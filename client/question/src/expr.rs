@@ -22,6 +22,11 @@ pub enum Value {
 pub trait Row {
     /// What `column` holds, unless it is NULL.
     fn get(&self, column: &str) -> Option<&Value>;
+
+    /// How many equal rows it stands for.
+    fn times(&self) -> u32 {
+        1
+    }
 }
 
 /// Something that a phone works out from a row.

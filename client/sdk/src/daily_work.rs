@@ -9,7 +9,6 @@ use std::{
 };
 
 use phone::{Phone, Refusal};
-use protocol::{decode, encode};
 
 use crate::{
     CheckIn, Https, HttpsError, Outcome, Request, Response, Tally, TallyError,
@@ -23,7 +22,7 @@ const FILE: &str = "timetable";
 /// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
 #[derive(Default, uniffi::Record)]
 pub struct DailyWork {
-    /// When to run again. Sooner does no harm, and later only delays the work.
+    /// When to run again, which is within eight hours. Sooner does no harm, and once a day is enough.
     pub seconds_until_next_run: u64,
     /// How the check-in ended, if it was due. If the outcome is `Report`, tell the app's maker.
     pub check_in: Option<CheckIn>,
@@ -40,16 +39,22 @@ impl Tally {
     ///
     /// Call it from a background task, at the first launch and then whenever it says, and never because of a warning.
     /// `issuer` is as for `fetch_tokens`. Leave it out if the deployment has no issuer, or nobody is signed in.
-    #[uniffi::method(default(issuer = None))]
-    pub fn do_daily_work(&self, issuer: Option<Arc<dyn Https>>) -> DailyWork {
+    ///
+    /// Unless the user has opted in, it makes no request. With `always_update_model`, it then keeps the model fresh all the same.
+    // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
+    // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
+    // them each new model within a day. See journal/consent-and-formats.md.
+    #[uniffi::method(default(issuer = None, always_update_model = false))]
+    pub fn do_daily_work(&self, issuer: Option<Arc<dyn Https>>, always_update_model: bool) -> DailyWork {
         let mut work = DailyWork::default();
-        work.seconds_until_next_run = match self.do_due_tasks(issuer.as_deref(), &mut work) {
-            Ok(timetable) => timetable.next_run().saturating_sub(now()),
-            Err(error) => {
-                work.problem = Some(TallyError::from(error).to_string());
-                LONGEST_RETRY
-            }
-        };
+        work.seconds_until_next_run =
+            match self.do_due_tasks(issuer.as_deref(), always_update_model, &mut work) {
+                Ok(timetable) => timetable.next_run().saturating_sub(now()),
+                Err(error) => {
+                    work.problem = Some(TallyError::from(error).to_string());
+                    LONGEST_RETRY
+                }
+            };
         work
     }
 
@@ -61,15 +66,22 @@ impl Tally {
 }
 
 impl Tally {
-    fn do_due_tasks(&self, issuer: Option<&dyn Https>, work: &mut DailyWork) -> io::Result<Timetable> {
+    fn do_due_tasks(
+        &self,
+        issuer: Option<&dyn Https>,
+        always_update_model: bool,
+        work: &mut DailyWork,
+    ) -> io::Result<Timetable> {
         let session = self.session();
-        let mut timetable = self.load_timetable();
+        let mut timetable = self.load_timetable().woken(now());
+        // If this fails, the next run only seems later than it is.
+        self.save_timetable(timetable).ok();
         while let Some(task) = timetable.due_task(now()) {
             // If the app is killed during the task, the next run finds that a server saw it and that it needs a retry.
             self.save_timetable(timetable.after(task, Ending { needs_retry: true, was_seen: true }, now()))?;
             let ending = match task {
                 Task::FetchTokens => self.fetch_tokens_task(&session, issuer, work),
-                Task::CheckIn => self.check_in_task(&session, work),
+                Task::CheckIn => self.check_in_task(&session, always_update_model, work),
             };
             timetable = timetable.after(task, ending, now());
             self.save_timetable(timetable)?;
@@ -90,17 +102,19 @@ impl Tally {
         Ending { needs_retry: result.outcome == Outcome::Retry, was_seen: issuer.was_asked.into_inner() }
     }
 
-    fn check_in_task(&self, session: &Session, work: &mut DailyWork) -> Ending {
+    fn check_in_task(&self, session: &Session, always_update_model: bool, work: &mut DailyWork) -> Ending {
         let result = self.upload(session);
         // A phone without a token waits for tomorrow. If it kept trying, it would upload just after each fetch.
         let lacks_token = matches!(result, Err(Refusal::NoToken));
         let has_opted_out = matches!(result, Err(Refusal::OptedOut));
         let needs_retry =
             work.check_in.insert(CheckIn::of(result, session)).outcome == Outcome::Retry && !lacks_token;
-        if !needs_retry {
+        if !needs_retry && (always_update_model || !has_opted_out) {
+            session.is_for_models.set(always_update_model);
             // A check-in has just read the ledger, unless the user has opted out.
             let refreshed = if has_opted_out { self.refresh(session) } else { Ok(()) };
             let downloaded = refreshed.and_then(|()| self.download_model(session, None));
+            session.is_for_models.set(false);
             work.problem = downloaded.err().map(|why| why.to_string());
         }
         Ending { needs_retry, was_seen: true }
@@ -108,12 +122,12 @@ impl Tally {
 
     /// One that is missing, damaged or unreadable is begun anew: only the times of requests depend on it.
     fn load_timetable(&self) -> Timetable {
-        let kept = self.folder.read(FILE).ok().flatten().and_then(|bytes| decode::<Timetable>(&bytes).ok());
+        let kept = self.folder.read(FILE).ok().flatten().and_then(|bytes| Timetable::from_file(&bytes));
         kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now()))
     }
 
     fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
-        self.folder.replace(FILE, &encode(&timetable))
+        self.folder.replace(FILE, &timetable.to_file())
     }
 }
 

@@ -35,20 +35,28 @@ impl Deployment {
     /// Takes the text of each of the [`deployment_files`], by its name.
     #[uniffi::constructor]
     pub fn new(files: HashMap<String, String>) -> Result<Self, TallyError> {
-        let text = |name| files.get(name).ok_or_else(|| unusable(name, "it is missing"));
-        let addresses =
-            |name| text(name).map(|text| text.split_whitespace().map(String::from).collect::<Vec<_>>());
-        let trust: Trust = toml::from_str(text(TRUST)?).map_err(|error| unusable(TRUST, error.message()))?;
+        let text = |name| {
+            let text = files.get(name).ok_or_else(|| unusable(name, "it is missing"))?;
+            // Files that were joined may have a byte order mark each.
+            Ok::<_, TallyError>(text.replace('\u{feff}', ""))
+        };
+        let addresses = |name| {
+            text(name).map(|text| {
+                uncommented(&text).flat_map(str::split_whitespace).map(String::from).collect::<Vec<_>>()
+            })
+        };
+        let trust: Trust = toml::from_str(&text(TRUST)?).map_err(|error| unusable(TRUST, error.message()))?;
         trust.ledger.check().map_err(|error| unusable(TRUST, &error.to_string()))?;
         let endorsers =
-            toml::from_str(text(ENDORSERS)?).map_err(|error| unusable(ENDORSERS, error.message()))?;
+            toml::from_str(&text(ENDORSERS)?).map_err(|error| unusable(ENDORSERS, error.message()))?;
         // Never both: whoever could block the relays would make the phone show its address to a front.
         let relays = addresses(RELAYS)?;
         let servers = if relays.is_empty() { addresses(FRONTS)? } else { relays };
         if servers.is_empty() {
             return Err(unusable(FRONTS, "it names no front"));
         }
-        let (issuer, authorities) = (addresses(ISSUER)?.into_iter().next(), text(AUTHORITIES)?.clone());
+        let (issuer, authorities) =
+            (addresses(ISSUER)?.into_iter().next(), certificates(&text(AUTHORITIES)?)?);
         Ok(Self {
             config: Config::disclosing(trust, endorsers, Limits::default()),
             servers,
@@ -67,12 +75,73 @@ impl Deployment {
         self.issuer.clone()
     }
 
-    /// The deployment's own certificate authorities, in PEM. It is empty if all its servers have public certificates.
+    /// The deployment's own certificate authorities, in PEM with no other text. It is empty if all its servers have public certificates.
     pub fn authorities(&self) -> String {
         self.authorities.clone()
     }
 }
 
+/// Each line, up to any `#`.
+fn uncommented(text: &str) -> impl Iterator<Item = &str> {
+    text.split(['\n', '\r']).filter_map(|line| line.split('#').next())
+}
+
+/// The certificates of a PEM file, without the text around them, which RFC 7468 allows and some TLS libraries refuse.
+fn certificates(pem: &str) -> Result<String, TallyError> {
+    const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+    const END: &str = "-----END CERTIFICATE-----";
+    let pem = uncommented(pem).collect::<Vec<_>>().join("\n");
+    let certificate = |rest: &str| {
+        let (base64, _) = rest.split_once(END).filter(|(base64, _)| base64.is_ascii())?;
+        Some(format!("{BEGIN}\n{}\n{END}\n", base64.split_whitespace().collect::<Vec<_>>().join("\n")))
+    };
+    match pem.split(BEGIN).skip(1).map(certificate).collect::<Option<String>>() {
+        None => Err(unusable(AUTHORITIES, "one of its certificates is damaged or cut short")),
+        Some(none) if none.is_empty() && !pem.trim().is_empty() => {
+            Err(unusable(AUTHORITIES, "it holds no certificate"))
+        }
+        Some(certificates) => Ok(certificates),
+    }
+}
+
 fn unusable(file: &str, why: &str) -> TallyError {
     TallyError::Deployment(format!("the deployment's public/{file} cannot be used: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recording::tests::deployment_texts;
+
+    fn edited(edit: impl Fn(&str, &str) -> String) -> Result<Deployment, TallyError> {
+        Deployment::new(
+            deployment_texts().iter().map(|(name, text)| (name.clone(), edit(name, text))).collect(),
+        )
+    }
+
+    #[test]
+    fn comments_byte_order_marks_and_line_ends_change_nothing() {
+        let read = |it: Deployment| {
+            (it.servers(), it.issuer_address(), it.authorities(), it.config.trust().digest())
+        };
+        let plain = read(edited(|_, text| text.into()).unwrap());
+        assert_eq!(plain.2, deployment_texts()[AUTHORITIES]);
+        for edit in [
+            |text: &str| format!("# Société Exemple\n{text}\n# relay.example:443"),
+            |text: &str| format!("\u{feff}{text}"),
+            |text: &str| format!("{} # the last\r\n", text.trim_end().replace('\n', "\r\n")),
+        ] {
+            assert_eq!(read(edited(|_, text| edit(text)).unwrap()), plain);
+        }
+    }
+
+    #[test]
+    fn certificates_are_found_among_other_text_and_a_file_with_none_or_half_of_one_is_refused() {
+        let pem = &deployment_texts()[AUTHORITIES];
+        assert_eq!(
+            certificates(&format!("subject=Société\n{}{pem}", pem.trim_end())).unwrap(),
+            pem.repeat(2)
+        );
+        assert!(certificates(&pem[..100]).is_err() && certificates("nonsense").is_err());
+    }
 }

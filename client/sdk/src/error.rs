@@ -18,7 +18,7 @@ pub enum TallyError {
     #[error("{0}")]
     Recording(String),
     /// The folder is open already, here or in another process.
-    #[error("Tally's folder is open already; open it once, in one process")]
+    #[error("Tally's folder is open already; open it once, in one process, and after any fork")]
     InUse,
     /// A file cannot be read or written. The call can be repeated.
     #[error("{0}")]

@@ -31,7 +31,7 @@ use rustix::{
 };
 use zeroize::Zeroizing;
 
-use crate::TallyError;
+use crate::{TallyError, Vault};
 
 /// How the name of a file ends until it is whole.
 const DRAFT: &str = ".new";
@@ -46,6 +46,8 @@ const RESERVED: u64 = 32 << 10;
 pub(crate) struct Folder {
     path: PathBuf,
     handle: Arc<Locked>,
+    /// Where [`phone::File::Secret`] is. It is never in the folder, whose copy could take it to another device.
+    pub vault: Option<Arc<dyn Vault>>,
     /// Tests replace it, to stand for a system that does not tell.
     created: fn(&Metadata) -> io::Result<SystemTime>,
 }
@@ -84,8 +86,12 @@ impl Folder {
         let handle = File::open(&path)?;
         match flock(&handle, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => {
-                let folder =
-                    Self { path, handle: Locked(handle, process::id()).into(), created: Metadata::created };
+                let folder = Self {
+                    path,
+                    handle: Locked(handle, process::id()).into(),
+                    vault: None,
+                    created: Metadata::created,
+                };
                 // A process that was killed while it wrote has left a draft, which may hold all the free space.
                 folder.remove(|name| name.ends_with(DRAFT)).ok();
                 Ok(folder)
@@ -193,12 +199,24 @@ impl Folder {
 
 impl phone::Storage for Folder {
     fn read(&mut self, file: phone::File) -> io::Result<Option<Bytes>> {
+        if file == phone::File::Secret {
+            let bytes =
+                self.vault.as_ref().map_or(Ok(None), |vault| vault.read()).map_err(io::Error::other)?;
+            return Ok(bytes.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes))));
+        }
         let hidden = if file == phone::File::State { IDENTITY_BYTES } else { 0 };
         let bytes = Self::read(self, file.name())?.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
         Ok(bytes.map(|bytes| bytes.slice(..bytes.len().saturating_sub(hidden))))
     }
 
     fn write(&mut self, file: phone::File, bytes: Bytes) -> io::Result<()> {
+        if file == phone::File::Secret {
+            return self
+                .vault
+                .iter()
+                .try_for_each(|vault| vault.write(bytes.to_vec()))
+                .map_err(io::Error::other);
+        }
         if file != phone::File::State {
             return self.replace(file.name(), &bytes);
         }
@@ -232,10 +250,7 @@ impl phone::Storage for Folder {
             found => found?,
         };
         let has_mark = has_reserved_space(&stamp) || self.mark(&stamp).is_ok_and(|it| it == mark);
-        // An earlier SDK gave the state file's number. The mark of a stamp that is a file is one that no backup can forge.
-        let is_earlier =
-            stamp.is_file() && fs::metadata(self.path.join(phone::File::State.name()))?.ino() == inode;
-        Ok((stamp.ino() != inode && !is_earlier) || !has_mark)
+        Ok(stamp.ino() != inode || !has_mark)
     }
 
     fn overwrite(&mut self, file: phone::File, offset: usize, bytes: Bytes) -> io::Result<()> {
@@ -449,28 +464,6 @@ mod tests {
         let back_up = "cp -a tally backup; cp -al tally links";
         let restore = "mv links/state links/stamp-* tally; cp -a backup/state tally";
         assert!(!is_believed_after(false, back_up, restore));
-    }
-
-    /// It gave the state file's inode number, and made no stamp where there are times of creation.
-    #[test]
-    fn an_earlier_sdks_state_is_believed_only_while_a_stamp_vouches_for_it() {
-        let parent = tempfile::tempdir().unwrap();
-        let (path, backup) = (parent.path().join("tally/state"), parent.path().join("backup"));
-        let mut folder = as_on_android(Folder::claim(parent.path().join("tally")).unwrap());
-        let write_as_earlier = |stamp: u64, mark: u64| {
-            let mut file = File::create(&path).unwrap();
-            let identity = [file.metadata().unwrap().ino(), stamp, mark].map(u64::to_le_bytes);
-            file.write_all(&[b"old", identity.as_flattened()].concat()).unwrap();
-        };
-        write_as_earlier(0, 0);
-        assert!(folder.holds_a_copy().unwrap());
-        write_as_earlier(7, folder.make_stamp(7).unwrap().mark);
-        assert!(!folder.holds_a_copy().unwrap(), "the update was taken for a restore");
-
-        fs::hard_link(&path, &backup).unwrap();
-        folder.write(phone::File::State, "new".into()).unwrap();
-        fs::rename(&backup, &path).unwrap();
-        assert!(folder.holds_a_copy().unwrap());
     }
 
     /// A phone that opts out on a full disk does this.

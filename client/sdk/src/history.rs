@@ -2,7 +2,7 @@
 
 use std::io;
 
-use jiff::Timestamp;
+use jiff::{Timestamp, tz::Offset};
 use phone::{Answer, Cohort, Disclosure, PaddedDisclosure, Value, Verdict};
 use protocol::{Slot, decode, encode};
 use zeroize::Zeroizing;
@@ -191,7 +191,11 @@ fn quoted(text: &str) -> String {
 
 fn hour(slot: Slot) -> String {
     let time = i64::try_from(slot.time()).ok().and_then(|seconds| Timestamp::from_second(seconds).ok());
-    time.map_or("an unknown day".to_owned(), |time| time.strftime("%-d %B %Y, after %H:%M UTC").to_string())
+    let Some(time) = time.map(|time| Offset::UTC.to_datetime(time)) else { return "an unknown day".into() };
+    // Not by `strftime`, whose code every app would have to carry.
+    let months = "January February March April May June July August September October November December";
+    let month = months.split(' ').nth(time.month() as usize - 1).unwrap_or_default();
+    format!("{} {month} {}, after {:02}:00 UTC", time.day(), time.year(), time.hour())
 }
 
 #[cfg(test)]
@@ -213,6 +217,12 @@ mod tests {
         }
         let days: Vec<_> = read(&folder).iter().map(|upload| upload.time / 86_400).collect();
         assert_eq!(days, (1..=MAX_KEPT as u64).rev().collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn an_hour_is_written_in_english() {
+        assert_eq!(hour(Slot::at(1_799_053_200)), "4 January 2027, after 09:00 UTC");
+        assert_eq!(hour(Slot::at(1_798_761_599)), "31 December 2026, after 23:00 UTC");
     }
 
     #[test]

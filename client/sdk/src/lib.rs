@@ -18,6 +18,7 @@ mod session;
 mod store;
 mod tally;
 mod timetable;
+mod vault;
 mod withdrawals;
 
 pub use check_in::{CheckIn, Outcome};
@@ -31,5 +32,6 @@ pub use queue::{RecordingError, RecordingErrorKind};
 pub use recording::{Action, Row, Value};
 pub use schedule::{seconds_until_next_check_in, seconds_until_retry};
 pub use tally::Tally;
+pub use vault::{Vault, VaultError, vault_in_folder};
 
 uniffi::setup_scaffolding!();

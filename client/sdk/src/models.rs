@@ -29,10 +29,11 @@ pub struct Model {
 #[uniffi::export]
 impl Tally {
     /// Reads the ledger, downloads what the phone lacks of a model, and loads it: the given version, or else the
-    /// newest that the app's schema allows as `model_version`. It blocks on the network. It uploads nothing, and works after an opt-out too.
+    /// newest that the app's schema allows as `model_version`. It blocks on the network. It uploads nothing, and needs no opt-in.
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let session = self.session();
+        session.is_for_models.set(true);
         self.refresh(&session)?;
         let version = self.download_model(&session, version)?;
         let version = version.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;

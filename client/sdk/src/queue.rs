@@ -31,6 +31,10 @@ pub enum RecordingErrorKind {
     QueueFull,
     /// A write failed. Its rows are still in memory, and will be written again.
     WriteFailed,
+    /// The phone held as many different rows as it can, so the oldest was dropped.
+    StoreFull,
+    /// It was recorded in a child of the process that opened the folder, so it was dropped.
+    Forked,
 }
 
 /// The changes that wait, and the little that recording must know of the phone. That is copied here because the phone
@@ -42,6 +46,8 @@ pub(crate) struct Queue {
     /// The phone's description, as it will be once every change is written.
     description: Columns,
     is_opted_out: bool,
+    /// How many events the phone has dropped.
+    pub dropped: u64,
     errors: BTreeMap<(RecordingErrorKind, String), u64>,
 }
 
@@ -108,13 +114,16 @@ impl Queue {
     }
 
     pub fn errors(&self) -> Vec<RecordingError> {
-        let errors = self.errors.iter();
-        errors
-            .map(|((kind, message), count)| RecordingError {
-                kind: *kind,
-                message: message.clone(),
-                count: *count,
-            })
-            .collect()
+        let dropped = (
+            RecordingErrorKind::StoreFull,
+            "the phone had no room for more rows, and dropped its oldest".into(),
+        );
+        let errors = self.errors.iter().chain([(&dropped, &self.dropped)]).filter(|(_, count)| **count > 0);
+        let error = |((kind, message), count): (&(_, String), &_)| RecordingError {
+            kind: *kind,
+            message: message.clone(),
+            count: *count,
+        };
+        errors.map(error).collect()
     }
 }

@@ -75,12 +75,13 @@ impl Tally {
     /// Adds to what the user did about a warning. Jobs that read actions count a warning only once it is three hours old, so
     /// a check-in may come between. A report outranks a block.
     pub fn record_action(&self, warning: u64, action: Action) {
-        self.store.with_queue(|queue| queue.push(Change::Act(WarningId(warning), action.into())));
+        self.enqueue("an action", |_| Ok(Change::Act(WarningId(warning), action.into())));
     }
 
     /// Returns once everything that was recorded before the call would survive a power cut. A thread of Tally's own
     /// begins to write each row at once, so only an app that is about to exit needs this. If a row waits while another
-    /// thread has Tally talk to a server, this waits until that has ended. It throws if that takes 20 seconds.
+    /// thread has Tally talk to a server, this waits until that has ended. It throws if that takes 20 seconds,
+    /// and in a forked child, which cannot record.
     pub fn flush(&self) -> Result<(), TallyError> {
         self.flush_within(FLUSH_PATIENCE)
     }
@@ -88,6 +89,14 @@ impl Tally {
     /// What has gone wrong in recording since the folder was opened. **Never send it anywhere**, nor log it where a
     /// server can read it: it follows from what the user saw.
     pub fn recording_errors(&self) -> Vec<RecordingError> {
+        if self.store.is_forked() {
+            let (message, count) = (TallyError::InUse.to_string(), self.forked_rows.load(Relaxed));
+            return Vec::from_iter((count > 0).then_some(RecordingError {
+                kind: RecordingErrorKind::Forked,
+                message,
+                count,
+            }));
+        }
         self.store.with_queue(|queue| queue.errors())
     }
 
@@ -128,6 +137,9 @@ impl Tally {
 
 impl Tally {
     fn flush_within(&self, patience: Duration) -> Result<(), TallyError> {
+        if self.store.is_forked() {
+            return Err(TallyError::InUse);
+        }
         if self.store.is_paused_by_caller() {
             // The call comes from within `Https.send`, so the operator sees how long it takes.
             return Ok(self.flush_in_fixed_time().1?);
@@ -158,6 +170,10 @@ impl Tally {
         what: &str,
         check: impl FnOnce(&Columns) -> Result<Change, (ColumnError, Option<Change>)>,
     ) {
+        if self.store.is_forked() {
+            self.forked_rows.fetch_add(1, Relaxed);
+            return;
+        }
         self.store.with_queue(|queue| match check(queue.description()) {
             Ok(change) => queue.push(change),
             // A phone that has opted out keeps no description, and no trace of what the app tried to record.
@@ -217,4 +233,4 @@ impl From<Action> for phone::Action {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -13,7 +13,7 @@ use protocol::Slot;
 use crate::{
     Https, HttpsError, Tally,
     https::fetch,
-    store::{Pause, lock},
+    store::{Pause, Store, lock},
 };
 
 /// A session makes no request once it has lasted this long, and a second more for each so many bytes that it has received.
@@ -31,17 +31,22 @@ pub(crate) struct Session<'a> {
     pub fates: RefCell<Vec<(Slot, Fate)>>,
     /// Whether a write that was under way when it began has been waited out.
     pub has_flushed: Cell<bool>,
+    /// Whether the app has asked for a model, which alone needs no consent.
+    pub is_for_models: Cell<bool>,
+    store: &'a Store,
     _pause: Pause<'a>,
 }
 
 impl Tally {
     pub(crate) fn session(&self) -> Session<'_> {
+        self.store.check_process();
         self.session_with(lock(&self.https))
     }
 
     /// Waits for any other session, but not for the issuer. That knows the account, and by holding back its answer it could
     /// choose the moment of the upload.
     pub(crate) fn session_for_upload(&self) -> Option<Session<'_>> {
+        self.store.check_process();
         loop {
             match self.https.try_lock() {
                 Ok(https) => return Some(self.session_with(https)),
@@ -62,6 +67,8 @@ impl Tally {
             fates: RefCell::default(),
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
+            is_for_models: Cell::new(false),
+            store: &self.store,
             _pause: self.store.pause_writer(),
         }
     }
@@ -78,6 +85,9 @@ impl Session<'_> {
     }
 
     pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
+        if !self.is_for_models.get() && self.store.with_queue(|queue| queue.is_opted_out()) {
+            return Err(HttpsError::NotSent { why: "the user has opted out".into() });
+        }
         let is_late = Instant::now() >= self.deadline.get();
         let too_slow = || HttpsError::NotSent { why: "the server is too slow".into() };
         let fetched = if is_late { Err(too_slow()) } else { fetch(https, request) };

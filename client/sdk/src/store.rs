@@ -7,9 +7,12 @@
 //! **Timing (P7).** The operator can send the user a link in the middle of a check-in, and time the phone's next request.
 //! A write of the resulting warning would hold up that request, so the thread is [paused](Store::pause_writer) for as
 //! long as the phone talks to a server, and a flush by another of the app's threads waits too.
+//!
+//! **Forks.** A child process has a copy of the phone and no writer, and its locks may be held for good. Its parent would overwrite
+//! whatever it wrote. So it may not use the store at all.
 
 use std::{
-    io,
+    io, mem, process,
     sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
     thread::{self, JoinHandle, ThreadId},
     time::{Duration, Instant},
@@ -17,7 +20,7 @@ use std::{
 
 use phone::{Config, Phone, StorageError};
 
-use crate::{folder::Folder, queue::Queue};
+use crate::{TallyError, folder::Folder, queue::Queue};
 
 /// How long the writer waits after a write has failed.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -26,7 +29,9 @@ const TIDYING_TIME: Duration = Duration::from_millis(25);
 
 /// Dropping it writes what is left in the queue, and closes the phone.
 pub(crate) struct Store {
+    /// Use [`shared`](Self::shared), which checks the process.
     shared: Arc<Shared>,
+    process: u32,
     writer: Option<JoinHandle<()>>,
 }
 
@@ -62,29 +67,43 @@ impl Store {
         let for_writer = shared.clone();
         let writer =
             thread::Builder::new().name("tally-writer".into()).spawn(move || for_writer.keep_writing())?;
-        Ok(Self { shared, writer: Some(writer) })
+        Ok(Self { shared, process: process::id(), writer: Some(writer) })
+    }
+
+    /// Whether this process is a child of the one that opened it. If so, every other call panics, which the bindings throw.
+    pub fn is_forked(&self) -> bool {
+        process::id() != self.process
+    }
+
+    pub fn check_process(&self) {
+        assert!(!self.is_forked(), "{}", TallyError::InUse);
+    }
+
+    fn shared(&self) -> &Shared {
+        self.check_process();
+        &self.shared
     }
 
     /// May wait for a write, or for a step of a check-in.
     pub fn phone(&self) -> MutexGuard<'_, Phone<Folder>> {
-        self.shared.phone()
+        self.shared().phone()
     }
 
     /// Reads or changes the queue, and wakes the writer. It never waits for the disk.
     pub fn with_queue<T>(&self, visit: impl FnOnce(&mut Queue) -> T) -> T {
-        let result = visit(&mut lock(&self.shared.work).queue);
-        self.shared.work_changed.notify_all();
+        let result = visit(&mut lock(&self.shared().work).queue);
+        self.shared().work_changed.notify_all();
         result
     }
 
     /// Writes everything that is in the queue now.
     pub fn flush(&self, phone: &mut Phone<Folder>) -> Result<(), StorageError> {
-        self.shared.flush(phone)
+        self.shared().flush(phone)
     }
 
     #[cfg(test)]
     pub fn flush_some(&self, phone: &mut Phone<Folder>) -> Result<bool, StorageError> {
-        self.shared.flush_some(phone)
+        self.shared().flush_some(phone)
     }
 
     /// The same, with writes and a time that do not depend on what is in the queue.
@@ -93,11 +112,12 @@ impl Store {
         phone: &mut Phone<Folder>,
         config: &Config,
     ) -> Result<(), StorageError> {
-        let changes = lock(&self.shared.work).queue.take();
+        let changes = lock(&self.shared().work).queue.take();
         let written = phone.apply_in_fixed_time(&changes);
+        lock(&self.shared().work).queue.dropped = phone.dropped_events();
         config.in_fixed_time(TIDYING_TIME, |_| match &written {
             Err(why) if !changes.is_empty() => {
-                lock(&self.shared.work).queue.put_back(changes, why.to_string())
+                lock(&self.shared().work).queue.put_back(changes, why.to_string())
             }
             _ => drop(changes),
         });
@@ -111,19 +131,19 @@ impl Store {
         let must_wait = |work: &mut Work| work.is_paused() && !work.queue.is_empty();
         loop {
             let left = deadline.checked_duration_since(Instant::now())?;
-            drop(self.shared.work_changed.wait_timeout_while(lock(&self.shared.work), left, must_wait));
-            if must_wait(&mut lock(&self.shared.work)) {
+            drop(self.shared().work_changed.wait_timeout_while(lock(&self.shared().work), left, must_wait));
+            if must_wait(&mut lock(&self.shared().work)) {
                 continue;
             }
             // Whoever has taken changes from the queue holds this until they are written, or put back.
             let mut phone = self.phone();
-            let work = lock(&self.shared.work);
+            let work = lock(&self.shared().work);
             if work.queue.is_empty() {
                 return Some(Ok(()));
             }
             if !work.is_paused() {
                 drop(work);
-                match self.shared.flush_some(&mut phone) {
+                match self.shared().flush_some(&mut phone) {
                     Ok(false) => {}
                     flushed => return Some(flushed.map(drop)),
                 }
@@ -134,13 +154,13 @@ impl Store {
     /// A write that has begun is finished, and holds the phone's lock until then.
     pub fn pause_writer(&self) -> Pause<'_> {
         let thread = thread::current().id();
-        lock(&self.shared.work).paused_by.push(thread);
-        Pause(&self.shared, thread)
+        lock(&self.shared().work).paused_by.push(thread);
+        Pause(self.shared(), thread)
     }
 
     /// Whether the calling thread has paused the writer.
     pub fn is_paused_by_caller(&self) -> bool {
-        lock(&self.shared.work).paused_by.contains(&thread::current().id())
+        lock(&self.shared().work).paused_by.contains(&thread::current().id())
     }
 }
 
@@ -152,6 +172,9 @@ impl Work {
 
 impl Drop for Store {
     fn drop(&mut self) {
+        if self.is_forked() {
+            return mem::forget(self.writer.take());
+        }
         lock(&self.shared.work).is_closing = true;
         self.shared.work_changed.notify_all();
         // Waiting for the thread also means that the folder is free when this returns.
@@ -187,8 +210,11 @@ impl Shared {
         if changes.is_empty() {
             return Ok(true);
         }
-        let Err(why) = phone.apply(changes.clone()) else { return Ok(true) };
-        let written = if why.is_for_lack_of_room() { phone.apply_first(&changes).unwrap_or(0) } else { 0 };
+        let failure = phone.apply(changes.clone()).err();
+        let is_full = failure.as_ref().is_some_and(StorageError::is_for_lack_of_room);
+        let written = if is_full { phone.apply_first(&changes).unwrap_or(0) } else { 0 };
+        lock(&self.work).queue.dropped = phone.dropped_events();
+        let Some(why) = failure else { return Ok(true) };
         lock(&self.work).queue.put_back(changes.split_off(written), why.to_string());
         if written > 0 { Ok(false) } else { Err(why) }
     }

@@ -8,7 +8,7 @@ use std::{
 use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{
-    Deployment, Https, TallyError, Upload, folder::Folder, history, queue::Queue, store::Store,
+    Deployment, Https, TallyError, Upload, Vault, folder::Folder, history, queue::Queue, store::Store,
     withdrawals::Withdrawals,
 };
 
@@ -38,6 +38,8 @@ pub struct Tally {
     /// never uses the random generator. Its first use in a process takes tens of milliseconds, and if a warning could
     /// pay for that, the check-in of a phone that had seen one would be that much quicker (P7).
     pub(crate) next_id: AtomicU64,
+    /// How many times a child process has tried to record. Only that child's copy counts.
+    pub(crate) forked_rows: AtomicU64,
 }
 
 #[uniffi::export]
@@ -45,24 +47,28 @@ impl Tally {
     /// Opens `folder`, which must be private to the app and left out of backups. `schema` is the text of the schema that
     /// the app records by, and `https` reaches the deployment's servers.
     ///
+    /// `vault` keeps the recovery secret. Without one, a reinstalled app waits for tokens, 17 days on average.
+    ///
     /// With `encapsulate`, uploads leave only by Oblivious HTTP, so that a relay cannot tell a retry or read a receipt's
     /// verdict. That costs the servers more.
     // `encapsulate` is off by default. It hides an upload's header, its verdict and its retries from the relay, a gain
     // that was not measured. None of those depends on the counts, and it is costly: with twelve fronts, the servers
     // spent 447 to 471 µs on a check-in with it, against 262 to 290 without. Turn it on if the relay must not learn
     // even that much. See journal/bundles.md.
-    #[uniffi::constructor(default(encapsulate = false))]
+    #[uniffi::constructor(default(encapsulate = false, vault = None))]
     pub fn new(
         folder: String,
         deployment: Arc<Deployment>,
         schema: String,
         https: Arc<dyn Https>,
         encapsulate: bool,
+        vault: Option<Arc<dyn Vault>>,
     ) -> Result<Self, TallyError> {
         let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
         let config = deployment.config.clone().with_schema(schema.clone());
         let config = if encapsulate { config.encapsulating() } else { config };
-        let folder = Folder::claim(folder.into())?;
+        let mut folder = Folder::claim(folder.into())?;
+        folder.vault = vault;
         let phone = Phone::open(config.clone(), folder.clone())?;
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
@@ -78,6 +84,7 @@ impl Tally {
             schema,
             withdrawals: Withdrawals::default(),
             next_id,
+            forked_rows: 0.into(),
         })
     }
 
@@ -103,6 +110,7 @@ impl Tally {
     }
 
     /// Stops recording and uploading, and wipes the history and everything recorded, whether or not it was written yet.
+    /// From then on Tally makes no request, unless the app asks for a model.
     /// If it throws, call it again. It also forgets which models are logged, so update the model afterwards.
     pub fn opt_out(&self) -> Result<(), TallyError> {
         let _withdrawal = self.withdrawals.begin();
@@ -114,7 +122,8 @@ impl Tally {
         Ok(wiped?)
     }
 
-    /// Takes part again; describe the phone afterwards. A new phone takes part from the start.
+    /// Says that the user has agreed to take part. **Until then, a new installation records and sends nothing.** The choice
+    /// lasts, so call it when the user makes it, and describe the phone afterwards.
     pub fn opt_in(&self) -> Result<(), TallyError> {
         let mut phone = self.store.phone();
         phone.opt_in()?;
@@ -122,7 +131,7 @@ impl Tally {
         Ok(())
     }
 
-    /// Whether the user has opted out. It returns at once.
+    /// Whether the user has opted out, or has yet to opt in. It returns at once.
     pub fn is_opted_out(&self) -> bool {
         self.store.with_queue(|queue| queue.is_opted_out())
     }

@@ -3,7 +3,11 @@
 //! The issuer knows the account and a check-in names nobody, so the times of the two must say nothing of each other. Each
 //! has a random moment of its own. But a phone that has been asleep or offline finds both overdue at once, so whenever
 //! a server has seen one task, the other is moved to a random later moment if it would have followed soon.
+//!
+//! Some systems wake an app only at times of their own, such as once a night. Such a phone would often wake before its moment,
+//! and next on the day after. So a run that comes late takes the day's check-in, if the next run is likely to fall tomorrow.
 
+use protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::schedule::{DAY, LONGEST_RETRY, next_check_in, random_below, seconds_until_retry};
@@ -12,6 +16,13 @@ use crate::schedule::{DAY, LONGEST_RETRY, next_check_in, random_below, seconds_u
 const SPREAD: u64 = 6 * 3600;
 /// About an hour's worth. An issuer may refuse for weeks, as it does an account's second phone.
 const TOKEN_TRIES_A_DAY: u32 = 8;
+
+/// The longest wait that is asked for, so that a system which wakes the app only once or twice a day is always seen to be late.
+const LONGEST_WAIT: u64 = 8 * 3600;
+/// A run is late if it comes this long after the time that was asked for.
+const LATE: u64 = 3600;
+/// The first byte of the file. Format 1 had none, and began with a byte over 127.
+const FORMAT: u8 = 2;
 
 /// A daily task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +47,8 @@ pub(crate) struct Timetable {
     /// Set while the check-in has been moved or is being retried. No token is fetched meanwhile, so that an issuer which
     /// keeps failing cannot move the check-in for ever, and so that a sealed upload is retried before it expires.
     check_in_goes_first: bool,
+    /// In Unix seconds.
+    last_run: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,7 +62,34 @@ struct Timer {
 impl Timetable {
     /// A new phone fetches its first token at once, and checks in on the next day.
     pub fn new(now: u64) -> Self {
-        Self { tokens: Timer::at(now), check_in: Timer::at(next_check_in(now)), check_in_goes_first: false }
+        Self {
+            tokens: Timer::at(now),
+            check_in: Timer::at(next_check_in(now)),
+            check_in_goes_first: false,
+            last_run: now,
+        }
+    }
+
+    pub fn from_file(file: &[u8]) -> Option<Self> {
+        if let Some(body) = file.strip_prefix(&[FORMAT]) {
+            return decode(body).ok();
+        }
+        let (tokens, check_in, check_in_goes_first) = decode(file).ok()?;
+        Some(Self { tokens, check_in, check_in_goes_first, last_run: 0 })
+    }
+
+    pub fn to_file(self) -> Vec<u8> {
+        encode(&(FORMAT, self))
+    }
+
+    /// The timetable once a run has begun.
+    pub fn woken(mut self, now: u64) -> Self {
+        let likely_next = now + now.saturating_sub(self.last_run);
+        let is_last_chance = now > self.next_run() + LATE && likely_next / DAY > now / DAY;
+        if is_last_chance && self.check_in.due / DAY == now / DAY {
+            self.check_in.due = self.check_in.due.min(now);
+        }
+        Self { last_run: now, ..self }
     }
 
     /// Whether it was made by a clock that has since been set back, and so would leave the phone idle for too long.
@@ -64,9 +104,11 @@ impl Timetable {
         (self.check_in.due <= now).then_some(Task::CheckIn)
     }
 
-    /// When some task is next due.
+    /// When the app should next run.
     pub fn next_run(&self) -> u64 {
-        if self.check_in_goes_first { self.check_in.due } else { self.check_in.due.min(self.tokens.due) }
+        let due =
+            if self.check_in_goes_first { self.check_in.due } else { self.check_in.due.min(self.tokens.due) };
+        due.min(self.last_run.saturating_add(LONGEST_WAIT))
     }
 
     /// The timetable once `task` has ended.
@@ -129,6 +171,7 @@ mod tests {
     fn live(wake: impl Fn(u64) -> u64, ending: impl Fn(Task, u64) -> Ending) -> Vec<(u64, Task)> {
         let (mut timetable, mut seen, mut now) = (Timetable::new(START), Vec::new(), START);
         while now < START + DAYS * DAY {
+            timetable = Timetable::from_file(&timetable.woken(now).to_file()).unwrap();
             while let Some(task) = timetable.due_task(now) {
                 seen.extend(ending(task, now).was_seen.then_some((now, task)));
                 timetable = timetable.after(task, ending(task, now), now);
@@ -167,6 +210,57 @@ mod tests {
         let seen = live(|asked| asked / DAY * DAY + DAY - 1, a_token_every_16_days);
         assert_eq!(days_with(FetchTokens, &seen), DAYS / 16);
         assert!(days_with(CheckIn, &seen) >= DAYS - DAYS / 16 - 1);
+    }
+
+    /// The days with a check-in of a phone that runs once in each `period`, at `hour`, whatever it asks for.
+    fn days_when_woken_at(hour: u64, period: u64, ending: impl Fn(Task, u64) -> Ending) -> u64 {
+        let now = std::cell::Cell::new(START + hour * 3600 % period + 1800 - period);
+        let wake = |_| {
+            now.update(|now| now + period);
+            now.get()
+        };
+        days_with(CheckIn, &live(wake, ending))
+    }
+
+    #[test]
+    fn a_phone_that_is_woken_at_fixed_hours_checks_in_on_every_day_after_its_first() {
+        let has_tokens = |task, _| Ending { was_seen: task == CheckIn, ..SAVED };
+        for (hour, period) in (0..24).flat_map(|hour| [(hour, DAY), (hour, DAY / 2)]) {
+            assert_eq!(
+                days_when_woken_at(hour, period, has_tokens),
+                DAYS - 1,
+                "at {hour}:30, every {period} s"
+            );
+        }
+    }
+
+    #[test]
+    fn a_phone_that_is_woken_once_a_day_misses_only_the_days_on_which_the_issuer_sees_it() {
+        for hour in 0..24 {
+            let days = days_when_woken_at(hour, DAY, a_token_every_16_days);
+            assert!(days >= DAYS - DAYS / 16, "{days} days at {hour}:30");
+        }
+    }
+
+    #[test]
+    fn a_run_that_is_on_time_or_early_does_not_bring_the_check_in_forward() {
+        for _ in 0..1000 {
+            let mut timetable = Timetable::new(START);
+            let due = timetable.check_in.due;
+            while timetable.next_run() < due {
+                let now = timetable.next_run() + random_below(2 * LATE) - LATE;
+                timetable = timetable.woken(now);
+                assert_eq!(timetable.check_in.due, due);
+                timetable = timetable.after(FetchTokens, Ending { was_seen: false, ..SAVED }, now);
+            }
+        }
+    }
+
+    #[test]
+    fn a_timetable_of_format_1_keeps_its_times() {
+        let file = encode(&((START + 5, 0u32), (START + 9, 3u32), true));
+        let timetable = Timetable::from_file(&file).unwrap();
+        assert_eq!([START + 8, START + 9].map(|now| timetable.due_task(now)), [None, Some(CheckIn)]);
     }
 
     #[test]

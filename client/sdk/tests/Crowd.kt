@@ -45,6 +45,7 @@ fun live(deployment: Deployment, credential: String) {
     val folder = folder()
     val (lossy, issuer) = LosingReceipts(deployment.https()) to checkNotNull(deployment.issuer { credential })
     val events = Events(folder, deployment, lossy)
+    events.tally.optIn()
     events.tally.testBackdateInstallation()
     val first = events.tally.doDailyWork(issuer)
     check(first.tokens != null && first.checkIn == null && first.secondsUntilNextRun > 0u) { "a first launch did $first" }

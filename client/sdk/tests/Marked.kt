@@ -11,5 +11,6 @@ import tally.sdk.*
 fun main(args: Array<String>) {
     CookieHandler.setDefault(CookieManager(null, CookiePolicy.ACCEPT_ALL))
     val tally = Events(typed.folder(), Deployment.read(File(args[0]))).tally
+    tally.optIn()
     repeat(3) { println(tally.checkIn().detail) }
 }

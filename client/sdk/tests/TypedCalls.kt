@@ -44,8 +44,8 @@ fun awkwardNamesMeanWhatTheSchemaSays(events: awkward.Events) {
 
 fun main(args: Array<String>) {
     val deployment = Deployment.read(File(args[0]))
-    val events = Events(folder(), deployment)
+    val events = Events(folder(), deployment).apply { tally.optIn() }
     aTestReadsBackWhatTheAppRecorded(events)
     aRefusedRowThrowsOnlyInTheTest(events)
-    awkwardNamesMeanWhatTheSchemaSays(awkward.Events(folder(), deployment))
+    awkwardNamesMeanWhatTheSchemaSays(awkward.Events(folder(), deployment).apply { tally.optIn() })
 }

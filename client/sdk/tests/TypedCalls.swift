@@ -15,6 +15,7 @@ let files = try deploymentFiles().map { ($0, try String(contentsOfFile: CommandL
 let deployment = try Deployment(files: Dictionary(uniqueKeysWithValues: files))
 let events = try Example.Events(folder: folder(), deployment: deployment, https: Offline())
 
+try events.tally.optIn()
 events.phone.describe(modelVersion: 2, appVersion: 6, platform: .ios, language: .pt, region: .in_)
 try events.tally.nameDomains(on: true)
 let first = events.warnings.record(linkCategory: .newDomain, sender: .group, score: 7, linkDomain: "https://a.b.example/c")
@@ -30,6 +31,7 @@ events.warnings.record(linkCategory: .other, sender: .contact, score: 10)
 precondition(events.tally.recordingErrors().map(\.kind) == [.refused] && (try? events.warnings.testRows()) == nil)
 
 let awkward = try Awkward.Events(folder: folder(), deployment: deployment, https: Offline())
+try awkward.tally.optIn()
 for value in Awkward.Events.String_.allCases {
     awkward.phone.describe(string: value)
     precondition((try? awkward.phone.testRow().string) == value)

@@ -7,5 +7,6 @@ from events import Events
 from tally_sdk import read_deployment
 
 tally = Events(tempfile.mkdtemp(), read_deployment(sys.argv[1])).tally
+tally.opt_in()
 for _ in range(3):
     print(tally.check_in().detail)

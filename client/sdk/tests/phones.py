@@ -40,6 +40,14 @@ class Meddler(Https):
         return self.meddle(request, self.front.send(request))
 
 
+def opened(folder, *arguments):
+    """The user of a new phone opts in."""
+    is_new, tally = not os.listdir(folder), Tally(folder, *arguments)
+    if is_new:
+        tally.opt_in()
+    return tally
+
+
 def lose_receipts(request, response):
     if request.body is not None:
         raise ConnectionResetError
@@ -87,7 +95,7 @@ def check_in_at(parts):
         threading.Thread(target=serve, daemon=True).start()
         plain = http.client.HTTPConnection(*listener.getsockname())
         with mock.patch("http.client.HTTPSConnection", lambda *_, **__: plain):
-            return Tally(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, https(DEPLOYMENT)).check_in()
+            return opened(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, https(DEPLOYMENT)).check_in()
 
 
 class Phones(unittest.TestCase):
@@ -99,13 +107,13 @@ class Phones(unittest.TestCase):
 
         def live(_):
             folder, lossy, honest = tempfile.mkdtemp(), Meddler(lose_receipts), Meddler()
-            tally = Tally(folder, DEPLOYMENT, SCHEMA, lossy)
+            tally = opened(folder, DEPLOYMENT, SCHEMA, lossy)
             tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED)
             tally.test_settle_warnings()
             self.assertEqual(persist(tally.check_in, lambda _: lossy.uploads).code, "unanswered")
             self.assertEqual(len(lossy.uploads), 3, "it retries at once")
             del tally
-            self.assertEqual(check_in(Tally(folder, DEPLOYMENT, SCHEMA, honest)).code, "saved")
+            self.assertEqual(check_in(opened(folder, DEPLOYMENT, SCHEMA, honest)).code, "saved")
             self.assertEqual(set(honest.uploads), set(lossy.uploads))
 
         # A check-in spends most of its time waiting.
@@ -118,19 +126,37 @@ class Phones(unittest.TestCase):
 
         if (child := os.fork()) == 0:
             try:
-                tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler(die))
+                tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler(die))
                 warn(tally, "BR", 1)
                 check_in(tally)
             finally:
                 os._exit(1)
         self.assertEqual(os.waitpid(child, 0)[1], signal.SIGKILL)
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.UNCONFIRMED])
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.SAVED])
 
+    def test_a_forked_child_is_told_that_it_cannot_record_and_harms_nothing(self):
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        warn(tally, "BR", 1)
+        if (child := os.fork()) == 0:
+            status = 1
+            try:
+                tally.record_warning(columns(WARNING))
+                self.assertEqual([(it.kind.name, it.count) for it in tally.recording_errors()], [("FORKED", 1)])
+                self.assertRaises(TallyError.InUse, tally.flush)
+                self.assertRaisesRegex(Exception, "after any fork", tally.check_in)
+                del tally
+                status = 0
+            finally:
+                os._exit(status)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        warn(tally, "BR", 1)
+        self.assertEqual(len(tally.test_rows("warnings")), 2)
+
     def test_the_history_says_what_was_sent_to_whom_and_why(self):
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         warning = warn(tally, "BR", 3)[0]
         self.assertEqual(check_in(tally).code, "saved")
         tally.record_action(warning, Action.BLOCKED)
@@ -145,7 +171,7 @@ class Phones(unittest.TestCase):
             self.assertIn(words, upload.text)
 
     def test_a_warning_waits_for_its_action_through_a_check_in(self):
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         [warning] = warn(tally, "BR", 1, settles=False)
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
@@ -167,14 +193,14 @@ class Phones(unittest.TestCase):
             self.assertRaises(HttpsError.NotSent, https(DEPLOYMENT).send, request)
 
     def test_a_new_installation_tells_a_running_job_nothing(self):
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         tally.record_warning(columns(PHONE | WARNING))
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
         self.assertIn("it began before the app was installed", tally.history()[0].text)
 
     def test_what_the_schema_does_not_allow_is_refused_and_not_kept(self):
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
 
         def refuses(call, row, words):
             before = {(error.message, error.count) for error in tally.recording_errors()}
@@ -200,7 +226,7 @@ class Phones(unittest.TestCase):
             refuses(call, row | mistake, words)
         # Each row is kept without its wrong column, and the errors go with the process.
         del tally, call
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         whole = PHONE | WARNING | {"region": "BR"}
         lacking = [{}, {"model_version": None}, {"model_version": None}, {"sender": None}, {"link_category": None}]
         rows = tally.test_rows("warnings")
@@ -212,7 +238,7 @@ class Phones(unittest.TestCase):
         self.assertEqual(counts, {"modest": ["model_version 2, region BR: warnings 2, reported 0"], "greedy": []})
 
         lenient = SCHEMA.replace('name = "sender"', 'name = "sender"\noptional = true')
-        tally = Tally(tempfile.mkdtemp(), DEPLOYMENT, lenient, Meddler())
+        tally = opened(tempfile.mkdtemp(), DEPLOYMENT, lenient, Meddler())
         tally.record_warning(columns(PHONE | WARNING | {"sender": None}))
         self.assertEqual(len(tally.test_rows("warnings")), 1)
         self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), DEPLOYMENT, "nonsense", Meddler())
@@ -220,7 +246,7 @@ class Phones(unittest.TestCase):
     def test_a_warning_that_is_being_recorded_does_not_delay_a_check_in(self):
         """The lock is waited for in a fixed time, so each request comes at least that long after the last response."""
         times = []
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
         began = time.monotonic()
         tally.update_model()
         self.assertGreater(times[0] - began, 0.15)
@@ -228,14 +254,14 @@ class Phones(unittest.TestCase):
 
     def test_opting_out_in_the_middle_of_a_check_in_sends_nothing(self):
         front = Meddler(lambda request, response: tally.opt_out() or response)
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, front)
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, front)
         warn(tally, "BR", 1)
         self.assertEqual((check_in(tally).code, front.uploads), ("opted-out", []))
 
     def test_an_upload_that_is_being_sealed_does_not_leave_once_the_user_has_asked_to_opt_out(self):
         # The history is read after sealing and before sending, under the phone's lock. As a pipe, it holds the check-in there.
         front, history = Meddler(), Path(self.folder, "history")
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, front)
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, front)
         warn(tally, "BR", 1)
         os.mkfifo(history)
         with ThreadPoolExecutor(2) as pool:
@@ -254,7 +280,7 @@ class Phones(unittest.TestCase):
         def holds_counts():
             return any(b"region" in file.read_bytes() for file in Path(self.folder).rglob("*") if file.is_file())
 
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         warn(tally, "BR", 1)
         check_in(tally)
         self.assertTrue(holds_counts())
@@ -263,35 +289,37 @@ class Phones(unittest.TestCase):
         tally.flush()
         self.assertFalse(holds_counts())
         del tally
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertEqual((tally.is_opted_out(), tally.history(), check_in(tally).code), (True, [], "opted-out"))
         tally.opt_in()
         self.assertEqual(check_in(tally).code, "day-used")
 
-    def test_the_daily_work_checks_in_only_when_due_and_keeps_the_model_fresh_after_an_opt_out_too(self):
+    def test_the_daily_work_checks_in_only_when_due_and_keeps_the_model_fresh_after_an_opt_out_only_if_asked(self):
         front = Meddler()
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, front)
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, front)
         warn(tally, "BR", 1)
         first = tally.do_daily_work()
         self.assertEqual((first.check_in, first.problem, front.uploads), (None, None, []))
 
-        def work_now():
+        def work_now(**options):
             tally.test_make_check_in_due()
-            return tally.do_daily_work()
+            return tally.do_daily_work(**options)
 
         work = persist(work_now, lambda work: work.check_in.outcome != Outcome.RETRY)
         self.assertEqual((work.check_in.code, work.problem, tally.load_model().version), ("saved", None, 2))
         tally.opt_out()
+        self.assertEqual(work_now().check_in.code, "opted-out")
         self.assertRaises(TallyError.Model, tally.load_model)
-        self.assertEqual((work_now().check_in.code, tally.load_model().version), ("opted-out", 2))
+        work_now(always_update_model=True)
+        self.assertEqual(tally.load_model().version, 2)
 
     def test_only_a_logged_model_loads(self):
         def swap(request, response):
             return Response(status=200, body=b"other") if "/blobs/" in request.path else response
 
         with self.assertRaisesRegex(TallyError.Model, "as it is logged"):
-            Tally(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, Meddler(swap)).update_model()
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+            opened(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, Meddler(swap)).update_model()
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertRaises(TallyError.Model, tally.load_model)
         self.assertEqual(tally.update_model().files, {"weights": b"weights"})
         self.assertEqual((tally.load_model().version, tally.load_model(1).version), (2, 1))
@@ -303,7 +331,7 @@ class Phones(unittest.TestCase):
     def test_an_app_keeps_to_the_newest_model_that_its_schema_can_name(self):
         for versions, chosen in ("from = 0, to = 1", 1), ("from = 7, to = 8", 2):
             schema = f'column = [{{ name = "model_version", of = "phone", {versions} }}]'
-            tally = Tally(tempfile.mkdtemp(), DEPLOYMENT, schema, Meddler())
+            tally = opened(tempfile.mkdtemp(), DEPLOYMENT, schema, Meddler())
             self.assertEqual((tally.update_model().version, tally.load_model().version), (chosen, chosen))
 
     def test_a_server_that_trickles_its_headers_or_its_body_is_given_up(self):
@@ -320,28 +348,28 @@ class Phones(unittest.TestCase):
         front = Meddler()
         trust = FILES["trust.toml"].replace("no_noise_jobs = true", "no_noise_jobs = false")
         other = Deployment(FILES | {"trust.toml": trust})
-        result = check_in(Tally(self.folder, other, SCHEMA, front))
+        result = check_in(opened(self.folder, other, SCHEMA, front))
         self.assertEqual((result.outcome, result.code, front.uploads), (Outcome.REPORT, "bad-key", []))
 
     def test_a_folder_that_is_restored_from_a_backup_tells_the_running_jobs_nothing(self):
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         warn(tally, "BR", 1)
         del tally
         restored = shutil.copytree(self.folder, tempfile.mkdtemp(), dirs_exist_ok=True)
         for folder, tells in (self.folder, True), (restored, False):
-            tally = Tally(folder, DEPLOYMENT, SCHEMA, Meddler())
+            tally = opened(folder, DEPLOYMENT, SCHEMA, Meddler())
             self.assertEqual(check_in(tally).code, "saved")
             self.assertEqual(any(job.counts for job in tally.history()[0].jobs), tells)
 
     def test_a_folder_that_cannot_be_trusted_is_refused(self):
         self.assertRaises(TallyError.Deployment, Deployment, FILES | {"trust.toml": "nonsense"})
-        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertRaises(TallyError.InUse, Tally, self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertEqual(check_in(tally).code, "saved")
         del tally
         for name in "state", "checkpoint":
             Path(self.folder, name).write_bytes(b"damaged")
-            self.assertEqual(check_in(Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())).code, "day-used")
+            self.assertEqual(check_in(opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())).code, "day-used")
         for name in "checkpoint", "checkpoint-copy":
             Path(self.folder, name).write_bytes(b"damaged")
         self.assertRaises(TallyError.Damaged, Tally, self.folder, DEPLOYMENT, SCHEMA, Meddler())

@@ -18,6 +18,7 @@ DEPLOYMENT = read_deployment(sys.argv[1])
 class TypedCalls(unittest.TestCase):
     def setUp(self) -> None:
         self.events = Events(tempfile.mkdtemp(), DEPLOYMENT)
+        self.events.tally.opt_in()
         self.events.phone.describe(model_version=2, app_version=6, platform="ios", language="pt", region="IN")
 
     def test_a_test_reads_back_what_the_app_recorded(self) -> None:
@@ -47,6 +48,7 @@ class TypedCalls(unittest.TestCase):
 
     def test_awkward_names_mean_what_the_schema_says(self) -> None:
         events = awkward.Events(tempfile.mkdtemp(), DEPLOYMENT)
+        events.tally.opt_in()
         for value in get_args(awkward.String_):
             events.phone.describe(string=value)
             self.assertEqual(events.phone.test_row().string, value)

@@ -182,9 +182,36 @@ fn an_offer_at_the_limit_passes_whatever_the_phone_holds_already() {
 
 #[test]
 fn stored_warnings_are_bounded() {
-    let rows = [warning(1), warning(1)].into_iter().chain(vec![warning(2); MAX_WARNINGS - 1]);
-    assert_eq!(collect(job("a"), rows), [[(1, vec![1]), (2, vec![5])]]);
+    let unlike = |serial| {
+        Warning::new(Columns::default().integer("n", 1 + i64::from(serial > 1)).integer("serial", serial))
+    };
+    assert_eq!(collect(job("a"), (0..=MAX_WARNINGS as i64).map(unlike)), [[(1, vec![1]), (2, vec![5])]]);
 
     let columns = Columns::default().name("long", &"x".repeat(MAX_COLUMNS_BYTES)).integer("short", 1);
     assert!(columns.get("long").is_none() && columns.get("short").is_some());
+}
+
+#[test]
+fn events_that_share_a_row_count_as_they_would_apart_and_take_their_own_actions() {
+    let asking = |name: &str, question: Question| {
+        job_with(name, |job| {
+            (job.question, job.counters[0].cap) = (question.text(), 5000);
+            job.budget = None;
+        })
+    };
+    let first = Question::of(WARNINGS).selecting("warnings", Expr::First(1234, Expr::ONE.into()));
+    let reported = Question::of(WARNINGS).filtered(Expr::column("was_reported"));
+    let mut world = World::new([
+        asking("all", Question::of(WARNINGS)),
+        asking("first", first),
+        asking("reported", reported),
+    ]);
+    let mut phone = world.phone_with(phone::Limits::for_tests());
+    let ids = phone.record_all((0..4500).map(|row| warning(row % 3 / 2)).collect()).unwrap();
+    for row in [0, 1, 2, 3, 3, 2001, 4499] {
+        assert!(phone.record_action(ids[row], Action::Reported).unwrap());
+    }
+    assert_eq!((phone.events().count(), phone.dropped_events()), (4500, 0));
+    let cells = |counts: [u64; 2]| [(0, vec![counts[0]]), (1, vec![counts[1]])];
+    assert_eq!(world.collect(&mut phone), [[3000, 1500], [1234, 1234], [4, 2]].map(cells));
 }

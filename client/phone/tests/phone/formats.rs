@@ -1,10 +1,15 @@
-//! Files that another version wrote.
+//! Files that another version wrote, and what a phone makes of a state that it cannot read.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use phone::{File, MemoryStorage, Phone, Storage, StorageError};
+use phone::{Config, File, Limits, MemoryStorage, Phone, Storage, StorageError};
 use tlog::Hash;
 
-use crate::world::{World, job, warning};
+use crate::{
+    change_log::Stopped,
+    world::{World, job, warning},
+};
 
 /// `body` as any version would frame it.
 fn framed(file: File, format: u8, body: &[u8]) -> Bytes {
@@ -48,4 +53,32 @@ fn a_whole_file_that_this_version_cannot_read_is_refused_and_is_not_taken_for_da
             );
         }
     }
+}
+
+#[test]
+fn no_recovery_turns_collection_on() {
+    let mut world = World::new([job("a")]);
+    let config = Config::new(world.trust.clone(), world.endorsers.clone(), Limits::default());
+    let open = |storage| Phone::open(config.clone().with_clock(Arc::new(Stopped)), storage).unwrap();
+    let is_out_after_damage = |phone: Phone<MemoryStorage>, mark: Option<&'static str>| {
+        let mut storage = phone.into_storage();
+        storage.write(File::State, "damaged".into()).unwrap();
+        mark.into_iter().for_each(|mark| storage.write(File::OptOut, mark.into()).unwrap());
+        open(storage).is_opted_out()
+    };
+    let mut phone = open(MemoryStorage::default());
+    phone.record(warning(1)).unwrap();
+    assert_eq!((phone.events().count(), world.refusal(&mut phone)), (0, "opted-out"));
+    world.refresh(&mut phone).unwrap();
+    assert!(is_out_after_damage(phone.clone(), None), "the user was never asked");
+
+    phone.opt_in().unwrap();
+    assert!(!is_out_after_damage(phone.clone(), None));
+    assert!(is_out_after_damage(phone.clone(), Some("damaged")));
+
+    // The opt-out reached the state, but its mark could not be written.
+    phone.opt_out().unwrap();
+    let mut storage = phone.into_storage();
+    storage.write(File::OptOut, "no".into()).unwrap();
+    assert!(is_out_after_damage(open(storage), None));
 }

@@ -15,6 +15,7 @@ mod issuer;
 mod life;
 mod limits;
 mod metering;
+mod recovery;
 mod sampling;
 mod tokens;
 mod vectors;

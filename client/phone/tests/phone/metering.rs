@@ -262,8 +262,10 @@ fn noise_for_the_worst_case_keeps_a_long_job_within_its_pace() {
 /// A real phone with empty storage, which cannot know whether it has had the app before.
 pub fn install(world: &World) -> Phone<MemoryStorage> {
     let config = Config::new(world.trust.clone(), world.endorsers.clone(), Limits::default());
-    Phone::open(config.with_clock(std::sync::Arc::new(crate::change_log::Stopped)), MemoryStorage::default())
-        .unwrap()
+    let config = config.with_clock(std::sync::Arc::new(crate::change_log::Stopped));
+    let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+    phone.opt_in().unwrap();
+    phone
 }
 
 #[test]
@@ -286,7 +288,7 @@ fn installing_the_app_again_gives_a_running_job_no_second_budget() {
 }
 
 /// Files that came back from a backup. They are copies until the state is next replaced.
-struct Restored(MemoryStorage, bool);
+pub struct Restored(pub MemoryStorage, pub bool);
 
 impl Storage for Restored {
     fn read(&mut self, file: File) -> std::io::Result<Option<Bytes>> {

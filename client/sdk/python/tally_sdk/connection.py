@@ -25,7 +25,7 @@ _IDLE_SECONDS = 10
 
 def read_deployment(folder: str | os.PathLike[str]) -> Deployment:
     """Reads a copy of a deployment's `public/` folder."""
-    return Deployment({name: Path(folder, name).read_text("utf-8") for name in deployment_files()})
+    return Deployment({name: Path(folder, name).read_text("utf-8", "replace") for name in deployment_files()})
 
 
 def https(deployment: Deployment) -> Https:

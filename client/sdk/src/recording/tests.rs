@@ -3,7 +3,7 @@
 use std::{
     fs, mem,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, OnceLock, Weak},
+    sync::{Arc, Mutex, OnceLock, Weak, atomic::AtomicUsize},
     thread,
     time::{Duration, Instant},
 };
@@ -45,11 +45,20 @@ impl Handset {
         self.parent.path().join("tally")
     }
 
-    /// The writer inherits the disk from the thread that opens the folder.
+    /// The writer inherits the disk from the thread that opens the folder. The user of a new phone opts in.
     fn open_with(&self, on_request: impl Fn() + Send + Sync + 'static) -> Tally {
+        let is_new = !self.folder().join("opt-out").exists();
+        let tally = self.open_unasked(on_request);
+        if is_new {
+            self.run(|| tally.opt_in()).unwrap();
+        }
+        tally
+    }
+
+    fn open_unasked(&self, on_request: impl Fn() + Send + Sync + 'static) -> Tally {
         let (folder, https) =
             (self.folder().display().to_string(), Arc::new(Unreachable(Box::new(on_request))));
-        self.run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false)).unwrap()
+        self.run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false, None)).unwrap()
     }
 
     fn open(&self) -> Tally {
@@ -70,7 +79,11 @@ impl Handset {
 }
 
 fn deployment() -> Arc<Deployment> {
-    static MADE: OnceLock<Arc<Deployment>> = OnceLock::new();
+    Arc::new(Deployment::new(deployment_texts().clone()).unwrap())
+}
+
+pub fn deployment_texts() -> &'static HashMap<String, String> {
+    static MADE: OnceLock<HashMap<String, String>> = OnceLock::new();
     let make = || {
         let folder = TempDir::new().unwrap();
         let made = init(
@@ -80,9 +93,9 @@ fn deployment() -> Arc<Deployment> {
         );
         let public = made.unwrap().path().join("public");
         let read = |name: String| (name.clone(), fs::read_to_string(public.join(name)).unwrap());
-        Arc::new(Deployment::new(deployment_files().into_iter().map(read).collect()).unwrap())
+        deployment_files().into_iter().map(read).collect()
     };
-    MADE.get_or_init(make).clone()
+    MADE.get_or_init(make)
 }
 
 fn columns(text: &str) -> HashMap<String, Value> {
@@ -206,6 +219,27 @@ fn rows_outlast_a_failing_disk_and_are_then_written_once() {
     handset.disk.set_syncs(Syncs::Work);
     handset.run(|| tally.flush()).unwrap();
     assert_eq!(handset.cut_power(tally), [5, 6, 7]);
+}
+
+#[test]
+fn equal_rows_beyond_the_limit_are_all_kept_and_different_ones_are_counted_as_they_are_dropped() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    (0..1500).for_each(|row| _ = warn(&tally, 5 + row % 5));
+    drop(tally);
+    let tally = handset.open();
+    assert_eq!(scores(&tally).len(), 1500);
+
+    tally.name_domains(true).unwrap();
+    for row in 0..1200 {
+        tally.record_warning(columns(&format!(
+            "link_category=download sender=group score=9 link_domain={row}.example"
+        )));
+    }
+    tally.flush().unwrap();
+    let kept = tally.store.phone().events().count() as u64;
+    assert_eq!((kept, errors(&tally)), (1000, vec![(RecordingErrorKind::StoreFull, 1700)]));
 }
 
 #[test]
@@ -437,6 +471,31 @@ fn a_phone_that_has_opted_out_opens_without_writing() {
 }
 
 #[test]
+fn a_phone_records_nothing_and_makes_no_request_until_it_opts_in_nor_after_it_opts_out() {
+    let (handset, requests) = (Handset::new(), Arc::new(AtomicUsize::new(0)));
+    let counted = requests.clone();
+    let tally = handset.open_unasked(move || _ = counted.fetch_add(1, Relaxed));
+    let issuer = || Arc::new(Unreachable(Box::new(|| panic!("the issuer was called"))));
+    let daily_requests = |always_update_model| {
+        tally.test_make_check_in_due().unwrap();
+        tally.do_daily_work(Some(issuer()), always_update_model);
+        requests.swap(0, Relaxed)
+    };
+    let assert_is_silent = || {
+        describe(&tally, "PT");
+        warn(&tally, 5);
+        assert!(tally.is_opted_out() && scores(&tally).is_empty());
+        assert_eq!([tally.check_in().code, tally.fetch_tokens(issuer()).code], ["opted-out"; 2]);
+        assert_eq!([daily_requests(false), daily_requests(true)], [0, 1]);
+    };
+    assert_is_silent();
+    tally.opt_in().unwrap();
+    assert_eq!(daily_requests(false), 1);
+    tally.opt_out().unwrap();
+    assert_is_silent();
+}
+
+#[test]
 fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
     let handset = Handset::new();
     let tally = handset.open();
@@ -444,7 +503,7 @@ fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
         // A link to itself, which no read can follow.
         std::os::unix::fs::symlink(name, handset.folder().join(name)).unwrap();
     }
-    assert_eq!(tally.do_daily_work(None).problem, None);
+    assert_eq!(tally.do_daily_work(None, false).problem, None);
     let sent = phone::Disclosure { slot: protocol::Slot(1), readers: Vec::new(), answers: Vec::new() };
     crate::history::add(&tally.folder, &sent.padded(0)).unwrap();
     assert_eq!(tally.history().unwrap().len(), 1);

@@ -36,8 +36,14 @@ import tally.sdk.https
  * The schema's tables. Make one in a process, off the main thread, on a folder that is private and left out of backups.
  * Its calls that record return at once and never throw. [tally] has every other call.
  */
-class Events(folder: File, deployment: Deployment, https: Https = deployment.https(), encapsulate: Boolean = false) {{
-    val tally = Tally(folder.path, deployment, SCHEMA_LINES.joinToString("\n"), https, encapsulate)
+class Events(
+    folder: File,
+    deployment: Deployment,
+    https: Https = deployment.https(),
+    encapsulate: Boolean = false,
+    vault: tally.sdk.Vault? = null,
+) {{
+    val tally = Tally(folder.path, deployment, SCHEMA_LINES.joinToString("\n"), https, encapsulate, vault)
 {members}}}
 {classes}
 private fun columnsOf(vararg columns: Pair<String, Value?>): Map<String, Value> =

@@ -41,10 +41,15 @@ class Events:
     """
 
     def __init__(
-        self, folder: str | PathLike[str], deployment: Deployment, https: Https | None = None, encapsulate: bool = False
+        self,
+        folder: str | PathLike[str],
+        deployment: Deployment,
+        https: Https | None = None,
+        encapsulate: bool = False,
+        vault: tally_sdk.Vault | None = None,
     ):
         https = https or tally_sdk.https(deployment)
-        self.tally = Tally(fspath(folder), deployment, "\n".join(_SCHEMA_LINES), https, encapsulate)
+        self.tally = Tally(fspath(folder), deployment, "\n".join(_SCHEMA_LINES), https, encapsulate, vault)
 {members}{classes}
 {choices}
 

@@ -194,6 +194,7 @@ async fn a_job_that_comes_late_in_the_hour_after_midnight_has_missed_it() {
     let config = Config::new(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::default());
     persist(async || {
         let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+        phone.opt_in().unwrap();
         let mut step = phone.check_in(evening.time());
         while let Ok(phone::Step::Send(requests)) = step {
             let mut answers = Vec::new();

@@ -154,6 +154,14 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
         let answers = |line: &str| line.contains(&format!("{name:?}")) && line.ends_with("it said:");
         assert!(said.lines().any(answers), "the example adds nothing to {name}: {said}");
     }
+
+    // A reinstall. Only the vault is left.
+    let reinstalled = |task: &[&str]| run(python(&site, "examples/sdk/app.py").arg("again").args(task));
+    fs::rename(site.path("phone-vault"), site.path("again-vault")).unwrap();
+    let said = reinstalled(&["fetch-tokens", site.deployment().credential("zoe").unwrap().reveal()]);
+    assert!(said.starts_with("stocked"), "{said}");
+    assert!(reinstalled(&["check-in"]).starts_with("day-used"));
+
     let status = site.node("relay-1").address(Service::Status);
     let metrics =
         Client::plain().call(Method::GET, &status, "/metrics", Bytes::new(), PATIENCE).await.unwrap();

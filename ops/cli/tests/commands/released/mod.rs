@@ -108,6 +108,17 @@ fn phones_keep_their_warnings_their_history_and_their_users_choices() {
 }
 
 #[test]
+fn phones_that_have_been_opened_once_keep_their_users_choices_though_their_state_is_then_damaged() {
+    with_fixture(|old| {
+        for name in PHONES {
+            old.phone(name, "look");
+            fs::write(old.site.path(&format!("phones/{name}/state")), "damaged").unwrap();
+            assert_eq!(old.phone(name, "look")["is_opted_out"], name == "opted-out", "{name}");
+        }
+    });
+}
+
+#[test]
 fn phones_finish_their_day_and_the_week_counts_each_upload_once() {
     with_fixture(|old| {
         let (_up, today) = (old.site.up(), old.now() / DAY * DAY);
@@ -121,6 +132,7 @@ fn phones_finish_their_day_and_the_week_counts_each_upload_once() {
         // The issuer remembers that this account has had its token.
         fs::copy(old.site.path("phones/waiting.credential"), old.site.path("phones/second.credential"))
             .unwrap();
+        old.phone("second", "opt-in");
         assert_eq!(old.phone("second", "fetch-tokens")["code"], "unissued");
 
         // The week began two days ago.

@@ -1,0 +1,35 @@
+# The recovery secret
+
+## The problem
+A reinstall, or opting out and in, got `unissued` and then `no-token`, for 17 days on average and up to 31. The issuer signs one request for an account and a run, and the phone had forgotten that request.
+
+## The options
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| Let the issuer sign a second request | An account would have two tokens. It cannot revoke a blind one |
+| Runs of one day | The wait falls to 3 days, and the issuer costs [16 times as much](tokens-for-a-run-of-days.md) |
+| Derive requests from the credential or a password | The operator knows or can guess those, and could then unblind every token |
+| A random secret in the account's backup | It reaches a second device, and both would spend one token on one day |
+| **A random secret that stays on the device** | Chosen. The issuer needs no change. A new handset still waits |
+
+## One token, one upload a day
+A first design had the app pass the secret in once, and had the phone wait out that day. It failed on paper in three ways.
+
+- An app that fetched before it restored had already made another request. So the vault is an argument of opening, and is asked before every fetch.
+- An old installation can still be alive, in another folder. So the vault names its holder, and a phone checks that before it seals. Two that take turns each wait a day, and so stop each other.
+- **A copy of the folder had the tokens, in 0.1 too**, and could spend them on another device. A copy now drops its secret and its tokens, and gets them back only from the same device's vault. Without a vault it waits, but its uploads would have been empty for 28 days.
+
+A test has installations appear, be copied, opt out and take turns at random on two devices, and finds no token in two uploads of a day. It cannot cover a vault that an app syncs against the manual, or a snapshot of the whole disk (K4c).
+
+P2 is as before: a new installation answers no job that had begun unless its noise covers the worst case, and an opt-out's 28 empty days remain.
+
+## The derivation
+The library for blind signatures takes its salt and its blinding factor from a generator, so we give it a stream of HMAC. An update of that library could read the stream differently, and would cost reinstalled phones their tokens.
+So a test pins one request, which we computed in Python from [the protocol](../docs/protocol.md#8-tokens).
+
+## What it costs
+A spent token's nonce used to leave the phone with its run. Now whoever takes the secret can work out every past token. That tells him nothing without the issuer's records or a broken enclave.
+
+A token is still a pseudonym for 16 days inside the enclave. We count that as no fault: an honest enclave keeps nothing that links two days, and `--days-per-token` sets the trade.
