@@ -11,8 +11,6 @@ use std::{
 
 use crate::history::{self, Answer, Asked, Contents, Event, Job, SERIAL_COLUMN, Sealed, Start};
 
-/// A phone keeps only its latest warnings.
-const WARNINGS_KEPT: usize = 1000;
 /// No job is longer than 400 days.
 const MAX_JOB_SLOTS: u32 = 400 * 24;
 /// The faults that leave every process running. All others end in a restart.
@@ -275,8 +273,7 @@ impl Evidence {
             Contents::Rows { phone, warnings } => {
                 let fits = warnings.iter().all(|row| row.len() == self.columns.len() && !row.is_empty());
                 require(fits && phone.len() == self.phone_columns, "its rows do not match the columns")?;
-                let kept = &warnings[warnings.len().saturating_sub(WARNINGS_KEPT)..];
-                self.values.extend(phone.iter().chain(kept.iter().flatten()));
+                self.values.extend(phone.iter().chain(warnings.iter().flatten()));
             }
             Contents::Cells(cells) => {
                 self.values
