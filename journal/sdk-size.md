@@ -13,6 +13,9 @@ Nothing had been checking, and the list of public suffixes had arrived since.
 | ML-KEM and endorsements added | 3,098,048 |
 | AWS-LC as portable C, without its assembly | 2,594,848 |
 | SEV-SNP's checks added | 2,631,936 |
+| Much later, with cursors and the draw of a cohort | 2,773,224 |
+| `idna` with ICU's tables, the recovery secret and shared rows added | 2,981,384 |
+| The history's date without `strftime`, measured with other changes to the tree | 2,828,488 |
 
 We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB.
 
@@ -22,4 +25,4 @@ We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's 
 - Portable SHA-256 is slower. Rewriting the state file took 4.8 to 6.0 ms of processor time, where the old library took 2.6 to 2.9; that also includes the file's growth by half. It must fit in a fixed 100 ms, so a phone may be
   about 16 times slower than this machine. Under the heaviest offer, 100 of 100 warned phones still finished counting in time.
 
-**Left to try.** The date in the history costs about 45 KB of `jiff`, and blind RSA about 65 KB of big integers that AWS-LC also has. No build for ARM has been measured.
+**Left to try.** Blind RSA costs about 65 KB of big integers that AWS-LC also has. No build for ARM has been measured.

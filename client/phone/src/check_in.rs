@@ -332,7 +332,7 @@ impl<S: Storage> Phone<S> {
         if self.state.installed.is_none() && !self.config.is_first_installation() {
             self.commit(|state| state.installed = Some(Slot::at(present)))?;
         }
-        if is_upload && self.state.recovery.is_some() {
+        if is_upload && self.state.recovery.is_some() && !self.state.tokens.is_empty() {
             self.hold_secret()?;
         }
         if self.state.has_doubts() {
