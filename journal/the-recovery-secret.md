@@ -29,6 +29,8 @@ P2 is as before: a new installation answers no job that had begun unless its noi
 The library for blind signatures takes its salt and its blinding factor from a generator, so we give it a stream of HMAC. An update of that library could read the stream differently, and would cost reinstalled phones their tokens.
 So a test pins one request, which we computed in Python from [the protocol](../docs/protocol.md#8-tokens).
 
+One test had to change. It demanded random bytes that change the blinding factor and not the nonce, and with one secret there are none. That the factor does not follow from the token now rests on HMAC, and on the pinned request.
+
 ## What it costs
 A spent token's nonce used to leave the phone with its run. Now whoever takes the secret can work out every past token. That tells him nothing without the issuer's records or a broken enclave.
 

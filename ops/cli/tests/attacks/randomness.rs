@@ -17,7 +17,7 @@ use attest::{
     bus::{self, Launch, Request},
 };
 use deployment::{Options, Shape, Topology, init};
-use entropy::{ENOUGH_BYTES, Tape, assert_unguessable, hidden_bytes};
+use entropy::{Tape, assert_unguessable, hidden_bytes};
 use num_bigint::BigUint;
 use platform::Seed;
 use protocol::{Day, Hash, RSA_BYTES, SecretKey, TokenRequest, UploadSecret, encode, service::KeyRequest};
@@ -153,14 +153,25 @@ fn a_token_is_unguessable_and_nothing_in_it_leads_to_its_request() {
         (message.to_vec(), BigUint::from_bytes_be(&blind) * inverse % &modulus)
     };
     assert_unguessable("a token's nonce", || ((), fetch().0));
-    // The library that blinds has a generator of its own, so the factor may well vary while the tape does not.
-    assert!(
-        hidden_bytes(fetch).is_none_or(|bytes| bytes >= ENOUGH_BYTES),
-        "the factor follows from the token"
-    );
+    // Both are parts of one stream of HMAC under the recovery secret, so no byte changes the one alone. That the factor is
+    // its own part, and does not follow from the nonce, is pinned by `recovery::a_request_follows_` in `phone`.
+    assert_unguessable("a token's blinding factor", || ((), fetch().1));
     let factors: BTreeSet<_> = (0..600).map(|_| fetch().1).collect();
     assert_eq!(factors.len(), 600, "a blinding factor came twice");
     assert!(factors.iter().all(|factor| factor.bits() > 1984));
+}
+
+#[test]
+fn a_phones_recovery_secret_is_unguessable() {
+    let phone = Operator::start().phone(&[]);
+    assert_unguessable("a recovery secret", || {
+        let mut phone = phone.clone();
+        phone.opt_in().unwrap();
+        drop(phone.fetch_tokens(0).unwrap());
+        let kept = phone::Storage::read(&mut phone.into_storage(), phone::File::Secret).unwrap().unwrap();
+        // The secret follows the byte of the format.
+        ((), kept.slice(1..33))
+    });
 }
 
 #[test]
