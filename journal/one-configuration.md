@@ -57,3 +57,11 @@ A 0.1 replica stops at a command that it cannot decode. So every change that nee
 ## Wrong guesses
 - We meant to take the fields one at a time. But the merge, the copies and the powers share one type and its routes, and each step would have needed a format of its own to migrate from.
 - A front remembered which releases it had checked, and listed endorsements by their number. Both caches relied on a restart when the endorsers changed. They are now keyed by the endorsers.
+- We expected the code to shrink. The change added 2,290 lines of Rust outside the tests and removed 2,121. `v0_1.rs` alone has 241, and can go with the rest of the importer once no release opens 0.1's data.
+- A front whose import was refused learnt nothing from the ledger, and so lost its way to every later group. It now keeps the configuration as an unconfirmed one.
+
+## What was run
+- The [0.1 fixture](../fixtures/README.md) imports whole, and keeps every setting after the disks of the ledger and the front are emptied and the old keys are deleted from the files.
+- A deployment of 0.1's real programs was upgraded one machine at a time, twice: with the ledger first, and with a front and the issuer before two of the ledger's replicas. `tally status` passed after each restart.
+- The scenarios `powers-1` and `revisions-3` of `promises/` held, on development builds.
+- Five bugs were planted by hand, and a test caught each: a group's number that is not recorded, withdrawals that are not read back, a front that judges tokens unconfirmed, an old operator's token that is not revoked, and the refused import above.
