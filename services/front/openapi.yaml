@@ -779,6 +779,7 @@ components:
         withheld:
           type: [integer, "null"]
           description: Cohorts with no row. Their counts are unknown, not zero. Null for a job that groups by domains
+        is_ordered: { type: boolean, description: "Whether the rows are sorted by the job's `ORDER BY`, and not by their cohorts" }
         rows: { $ref: "#/components/schemas/Rows" }
         totals:
           $ref: "#/components/schemas/Rows"

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
-    notes::{Formula, Measure, Notes, Pair},
+    notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
 };
 

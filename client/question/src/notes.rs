@@ -15,6 +15,8 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_BUCKETS: usize = 16;
 /// From 0 to 48.
 const MAX_AGES: usize = 49;
+/// The most terms of an order that count.
+pub const MAX_ORDER: usize = 8;
 
 /// Whose a job is, whether it renews itself, and what is worked out from its totals.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +54,18 @@ pub struct Notes {
     /// bounds of its own does not say.
     #[serde(skip_serializing_if = "Not::not")]
     pub one_cohort: bool,
+    /// How a release's rows are sorted, by the released numbers. Otherwise they are in the order of their cohorts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub order: Vec<Order>,
+}
+
+/// One term of an `ORDER BY`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// The name of a dimension, a count or a measure.
+    pub column: String,
+    /// Whether the greatest comes first.
+    pub is_descending: bool,
 }
 
 /// One count under two caps. Columns are numbered as a released row's are, with `uploads` as 0.
@@ -129,6 +143,7 @@ impl Notes {
     /// are taken to have no measures. Likewise they have no pairs, unless all fit the job.
     pub fn of(job: &Job) -> Self {
         let mut notes = Self::as_written(job);
+        notes.order.truncate(MAX_ORDER);
         if 2 * notes.pairs.len() > job.counters.len() || !notes.pairs.iter().all(|pair| pair.fits(job)) {
             notes.pairs.clear();
         }

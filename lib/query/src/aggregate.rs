@@ -11,11 +11,12 @@ use sqlparser::{
 
 use crate::{
     Values,
+    arithmetic::is_arithmetic,
     error::{Result, SqlError, suggest},
-    expression::{Table, Typed, between},
+    expression::{Table, Typed, between, is_named},
     nulls::may_be_null,
     options,
-    parse::{Item, call, number, unsupported},
+    parse::{Item, call, decimal, number, unsupported},
 };
 
 const PER_GROUP: &str = "contribution_bounds_per_group";
@@ -82,7 +83,12 @@ struct Arguments<'a> {
 pub(crate) fn is_aggregate(sql: &Sql) -> bool {
     match sql {
         Sql::Nested(inner) => is_aggregate(inner),
-        Sql::Function(function) => !function.name.to_string().eq_ignore_ascii_case("IF"),
+        Sql::Function(function)
+            if is_arithmetic(sql) || is_named(function, &["IF", "COALESCE", "IFNULL"]) =>
+        {
+            false
+        }
+        Sql::Function(_) => true,
         Sql::BinaryOp { op, .. } => *op == BinaryOperator::Divide,
         _ => false,
     }
@@ -100,6 +106,19 @@ pub(crate) fn has_settings(sql: &Sql) -> bool {
         }),
         _ => false,
     }
+}
+
+/// What an aggregate that has no alias is called, such as `count` or `avg_score`. A quotient has no such name.
+pub(crate) fn default_name(sql: &Sql) -> Option<String> {
+    let Sql::Function(function) = sql else { return None };
+    let name = function.name.to_string();
+    let name = match call(function).ok()?.first()? {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(Sql::Identifier(column))) => {
+            format!("{name}_{}", column.value)
+        }
+        _ => name,
+    };
+    Some(name.to_lowercase())
 }
 
 /// `name`, with as many underscores after it as it takes to be none of `taken`.
@@ -138,7 +157,10 @@ impl Table<'_> {
         let arguments = Arguments::of(function, &[PER_GROUP, NOISE])?;
         let (adds, most_per_row) = match name.as_str() {
             "COUNT" if matches!(arguments.unnamed[..], [FunctionArgExpr::Wildcard]) => (Expr::ONE, 1),
-            "COUNT" => return Err(arguments.misuse("COUNT(*) or COUNTIF(test)")),
+            "COUNT" => match arguments.values("COUNT(*), COUNT(value) or COUNTIF(test)")? {
+                [constant] if decimal(constant).is_some() => (Expr::ONE, 1),
+                [value] => (self.known(value)?, 1),
+            },
             "COUNTIF" => (self.filter(arguments.values::<1>("COUNTIF(test)")?[0])?, 1),
             _ => {
                 let [sql] = arguments.values("SUM(number)")?;

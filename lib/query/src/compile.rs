@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use phone::UPLOADS;
 use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
-use question::{CHECK_INS, Expr, Notes, Question};
+use question::{CHECK_INS, Expr, MAX_ORDER, Notes, Order, Question};
 use sqlparser::{
     ast::{Expr as Sql, FunctionArg, FunctionArgExpr, Spanned},
     tokenizer::Span,
@@ -12,7 +12,7 @@ use sqlparser::{
 
 use crate::{
     Schema, Values,
-    aggregate::{Aggregate, Counters, has_settings, is_aggregate},
+    aggregate::{Aggregate, Counters, default_name, has_settings, is_aggregate},
     budget::Budget,
     error::{Result, SqlError},
     expression::{Table, Typed},
@@ -41,6 +41,8 @@ struct Key<'a> {
 #[derive(Default)]
 struct Selected<'a> {
     names: Vec<String>,
+    /// Each item's, `uploads` included.
+    item_names: Vec<String>,
     keys: Vec<Key<'a>>,
     aggregates: Vec<(String, Aggregate, Span)>,
 }
@@ -53,10 +55,10 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let statement = parse::statement(sql)?;
     let options = Options::read(&statement.options, statement.options_at, earliest)?;
     let budget = Budget::new();
-    let table = Table::named(schema, &statement.table, &budget)?;
+    let table = Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget)?;
     let has_bounds = options.has_bounds || statement.items.iter().any(|it| has_settings(&it.expression));
     let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
-    let Selected { names, mut keys, aggregates } = select(&statement.items, table)?;
+    let Selected { names, item_names, mut keys, aggregates } = select(&statement.items, table)?;
     let counters = Counters::of(&aggregates, &names)?;
     // `uploads` cannot be weighted, so a job that has nothing else would gain nothing by a draw.
     let is_sampled = table.is_sampled && !counters.counts.is_empty();
@@ -118,6 +120,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     };
     let hourly = hourly::measures(&job, &question, counters.selected);
     notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));
+    notes.order = order(&statement.order, &statement.items, &item_names, &keys, table)?;
     job.notes = notes.text();
     if let Some(why) = Notes::excess(&job) {
         return Err(SqlError::new(statement.options_at, why, "select fewer, or give them shorter names"));
@@ -149,7 +152,7 @@ fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {
         let name;
         if is_aggregate(&item.expression) {
             let aggregate = table.aggregate(&item.expression, items)?;
-            name = alias.ok_or_else(unnamed)?;
+            name = alias.or_else(|| default_name(&item.expression)).ok_or_else(unnamed)?;
             // The column that every release has counts phones. If that is all that is asked, it needs no counter.
             if name == UPLOADS
                 && aggregates == 1
@@ -159,11 +162,18 @@ fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {
                     let hint = "it counts each phone once; set its noise with the option noise, or choose another name";
                     return Err(refuse("uploads takes no bounds or noise", hint));
                 }
+                selected.item_names.push(name);
                 continue;
             }
             selected.aggregates.push((name.clone(), aggregate, at));
         } else {
             let value = table.value(&item.expression)?;
+            if item.is_bare && item.alias.as_ref().is_some_and(|alias| table.column(alias).is_ok()) {
+                return Err(refuse(
+                    "this column follows another with no comma",
+                    "add a comma, or AS if it is an alias",
+                ));
+            }
             let column = if let Expr::Column(column) = &value.expr { Some(column.clone()) } else { None };
             name = alias.or(column).ok_or_else(unnamed)?;
             selected.keys.push(Key { name: name.clone(), item, value, at });
@@ -177,6 +187,7 @@ fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {
                 "each column of a release needs its own name",
             ));
         }
+        selected.item_names.push(name.clone());
         selected.names.push(name);
     }
     Ok(selected)
@@ -231,6 +242,43 @@ fn group(groups: &[Sql], items: &[Item], keys: &mut [Key<'_>], table: Table<'_>)
         keys.sort_by_key(|key| grouped.iter().position(|name| *name == key.name));
     }
     Ok(rollup)
+}
+
+/// `names` are those of the `items`.
+fn order(
+    terms: &[(Sql, bool)],
+    items: &[Item],
+    names: &[String],
+    keys: &[Key<'_>],
+    table: Table<'_>,
+) -> Result<Vec<Order>> {
+    let term = |(sql, is_descending): &(Sql, bool)| {
+        let by_place = number(sql).and_then(|place| names.get(place.parse::<usize>().ok()?.checked_sub(1)?));
+        let mut known = names.iter().map(String::as_str).chain([UPLOADS]);
+        let by_name =
+            known.find(|name| matches!(sql, Sql::Identifier(it) if it.value.eq_ignore_ascii_case(name)));
+        let by_text = items.iter().position(|item| item.expression == *sql).map(|at| &names[at]);
+        let by_value = || {
+            let value = table.value(sql).ok()?;
+            keys.iter().find(|key| key.value.expr == value.expr).map(|key| key.name.as_str())
+        };
+        let column =
+            by_place.map(String::as_str).or(by_name).or(by_text.map(String::as_str)).or_else(by_value);
+        let unselected = || {
+            SqlError::new(
+                sql.span(),
+                format!("{sql} is ordered by but not selected"),
+                "select it, and order by its name",
+            )
+        };
+        Ok(Order { column: column.ok_or_else(unselected)?.into(), is_descending: *is_descending })
+    };
+    match terms.get(MAX_ORDER) {
+        Some((excess, _)) => {
+            Err(SqlError::new(excess.span(), "this is too many columns to order by", "keep the first few"))
+        }
+        None => terms.iter().map(term).collect(),
+    }
 }
 
 /// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.

@@ -3,26 +3,29 @@
 
 use question::{Expr, Value};
 use sqlparser::ast::{
-    BinaryOperator as Op, CaseWhen, DataType, Expr as Sql, FunctionArg, FunctionArgExpr, Ident, InTarget,
-    Spanned, UnaryOperator,
+    BinaryOperator as Op, CaseWhen, DataType, Expr as Sql, Function, FunctionArg, FunctionArgExpr, Ident,
+    InTarget, Spanned, UnaryOperator,
 };
 
 use crate::{
     Column, Schema, Subject, Values,
+    arithmetic::is_arithmetic,
     budget::Budget,
     error::{Result, SqlError, suggest},
     narrowing::passing,
-    parse::{call, number, text, unsupported},
+    parse::{call, decimal, integer, number, text, unsupported},
 };
 
-const TESTS: &str = "compare a column with values, using =, <>, <, <=, >, >=, IN, BETWEEN, AND, OR and NOT";
-const VALUES: &str = "give a column, a value, a test, CASE or IF";
+const TESTS: &str =
+    "compare a column with values, using =, <>, <, <=, >, >=, IN, BETWEEN, IS NULL, AND, OR and NOT";
+const VALUES: &str = "give a column, a value, a test, arithmetic on one column, CASE, IF or COALESCE";
 
 /// The table that a job reads.
 #[derive(Clone, Copy)]
 pub(crate) struct Table<'a> {
     pub schema: &'a Schema,
     pub name: &'a str,
+    pub alias: Option<&'a Ident>,
     pub budget: &'a Budget,
     /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
     pub is_sampled: bool,
@@ -35,9 +38,14 @@ pub(crate) struct Typed {
 }
 
 impl<'a> Table<'a> {
-    pub fn named(schema: &'a Schema, name: &Ident, budget: &'a Budget) -> Result<Self> {
+    pub fn named(
+        schema: &'a Schema,
+        name: &Ident,
+        alias: Option<&'a Ident>,
+        budget: &'a Budget,
+    ) -> Result<Self> {
         let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
-        found.map(|name| Self { schema, name, budget, is_sampled: false }).ok_or_else(|| {
+        found.map(|name| Self { schema, name, alias, budget, is_sampled: false }).ok_or_else(|| {
             let hint = suggest(&name.value, schema.table_names());
             SqlError::new(name.span, format!("there is no table {name}"), hint)
         })
@@ -54,6 +62,23 @@ impl<'a> Table<'a> {
         })
     }
 
+    /// The column that `sql` is the name of, alone or after the table's.
+    pub fn column_named_by(self, sql: &Sql) -> Result<Option<&'a Column>> {
+        let own = self.alias.map_or(self.name, |alias| &alias.value);
+        match sql {
+            Sql::Identifier(name) => self.column(name).map(Some),
+            Sql::CompoundIdentifier(parts) => match &parts[..] {
+                [table, name] if table.value.eq_ignore_ascii_case(own) => self.column(name).map(Some),
+                _ => Err(SqlError::new(
+                    sql.span(),
+                    format!("{sql} is not a column of {own}"),
+                    "write the column's name alone",
+                )),
+            },
+            _ => Ok(None),
+        }
+    }
+
     /// Whether one phone's rows can differ in `expr`.
     pub fn varies(self, expr: &Expr) -> bool {
         let of_events = || self.schema.columns(self.name).filter(|it| matches!(it.of, Subject::Events(_)));
@@ -66,7 +91,7 @@ impl<'a> Table<'a> {
 
     /// A test that some row could pass. One that none could would spend the whole budget on counting nothing.
     pub fn filter(self, sql: &Sql) -> Result<Expr> {
-        let test = self.test(sql)?;
+        let test = true_when(self.test(sql)?);
         let is_hopeless = |column: &&Column| passing(&test, column).ends().is_none();
         match self.schema.columns(self.name).find(is_hopeless) {
             Some(column) => Err(SqlError::new(
@@ -84,17 +109,24 @@ impl<'a> Table<'a> {
         if let Some(name) = text(sql) {
             return constant(Value::Name(name.into()), Values::Names(vec![name.into()]));
         }
-        if let Some(digits) = number(sql) {
-            let integer = digits.parse().map_err(|_| unsupported(sql, "give a whole number"))?;
+        if number(sql).is_some() {
+            let integer = integer(sql).ok_or_else(|| unsupported(sql, "give a whole number"))?;
             return constant(Value::Integer(integer), Values::Range { from: integer, to: integer });
+        }
+        if let Some(Column { name, values, .. }) = self.column_named_by(sql)? {
+            self.budget.spend(names_in(values), sql)?;
+            return Ok(Typed { expr: Expr::column(name), values: values.clone() });
         }
         match sql {
             Sql::Nested(inner) => self.value(inner),
-            Sql::Identifier(name) => {
-                let Column { name, values, .. } = self.column(name)?;
-                self.budget.spend(names_in(values), sql)?;
-                Ok(Typed { expr: Expr::column(name), values: values.clone() })
-            }
+            _ if is_arithmetic(sql) => self.arithmetic(sql),
+            Sql::Function(function) if is_named(function, &["COALESCE", "IFNULL"]) => match call(function)? {
+                [
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(first)),
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(second)),
+                ] => self.case(vec![(self.known(first)?, first)], Some(second)),
+                _ => Err(unsupported(sql, "write COALESCE(value, other value)")),
+            },
             Sql::Case { operand, conditions, else_result, .. } => {
                 let test = |condition: &Sql| match operand {
                     Some(operand) => {
@@ -107,7 +139,7 @@ impl<'a> Table<'a> {
                     conditions.iter().map(|CaseWhen { condition, result }| Ok((test(condition)?, result)));
                 self.case(cases.collect::<Result<_>>()?, else_result.as_deref())
             }
-            Sql::Function(function) if function.name.to_string().eq_ignore_ascii_case("IF") => {
+            Sql::Function(function) if is_named(function, &["IF"]) => {
                 let argument = |at| match call(function)?.get(at) {
                     Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))) => Ok(argument),
                     _ => Err(unsupported(sql, "write IF(test, value, other value)")),
@@ -121,6 +153,11 @@ impl<'a> Table<'a> {
             Sql::Cast { expr, data_type: DataType::Int64, .. } => self.test_as_number(expr),
             test => self.test_as_number(test),
         }
+    }
+
+    /// A test that holds unless `sql` is NULL, and is NULL itself if so.
+    pub fn known(self, sql: &Sql) -> Result<Expr> {
+        self.value(sql).map(|Typed { expr, values }| is_known(expr, &values))
     }
 
     fn test_as_number(self, sql: &Sql) -> Result<Typed> {
@@ -139,7 +176,7 @@ impl<'a> Table<'a> {
                 SqlError::new(sql.span(), "the results of a CASE must be of one kind", hint)
             };
             all = Some(union(all.unwrap_or_else(|| result.values.clone()), result.values).ok_or_else(mixed)?);
-            compiled.push((test, result.expr));
+            compiled.push((true_when(test), result.expr));
         }
         Ok(Typed { expr: Expr::Case(compiled), values: all.expect("a CASE has a WHEN") })
     }
@@ -176,9 +213,11 @@ impl<'a> Table<'a> {
             }
             Sql::Between { expr, negated, low, high } => {
                 let operand = self.operand(expr)?;
-                let (low, high) = (operand.bound(low)?, operand.bound(high)?);
+                let (low, high) = (operand.bound(low, f64::ceil)?, operand.bound(high, f64::floor)?);
                 Ok(negated_if(*negated, between(&operand.expr, operand.values.ends(), Some(low), Some(high))))
             }
+            Sql::IsNotNull(inner) => Ok(never_null(self.known(inner)?)),
+            Sql::IsNull(inner) => Ok(never_null(self.known(inner)?).negated()),
             other => Err(unsupported(other, TESTS)),
         }
     }
@@ -191,9 +230,13 @@ impl<'a> Table<'a> {
             let equals = Expr::In(operand.expr.clone().into(), vec![operand.declared(value)?]);
             return Ok(if *op == Op::Eq { equals } else { equals.negated() });
         }
-        let (bound, step) = (operand.bound(value)?, i64::from(matches!(op, Op::Lt | Op::Gt)));
+        let (is_strict, is_upper) =
+            (matches!(op, Op::Lt | Op::Gt), matches!(op, Op::Lt | Op::LtEq) != flipped);
+        // Among whole numbers, `< 7.5` is `< 8`, and `<= 7.5` is `<= 7`.
+        let bound = operand.bound(value, if is_strict == is_upper { f64::ceil } else { f64::floor })?;
+        let step = i64::from(is_strict);
         let beyond = || operand.wrong_type(value, "a smaller number");
-        Ok(if matches!(op, Op::Lt | Op::LtEq) != flipped {
+        Ok(if is_upper {
             between(
                 &operand.expr,
                 operand.values.ends(),
@@ -213,7 +256,12 @@ impl<'a> Table<'a> {
     /// What a test compares with values.
     fn operand(self, sql: &Sql) -> Result<Typed> {
         match sql {
-            Sql::Identifier(_) | Sql::Nested(_) | Sql::Case { .. } | Sql::Function(_) => self.value(sql),
+            Sql::Identifier(_)
+            | Sql::CompoundIdentifier(_)
+            | Sql::Nested(_)
+            | Sql::Case { .. }
+            | Sql::Function(_) => self.value(sql),
+            _ if is_arithmetic(sql) => self.value(sql),
             other => Err(unsupported(other, TESTS)),
         }
     }
@@ -232,7 +280,8 @@ impl Typed {
                 (None, suggest(name, names.iter().map(String::as_str)))
             }
             Values::Range { from, to } => {
-                let integer = Some(self.bound(sql)?).filter(|it| (from..=to).contains(&it));
+                let (below, above) = (self.bound(sql, f64::floor)?, self.bound(sql, f64::ceil)?);
+                let integer = Some(below).filter(|it| *it == above && (from..=to).contains(&it));
                 (integer.map(Value::Integer), format!("it runs from {from} to {to}"))
             }
             Values::Domains => {
@@ -247,14 +296,14 @@ impl Typed {
         value.ok_or_else(|| SqlError::new(sql.span(), format!("{} is never {sql}", self.expr), hint))
     }
 
-    fn bound(&self, sql: &Sql) -> Result<i64> {
+    /// A number that is not whole is made so by `round`.
+    fn bound(&self, sql: &Sql, round: fn(f64) -> f64) -> Result<i64> {
         if !matches!(self.values, Values::Range { .. }) {
             let message = format!("the values of {} have no order", self.expr);
             return Err(SqlError::new(sql.span(), message, "use =, <> or IN"));
         }
-        number(sql)
-            .and_then(|digits| digits.parse().ok())
-            .ok_or_else(|| self.wrong_type(sql, "a whole number"))
+        let rounded = || decimal(sql).filter(|it| it.abs() < 1e15).map(|it| round(it) as i64);
+        integer(sql).or_else(rounded).ok_or_else(|| self.wrong_type(sql, "a number"))
     }
 
     fn wrong_type(&self, sql: &Sql, wanted: &str) -> SqlError {
@@ -282,6 +331,35 @@ pub(crate) fn between(expr: &Expr, (least, most): (i64, i64), low: Option<i64>, 
     } else {
         range(low, high)
     }
+}
+
+/// A test that holds unless `expr` is NULL, and is NULL itself if so.
+pub(crate) fn is_known(expr: Expr, values: &Values) -> Expr {
+    match values {
+        Values::Range { .. } => expr.between(None, None),
+        Values::Names(_) | Values::Domains => expr.is_one_of(&[]).negated(),
+    }
+}
+
+/// 1 if `test` holds, and otherwise 0.
+fn never_null(test: Expr) -> Expr {
+    Expr::Case(vec![(test, Expr::ONE), (Expr::ONE, Expr::Value(Value::Integer(0)))])
+}
+
+/// A test that holds when `test` does, for a place where NULL is as good as false. It is plainer, so that the compiler can
+/// see which columns a row that passes must have.
+fn true_when(test: Expr) -> Expr {
+    match test {
+        Expr::And(terms) => Expr::And(terms.into_iter().map(true_when).collect()),
+        Expr::Or(terms) => Expr::Or(terms.into_iter().map(true_when).collect()),
+        // Only `never_null` makes a test that is a `CASE`.
+        Expr::Case(mut cases) => cases.swap_remove(0).0,
+        test => test,
+    }
+}
+
+pub(crate) fn is_named(function: &Function, names: &[&str]) -> bool {
+    names.contains(&function.name.to_string().to_uppercase().as_str())
 }
 
 fn names_in(values: &Values) -> usize {

@@ -17,6 +17,7 @@
 //! ```
 
 mod aggregate;
+mod arithmetic;
 mod budget;
 mod caveats;
 mod chances;

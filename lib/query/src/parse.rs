@@ -17,7 +17,29 @@ const MAX_NESTING: usize = 12;
 
 const OPENING: &str = "a job begins SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)";
 const SHAPE: &str = "a job is SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (...) columns, counts FROM table \
-                     [WHERE ...] [GROUP BY columns]";
+                     [WHERE ...] [GROUP BY columns] [ORDER BY columns]";
+/// The words that begin a clause, and so are never an alias unless they are quoted.
+const CLAUSES: [&str; 19] = [
+    "FROM",
+    "WHERE",
+    "GROUP",
+    "HAVING",
+    "ORDER",
+    "LIMIT",
+    "OFFSET",
+    "QUALIFY",
+    "WINDOW",
+    "UNION",
+    "INTERSECT",
+    "EXCEPT",
+    "JOIN",
+    "INNER",
+    "LEFT",
+    "RIGHT",
+    "FULL",
+    "CROSS",
+    "SELECT",
+];
 
 /// A job's clauses, not yet compared with a schema.
 pub(crate) struct Statement {
@@ -25,14 +47,19 @@ pub(crate) struct Statement {
     pub options: Vec<(Ident, Expr)>,
     pub items: Vec<Item>,
     pub table: Ident,
+    pub table_alias: Option<Ident>,
     pub filter: Option<Expr>,
     pub groups: Vec<Expr>,
+    /// Each with whether it is descending.
+    pub order: Vec<(Expr, bool)>,
 }
 
 /// One thing selected.
 pub(crate) struct Item {
     pub expression: Expr,
     pub alias: Option<Ident>,
+    /// Whether the alias follows with no `AS`, as it would if a comma were missing.
+    pub is_bare: bool,
 }
 
 struct Reader {
@@ -52,19 +79,25 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
     let options = reader.list(")", Reader::option)?;
     reader.expect(")", "options are separated by commas")?;
     let items = reader.list("FROM", Reader::item)?;
-    reader.expect("FROM", "columns and counts are separated by commas, and a count is named with AS")?;
+    reader.expect("FROM", "columns and counts are separated by commas")?;
     if reader.sees("(") {
         return Err(SqlError::new(reader.here(), "a subquery is not supported", "select from a table"));
     }
     let table = reader.run(Parser::parse_identifier)?;
+    let table_alias = reader.alias()?;
     let filter = reader.take("WHERE").then(|| reader.expression()).transpose()?;
     let mut groups = Vec::new();
     if reader.take("GROUP") {
         reader.expect("BY", SHAPE)?;
         groups = reader.list(";", Reader::expression)?;
     }
+    let mut order = Vec::new();
+    if reader.take("ORDER") {
+        reader.expect("BY", SHAPE)?;
+        order = reader.list(";", Reader::ordering)?;
+    }
     reader.finish()?;
-    Ok(Statement { options_at, options, items, table, filter, groups })
+    Ok(Statement { options_at, options, items, table, table_alias, filter, groups, order })
 }
 
 /// `sql` without a byte order mark, and with each line ending as `\n`. Only that ends a comment for the tokenizer, which
@@ -85,6 +118,18 @@ pub(crate) fn number(expression: &Expr) -> Option<String> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => Some(format!("-{}", number(expr)?)),
         _ => None,
     }
+}
+
+/// A literal number, which need not be whole.
+pub(crate) fn decimal(expression: &Expr) -> Option<f64> {
+    number(expression)?.parse().ok().filter(|it: &f64| it.is_finite())
+}
+
+/// A literal whole number, perhaps written as `1.0`.
+pub(crate) fn integer(expression: &Expr) -> Option<i64> {
+    let digits = number(expression)?;
+    let zeros = digits.split_once('.').filter(|(_, fraction)| fraction.bytes().all(|digit| digit == b'0'));
+    zeros.map_or(&*digits, |(whole, _)| whole).parse().ok()
 }
 
 /// A literal string.
@@ -124,7 +169,6 @@ pub(crate) fn unsupported(expression: &Expr, hint: &str) -> SqlError {
         Expr::Function(function) => function.name.to_string().to_uppercase(),
         Expr::BinaryOp { op, .. } => format!("the operator {op}"),
         Expr::Like { .. } | Expr::ILike { .. } => "LIKE".into(),
-        Expr::IsNull(_) | Expr::IsNotNull(_) => "a test for NULL".into(),
         Expr::Case { .. } => "CASE".into(),
         Expr::Cast { .. } => "CAST".into(),
         Expr::Subquery(_) | Expr::Exists { .. } => "a subquery".into(),
@@ -168,8 +212,18 @@ impl Reader {
             return Err(SqlError::new(self.here(), format!("SELECT {word} is not supported"), hint));
         }
         let expression = self.expression()?;
-        let alias = self.take("AS").then(|| self.run(Parser::parse_identifier)).transpose()?;
-        Ok(Item { expression, alias })
+        let is_bare = !self.sees("AS");
+        Ok(Item { expression, alias: self.alias()?, is_bare })
+    }
+
+    fn alias(&mut self) -> Result<Option<Ident>> {
+        let is_name = matches!(self.parser.peek_token_ref().token, Token::Word(_))
+            && !CLAUSES.iter().any(|word| self.sees(word));
+        (self.take("AS") || is_name).then(|| self.run(Parser::parse_identifier)).transpose()
+    }
+
+    fn ordering(&mut self) -> Result<(Expr, bool)> {
+        Ok((self.expression()?, !self.take("ASC") && self.take("DESC")))
     }
 
     fn expression(&mut self) -> Result<Expr> {
@@ -194,7 +248,6 @@ impl Reader {
             _ if self.at_end() => return Ok(()),
             _ if ended => ("a second statement".into(), "put each job in a file of its own"),
             "HAVING" => ("HAVING".into(), "the option threshold withholds small cohorts"),
-            "ORDER" => ("ORDER BY".into(), "sort the release once you have it"),
             "JOIN" | "INNER" | "LEFT" | "RIGHT" | "FULL" | "CROSS" | "," => {
                 ("JOIN".into(), "make a job for each table, and join their releases")
             }
@@ -202,7 +255,6 @@ impl Reader {
                 (word.into(), "a release has every cohort that is large enough; cut it down afterwards")
             }
             word @ ("UNION" | "INTERSECT" | "EXCEPT") => (word.into(), "make a job for each SELECT"),
-            "AS" => ("an alias for the table".into(), "write the columns' names alone"),
             _ => return Err(self.unexpected("the end of the job", SHAPE)),
         };
         let name: String = name;

@@ -285,32 +285,37 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         ),
         (count, "IF(score > 7, 'high', §0)", "of one kind"),
         (count, "§COUNT(DISTINCT region)", "COUNT(DISTINCT ...) is not"),
-        (count, "§COUNT(region)", "write COUNT(*)"),
+        (count, "§COUNT(region, score)", "write COUNT(*)"),
+        (count, "SUM(§score / 2)", "not a whole number if score is 5"),
+        (count, "SUM(§confidence - 500)", "changes more than 128 times"),
+        (count, "SUM(score + §confidence)", "use one column of numbers"),
+        (count, "SUM(IF(score > 7, §0.5, 0))", "give a whole number"),
+        ("  model_version, region,", "model_version §region,", "add a comma"),
         (count, "§COUNT(*) OVER ()", "OVER is not"),
         (count, "§COUNT(*, contribution_bounds_per_group => (0, 3) LIMIT 1)", "is not supported"),
         (count, "COUNT(*, §contribution_bounds_per_group => (1, 3))", "(0, N)"),
         (count, "COUNT(*) / §2", "divide one COUNT"),
         ("AS reported", "AS §uploads", "already has a column"),
         ("AS reported", "AS §region", "selected twice"),
-        ("AS reported", "§reported", "named with AS"),
+        ("AS reported", "reported §again", "separated by commas"),
         ("FROM warnings", "FROM §warning", "did you mean warnings?"),
         ("FROM warnings", "FROM §(SELECT 1)", "a subquery is not"),
         ("FROM warnings", "FROM warnings §LEFT JOIN check_ins", "JOIN is not"),
         (filter, "§warnings_seen > 1", "the table check_ins has it"),
         (filter, "link_category <> §'Internal'", "did you mean internal?"),
         (filter, "link_category < §'other'", "no order"),
-        (filter, "score = §'high'", "a whole number"),
+        (filter, "score = §'high'", "give a number"),
         (filter, "score = §3", "from 5 to 9"),
         (filter, "§score > 7 AND score < 6", "no row could pass"),
         (filter, "§region LIKE 'A%'", "LIKE is not"),
-        (filter, "§region IS NULL", "NULL is not"),
+        (filter, "§w.region = 'PT'", "not a column of warnings"),
         (filter, "§LOWER(region) = 'pt'", "LOWER is not"),
         (filter, "§region IN (SELECT 1)", "subquery is not"),
         (filter, "score = §)", "expected an expression"),
         (filter, "region = '§PT", "missing quote"),
         (end, "GROUP BY model_version, region, §score", "not selected"),
         (end, "GROUP BY 1, 2 §HAVING warnings > 5", "the option threshold"),
-        (end, "GROUP BY 1, 2 §ORDER BY 1", "ORDER BY is not"),
+        (end, "GROUP BY 1, 2 ORDER BY §score", "ordered by but not selected"),
         (end, "GROUP BY 1, 2 §LIMIT 5", "LIMIT is not"),
         (end, "GROUP BY 1, 2; §SELECT 1", "a second statement"),
         (end, "GROUP§", "found nothing"),
@@ -323,6 +328,44 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         assert_eq!((error.line as usize, error.column as usize), place, "{wrong}: {error}");
         assert!(error.to_string().contains(words) && !error.hint.is_empty(), "{wrong}: {error}");
     }
+}
+
+#[test]
+fn what_an_analyst_types_by_habit_is_the_same_job_as_its_plain_form() {
+    for (habit, plain) in [
+        ("sender, COUNT(1) n FROM warnings GROUP BY 1", "sender, COUNT(*) AS n FROM warnings GROUP BY 1"),
+        ("COUNT(*), AVG(score) FROM warnings", "COUNT(*) AS count, AVG(score) AS avg_score FROM warnings"),
+        (
+            "w.sender FROM warnings w WHERE W.score > 7 GROUP BY w.sender",
+            "sender FROM warnings WHERE score > 7 GROUP BY 1",
+        ),
+        ("sender FROM warnings AS w GROUP BY w.sender", "warnings.sender FROM warnings GROUP BY sender"),
+        (
+            "AVG(IF(score >= 7.5, 1.0, 0.00)) AS m FROM warnings",
+            "AVG(IF(score >= 8, 1, 0)) AS m FROM warnings",
+        ),
+        ("COUNT(confidence) AS n FROM warnings", "COUNTIF(confidence IS NOT NULL) AS n FROM warnings"),
+        (
+            "sender, COUNT(*) AS n FROM warnings w GROUP BY 1 ORDER BY COUNT(*) DESC, w.sender ASC",
+            "sender, COUNT(*) AS n FROM warnings GROUP BY 1 ORDER BY N DESC, 1",
+        ),
+    ] {
+        assert_eq!(job(&select("", habit)).unwrap(), job(&select("", plain)).unwrap(), "{habit}");
+    }
+}
+
+#[test]
+fn a_bucket_by_arithmetic_has_no_cohort_for_null_or_for_a_value_that_the_schema_lacks() {
+    let bucket = "FLOOR(confidence / 100) * 100 AS b FROM warnings";
+    assert!(job(&select("", &format!("{bucket} GROUP BY b"))).unwrap_err().message.contains("can be NULL"));
+    let job = job(&select("", &format!("{bucket} WHERE confidence IS NOT NULL GROUP BY b"))).unwrap();
+    assert_eq!(job.dimensions[0].domain, Domain::Range { first: 500, count: 401 });
+    let bucket = &job.question.parse::<Question>().unwrap().select["b"];
+    let of = |value: Option<i64>| bucket.integer(&EveryColumn(value.map(Value::Integer).as_ref()), 0);
+    assert_eq!(
+        [Some(599), Some(600), Some(999), Some(1000), None].map(of),
+        [500, 600, 900, 901, 0].map(|it| (it > 0).then_some(it))
+    );
 }
 
 #[test]

@@ -80,6 +80,15 @@ fn test(dice: &mut ChaCha8Rng, depth: u32) -> String {
         "score >= 7",
         "score NOT BETWEEN 6 AND 8",
         "confidence > 700",
+        "confidence IS NULL",
+        "confidence IS NOT NULL",
+        "CASE sender WHEN 'group' THEN action END IS NULL",
+        "COALESCE(confidence, 600) < 650.5",
+        "score <= 7.5",
+        "6.5 < score",
+        "score BETWEEN 5.5 AND 8.5",
+        "ABS(score - 7) * 2 = 4.0",
+        "ROUND(confidence / 100.0) >= 8",
         "CASE sender WHEN 'group' THEN score WHEN 'contact' THEN 9 END = 9",
     ];
     match dice.random_range(0..if depth == 0 { 1 } else { 4 }) {
@@ -93,7 +102,9 @@ fn test(dice: &mut ChaCha8Rng, depth: u32) -> String {
 /// A count or a sum: as it is asked for, what a row adds, its cap, and how many rows that holds in full.
 fn count(dice: &mut ChaCha8Rng) -> (String, String, u32, u32) {
     let test = test(dice, 1);
-    let (call, adds, most) = match dice.random_range(0..5) {
+    let (call, adds, most) = match dice.random_range(0..7) {
+        5 => ("COUNT(confidence".into(), "confidence IS NOT NULL".into(), 1),
+        6 => ("SUM(10 - score".into(), "10 - score".into(), 5),
         0 => ("COUNT(*".into(), "1".into(), 1),
         1 => ("SUM(score".into(), "score".into(), 9),
         2 => ("SUM(confidence".into(), "confidence".into(), 999),

@@ -4,7 +4,7 @@ import { aside, h, table } from "./dom.js";
 import { chip, figures } from "./results/states.js";
 import { label, number, spaced } from "./words.js";
 
-export function trial({ dimensions, columns, rows, notes, cohorts_released: released, cohorts_withheld: withheld }) {
+export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld }) {
   const cells = ({ labels, numbers, is_withheld: isWithheld }) => [
     dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
     ...columns.flatMap(({ kind }, at) => pair(kind, numbers[at], isWithheld)),
@@ -12,7 +12,7 @@ export function trial({ dimensions, columns, rows, notes, cohorts_released: rele
   const headings = columns.flatMap(({ name }) => [spaced(name), `true ${spaced(name)}`]);
   return [
     rows.length > 0 && table([dimensions.map(spaced).join(" · ") || "Cohort", ...headings], rows.map(cells)),
-    rows.length < released + withheld && aside(`These are the largest ${rows.length} of ${number(released + withheld)} cohorts.`),
+    rows.length < released + withheld && aside(`These are the ${isOrdered ? "first" : "largest"} ${rows.length} of ${number(released + withheld)} cohorts.`),
     aside(notes.join(" ")),
   ];
 }

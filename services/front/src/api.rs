@@ -236,7 +236,10 @@ pub struct ReleaseReport {
     /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero. `None` for a job that
     /// groups by domains, of which there is no list.
     pub withheld: Option<u64>,
-    /// The cohorts that were released, in order.
+    /// Whether the rows are sorted as the job's `ORDER BY` says. Otherwise they are in the order of their cohorts.
+    #[serde(default)]
+    pub is_ordered: bool,
+    /// The cohorts that were released.
     pub rows: Vec<LabelledRow>,
     /// The subtotals of a `ROLLUP` that were released. Each has labels only for its first few dimensions, and covers
     /// every value of the rest. Phones counted them directly, so they include the cohorts that were withheld.

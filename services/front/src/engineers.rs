@@ -8,6 +8,7 @@ mod health;
 pub(crate) mod held_back;
 mod jobs;
 mod metrics;
+mod order;
 mod publish;
 mod releases;
 pub(crate) mod report;

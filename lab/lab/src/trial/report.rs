@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use front::api::{Estimate, LabelledRow, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row, Slots};
 use query::{Interval, Total};
-use question::{Formula, Value};
+use question::{Formula, Value, domain_name};
 use serde::Serialize;
 
 use super::{
@@ -35,6 +35,8 @@ pub struct Report {
     pub columns: Vec<Column>,
     /// In the order of their cohorts, or else the largest first.
     pub rows: Vec<Cohort>,
+    /// Whether they are sorted by the job's `ORDER BY` instead.
+    pub is_ordered: bool,
     pub cohorts_released: usize,
     /// Of those that had any rows.
     pub cohorts_withheld: usize,
@@ -142,12 +144,15 @@ impl Report {
         let labelled =
             label_rows(&trial.job, &trial.domains, &outcome.release, &shown, Hash::default(), [0, 0]);
         let labelled = labelled.context("the release does not fit its job")?;
-        let (mut plain, mut subtotals) = (labelled.rows.iter(), labelled.totals.iter());
-        let cohort = |key: &CohortKey| {
-            let row = if trial.is_subtotal(*key) { subtotals.next() } else { plain.next() };
-            Some(Cohort::new(&labelled, row?, (&uploads, *key), scale, !released.contains_key(key)))
-        };
-        let rows = listed.iter().map(cohort).collect::<Option<_>>().context("a cohort has no name")?;
+        let keyed = labelled.rows.iter().chain(&labelled.totals).map(|row| Some((key_of(row)?, row)));
+        let mut keyed: Vec<_> = keyed.collect::<Option<_>>().context("a cohort has no name")?;
+        match labelled.is_ordered {
+            true => keyed.sort_by_key(|(key, _)| !released.contains_key(key)),
+            false => keyed.sort_by_key(|(key, _)| *key),
+        }
+        let cohort =
+            |(key, row)| Cohort::new(&labelled, row, (&uploads, key), scale, !released.contains_key(&key));
+        let rows = keyed.into_iter().map(cohort).collect();
 
         let counts = selected_counts(&labelled).map(|at| (&labelled.columns[at].name, Kind::Count));
         let measures = labelled
@@ -164,6 +169,7 @@ impl Report {
             dimensions: labelled.dimensions.clone(),
             columns: counts.chain(measures).map(|(name, kind)| Column { name: name.clone(), kind }).collect(),
             rows,
+            is_ordered: labelled.is_ordered,
             cohorts_released: released.len(),
             cohorts_withheld: withheld.len(),
             shares: Shares::of(trial, &uploads, &outcome, &labelled),
@@ -189,8 +195,11 @@ impl Report {
         }
     }
 
+    /// Unless the job has an order of its own.
     fn sort_by_size(&mut self) {
-        self.rows.sort_by_key(|cohort| Reverse(cohort.uploads));
+        if !self.is_ordered {
+            self.rows.sort_by_key(|cohort| Reverse(cohort.uploads));
+        }
     }
 }
 
@@ -259,6 +268,13 @@ impl Shares {
             held_back_by_meters: share(within_bounds - sent),
             in_withheld_cohorts: share(sent - released),
         }
+    }
+}
+
+fn key_of(row: &LabelledRow) -> Option<CohortKey> {
+    match (row.cohort, &row.labels[..]) {
+        (None, [Value::Name(domain)]) => domain_name::pack(domain),
+        (number, _) => number.map(CohortKey::from),
     }
 }
 

@@ -27,7 +27,8 @@ pub fn describe(report: &Report) -> String {
         table(dimensions.iter().cloned().chain(headings).collect::<Vec<_>>(), rows.iter().map(line));
     let cohorts = cohorts_released + cohorts_withheld;
     if rows.len() < cohorts {
-        text += &format!("\n(the largest {} of {} cohorts)", rows.len(), HumanCount(cohorts as u64));
+        let which = if report.is_ordered { "first" } else { "largest" };
+        text += &format!("\n(the {which} {} of {} cohorts)", rows.len(), HumanCount(cohorts as u64));
     }
     format!("{text}\n\n{}", report.notes.join("\n"))
 }

@@ -37,10 +37,12 @@ pub fn as_table(report: &ReleaseReport) -> String {
         labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).collect()
     };
     let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
-    // Domains have no order of their own, so the commonest come first.
-    rows.sort_by_key(|row| {
-        (row.cohort, std::cmp::Reverse(row.estimates.first().map(|uploads| uploads.value)))
-    });
+    if !report.is_ordered {
+        // Domains have no order of their own, so the commonest come first.
+        rows.sort_by_key(|row| {
+            (row.cohort, std::cmp::Reverse(row.estimates.first().map(|uploads| uploads.value)))
+        });
+    }
     let names = report.dimensions.iter().chain(numbers(report)).map(String::as_str);
     let heading: Vec<_> = names.chain(is_any_beyond.then_some("beyond_bounds")).collect();
     format!("{}\n\n{}", table(heading, rows.into_iter().map(line)), footer(report))

@@ -105,6 +105,46 @@ fn a_files_events_meet_the_bounds_the_threshold_and_fresh_noise() {
 }
 
 #[test]
+fn rows_come_in_the_order_that_the_job_asks_for() {
+    let site = Site::empty();
+    // The schema expects 55%, 20%, 15% and 10% of warnings to have these, and lists them in another order.
+    for (order, expected) in [
+        ("n DESC", ["none", "blocked", "trusted", "reported"]),
+        ("1", ["blocked", "none", "reported", "trusted"]),
+    ] {
+        write_job(
+            &site,
+            "epsilon = 3",
+            &format!("action, COUNT(*) n FROM warnings GROUP BY 1 ORDER BY {order}"),
+        );
+        let report = tried(&site, "job.sql --phones 8000000");
+        let names: Vec<_> =
+            report["rows"].as_array().unwrap().iter().map(|row| &row["labels"][0]["name"]).collect();
+        assert_eq!(json!(names), json!(expected));
+    }
+}
+
+#[test]
+fn a_default_count_is_of_all_events_whatever_the_scale() {
+    let site = Site::empty();
+    let mut csv = "phone,action\n".to_owned();
+    for action in ["none", "none", "none", "none", "reported"] {
+        (0..10).for_each(|phone| writeln!(csv, "{phone},{action}").unwrap());
+    }
+    fs::write(site.path("events.csv"), csv).unwrap();
+    write_job(&site, "epsilon = 1", "action, COUNT(*) AS n FROM warnings GROUP BY action");
+    // One draw for all the copies of a phone would move the second count by half of its size.
+    for _ in 0..5 {
+        let report = tried(&site, "job.sql --events events.csv --scale 100000");
+        for (row, truth) in [(0, 4e6), (1, 1e6)] {
+            let [found, exact] =
+                ["released/value", "true"].map(|it| number(&report, &format!("/rows/{row}/numbers/0/{it}")));
+            assert!(exact == truth && (found / truth - 1.0).abs() < 0.02, "{report}");
+        }
+    }
+}
+
+#[test]
 fn a_true_average_or_sum_is_not_cut_by_the_jobs_bounds() {
     let site = Site::empty();
     let schema = "table = [{ name = 'crashes' }]\n\

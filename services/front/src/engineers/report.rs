@@ -65,6 +65,7 @@ pub fn label_rows(
         threshold: scheduled.calibration.threshold,
         measures: columns.notes.measures.clone(),
         withheld: None,
+        is_ordered: false,
         rows: Vec::new(),
         totals: Vec::new(),
     };
@@ -76,6 +77,7 @@ pub fn label_rows(
         let row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
+    report.sort(&columns.notes.order);
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
     Some(ReleaseReport { withheld: (!job.is_opaque()).then(withheld), ..report })
 }

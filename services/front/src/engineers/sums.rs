@@ -86,6 +86,7 @@ pub fn sum(
         row.estimates.iter_mut().for_each(|it| it.at_least |= sum.rows < whole);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
+    report.sort(&Notes::of(job).order);
     report.withheld = first.withheld.map(|_| size(&kept) - report.rows.len() as u64);
     for caveat in reports().flat_map(|it| &it.caveats).filter(|it| **it != Caveat::OlderSdks) {
         if !report.caveats.contains(caveat) {
