@@ -91,6 +91,7 @@ Where a later decision replaced part of a page, this index says so.
 
 ## Jobs and their answers
 - [Jobs in SQL](jobs-in-sql.md)
+- [SQL that analysts type by habit](sql-by-habit.md)
 - [Nobody asks for a release](releases-follow-a-schedule.md)
 - [Admitting jobs](admitting-jobs.md)
 - [Intervals for rates and percentiles](intervals.md). Replaced in part (for jobs that give no bounds): see [right-answers-by-default](right-answers-by-default.md).

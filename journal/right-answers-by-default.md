@@ -49,11 +49,43 @@ I first blamed the −1,704 on the guard, and made that soft. The number did not
 **Coverage.** The simulation's design gave the job that counts capable phones ρ = 0.00001, so a noise of 1,200. That shows 99% only above 120,000 phones, and smaller fleets would read "at least" for good. It has ρ = 0.0006 instead.
 A front logs it with the first job that needs it. Logging it in every deployment from the start would have taken budget from fleets that ask no such job, and had the ledger's replicas decide a new kind of entry.
 
+## Results
+
+These are from `tally job try --events`, with a day of 100,000 phones scaled to the fleet's size. Six plain jobs at epsilon 1 were each run 20 times: by action, region, model, sender and category, score, and language.
+The first seven fleets are the simulation's. The next five were written before any result was seen, and the last three after the last change to the estimate. No constant was fitted to those eight.
+The aims were 93%, 85%, 95%, 15% and 6%.
+
+| Fleet | | Hold | In large cohorts | Released | Worst large count | Their half-width | Hold, before the three changes above |
+|---|---|---|---|---|---|---|---|
+| *guess* | As the schema guesses | 97.6% | 98.9% | 99.7% | 4.7% | 2.6% | 97.5%; 99.4% |
+| *tail* | Log-normal chances | 97.7% | 99.4% | 99.7% | 6.3% | 2.6% | 97.2%; 98.9% |
+| *heavy* | Bursts, correlated columns, users who stop reacting | 97.2% | 95.3% | 99.1% | 9.3% | 2.8% | 96.5%; 91.6% |
+| *wave* | A regional outbreak | 97.5% | 98.5% | 99.8% | 5.3% | 2.1% | 97.4%; 98.6% |
+| *trial* | One model misfires | 97.4% | 99.5% | 99.8% | 5.9% | 2.5% | 97.4%; 99.0% |
+| *clumps* | Each region and model has its own number of warnings | 96.8% | 98.7% | 100.0% | 7.4% | 2.7% | 96.5%; 98.1% |
+| *groups* | A fifth of the size, with spam groups | 98.0% | 98.6% | 97.6% | 6.6% | 4.8% | 97.2%; 96.4% |
+| *single* | 300,000 warned phones, one warning each | 97.6% | 97.3% | 97.0% | 4.9% | 3.4% | 96.7%; 98.1% |
+| *lognormal* | Log-normal counts | 98.2% | 98.6% | 99.6% | 5.7% | 2.6% | 98.2%; 98.5% |
+| *polarised* | Seven warnings on one model, and one on the rest | 96.0% | 98.4% | 99.4% | 3.4% | 2.4% | 95.5%; 98.6% |
+| *storm* | 8 to 19 warnings on some phones of three regions | 97.5% | 98.7% | 99.5% | 4.6% | 2.5% | 97.4%; 98.3% |
+| *flood* | Six warnings each | 97.6% | 99.5% | 99.0% | 2.7% | 2.0% | 96.9%; 97.0% |
+| *pareto* | A Pareto tail | 97.5% | 96.4% | 99.9% | 6.6% | 2.3% |  |
+| *twopeaks* | One warning or ten | 96.4% | 96.7% | 98.6% | 6.7% | 3.2% |  |
+| *gradient* | Smaller regions have busier phones | 94.3% | 98.1% | 98.7% | 3.8% | 2.3% |  |
+
+- **The trial**, on day 7 of *trial*, named model 3 as less overruled 40 times of 40, and again with `noise = 'typical'`. One run read 18.1% ± 0.7 for a true 18.3%.
+- **The main job**, on day 28 of *tail*, released at least 93.9% in 12 runs, and its largest cohort was at most 2.1% off.
+- **A rate by model over 28 days** had 33% of a day's interval for the largest model, and 43%, 45% and 36% for the others, on the simulated fleet.
+- **A sum, an average, a `ROLLUP` and a median**, 10 runs each on *guess*, *heavy*, *clumps*, *groups* and *twopeaks*: 94% or more of each job's intervals held.
+
+**Misses.** On *groups*, a large `SUM(score)` was 15.5% off once, and their half-width was 6.3%. In the small fleet of `lib/query/tests/defaults.rs`, plain counts have 6.1%, a sum 7.8% and a `ROLLUP` 6.9%.
+I took that test's first failure for the `ROLLUP`'s, and it was the sum's. The job by region releases only 82% to 86% of the events of the two smallest fleets, and the other five jobs make up the mean.
+
 ## What it costs
 
 - Large counts have intervals of about ±2.6%, where 0.1 claimed ±0.2% around a lower number.
 - The example trial gives the largest model's rate to ±0.77 points, and not ±0.15.
-- The main job releases 94% of the warnings, and not 96%. Its counting takes 96 s of processor time a day, and not 40.
+- The main job releases 94% of the warnings, and not 96%, and its median cohort's error is 3.8%, and not 2.3%, on a fleet that is just as guessed. Its counting takes 96 s of processor time a day, and not 40.
 - `waves-by-category` needs epsilon 0.9, and not 0.75, to show a wave as plainly. `new-scam-domains` keeps its own noise, since the worst case would double its threshold, and so says "at least".
 - The demo's 12,000 phones give wide intervals, so its two sampled jobs have epsilon 8.
 - **No interval covers what a few phones do.** In one test fleet, 420 phones with 25 to 318 warnings each had 1.8% of all events beyond the wide cap. Counts by action then held 81% of the time, and were seldom marked.
