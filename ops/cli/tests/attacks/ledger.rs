@@ -208,22 +208,31 @@ fn a7_of_many_fresh_one_day_jobs_phones_answer_only_what_the_daily_cap_allows() 
 #[test]
 fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() {
     let operator = Operator::start();
-    let mut phone = operator.phone_with(Limits::default(), &[]);
-    let (mut sealed, mut believed) = (Vec::new(), 0);
-    // He gives no receipt, so the phone goes on retrying. By its own clock, not a second passes.
+    let mut phones = [(); 2].map(|()| (operator.phone_with(Limits::default(), &[]), Vec::new()));
+    let mut believed = 0;
+    // He gives the first phone no receipt, so it goes on retrying, and the second one each day. By their own clocks, not a
+    // second passes.
     for day in 0..5 {
         operator.advance_to(25 * day);
         let offer = |log: &Log| Some(log.catalog(&operator.trust).current_offer(Slot::at(log.time))?.id());
         let (offer, log) =
             find("the day's offer", || Some(operator.log()).and_then(|log| Some((offer(&log)?, log))));
-        sealed.extend(operator.show(&mut phone, &log, offer));
-        // It takes every checkpoint, but no time that is more than 36 hours ahead of its own.
+        // They take every checkpoint, but no time that is more than 36 hours ahead of their own.
         believed = if day < 2 { log.time } else { believed };
-        let (checkpoint, time) = phone.checkpoint().unwrap();
-        assert_eq!((checkpoint, time), (&log.checkpoint, believed));
+        for (phone, sealed) in &mut phones {
+            sealed.extend(operator.show(phone, &log, offer));
+            let (checkpoint, time) = phone.checkpoint().unwrap();
+            assert_eq!((checkpoint, time), (&log.checkpoint, believed));
+        }
+        let (answered, _) = &mut phones[1];
+        until("a receipt", || {
+            let receipt = |request: &Request| request.body.as_ref().and_then(|_| operator.front(request));
+            answered.pending().is_none() || answered.check_in_with(operator.now(), receipt).is_ok()
+        });
     }
-    sealed.dedup();
-    assert_eq!(sealed.len(), 2, "today's, and tomorrow's for the sake of phones whose clocks are slow");
+    phones.iter_mut().for_each(|(_, sealed)| sealed.dedup());
+    assert_eq!(phones[0].1.len(), 1, "its first upload can still get a verdict");
+    assert_eq!(phones[1].1.len(), 2, "today's, and tomorrow's for the sake of phones whose clocks are slow");
 }
 
 #[test]
