@@ -1,0 +1,35 @@
+"""Plays the scenarios of retries.py, settings.py, placements.py and apps.py. They extend changes.py.
+
+target/outside-venv/bin/python promises/topics.py SCENARIO      from the repository's root; with none, it lists them
+"""
+
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+from typing import Any
+
+import apps
+import changes
+import check
+import placements
+import play
+import retries
+import settings
+
+SCENARIOS: dict[str, Any] = apps.SCENARIOS | placements.SCENARIOS | retries.SCENARIOS | settings.SCENARIOS
+
+
+def main(name: str) -> bool:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = Path(os.environ.get("TALLY_RUNS", "target/promises")).absolute() / name
+    shutil.rmtree(folder, ignore_errors=True)
+    play.SCENARIOS[name] = SCENARIOS[name]
+    kind = placements.Play if name in placements.SCENARIOS else changes.Play
+    kind(name, folder, Path(os.environ.get("TALLY_BIN", "target/release")).absolute() / "tally").play()
+    return bool(check.check(folder))
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]) if len(sys.argv) == 2 else f"{__doc__}\nScenarios: {' '.join(SCENARIOS)}")
