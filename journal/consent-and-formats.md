@@ -11,6 +11,9 @@ We considered a third state, "not asked yet". No call would have treated it diff
 A phone that has lost its state takes part only if the separate mark says exactly that the user agreed. Version 0.1 wrote no mark for a user who had never opted out, so the first opening writes one.
 If such a state is damaged before that, the phone stays out until the app asks again. Opening also mends a mark that an opt-out failed to write.
 
+Opting in first took the fixed time of every other write, and drawing the recovery secret took another. On a busy machine the test of 120 Kotlin phones, which is bound by those times, then ran out of its 120 s with nine phones to go.
+A phone that is opted out has no rows to hide, so opting in now writes at once, and draws the secret in the same write.
+
 `always_update_model` brings back the requests for a model. It is off because of what the relay sees, and we did not measure how well it could guess.
 
 ## Formats
