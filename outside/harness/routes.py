@@ -59,7 +59,7 @@ def opened(attempt, body):
 
 def read_answer(attempt, body):
     """The status and body of an answer whose headers were not read. `attempt` is None for a bare upload."""
-    if body.startswith(b'{"title"'):
+    if body.startswith((b'{"title"', b'{"every_group"')):
         return json.loads(body)["status"], body
     return opened(attempt, body) if attempt else (200, body)
 

@@ -1,6 +1,7 @@
 """P1: an acknowledged upload is counted exactly once, and nothing else changes a total."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from types import SimpleNamespace
 
@@ -64,19 +65,20 @@ def refused_never_counts(record):
             yield not any(record.counts[name]) and "saved" not in record.receipts[name], f"upload {name} was refused"
 
 
-def says_closed(upload: SimpleNamespace, receipt: str) -> bool:
+def says_closed(upload: SimpleNamespace, receipt: str, uses: Counter[tuple[str, int]]) -> bool:
     """So does `refused`, to an upload that has nothing else to be refused for. The rules on tokens judge the others."""
-    word = upload.receipts.get(receipt)
-    is_good = upload.kind == "held-back" or upload.kind == "honest" and not upload.token
+    word, is_own = upload.receipts.get(receipt), not upload.token or uses[upload.token, upload.slot // 24] == 1
+    is_good = upload.kind == "held-back" or upload.kind == "honest" and is_own
     return word == "closed" or word == "refused" and is_good
 
 
 @rule("P1")
 def closed_is_true(record):
     """A phone that is told `closed` gives up its day, so the slot must be past its grace or lost, and take no more."""
+    uses = Counter((upload.token, upload.slot // 24) for upload in record.uploads.values())
     for (key, slot), uploads in grouped(record.uploads.values(), lambda upload: (upload.key, upload.slot)).items():
         sends = [(upload, sent) for upload in uploads for sent in record.sends.get(upload.upload, [])]
-        told = [sent for upload, sent in sends if says_closed(upload, sent.receipt)]
+        told = [sent for upload, sent in sends if says_closed(upload, sent.receipt, uses)]
         if not told:
             continue
         first, terms = min(told, key=lambda sent: sent.at), record.logged[key].value.terms

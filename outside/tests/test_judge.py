@@ -297,6 +297,15 @@ def a_closed_slot_takes_new_uploads(f):
     sent.clock += 2 * 3600
 
 
+@breaks("closed-is-true")
+def a_slot_that_refused_a_late_upload_takes_new_ones(f):
+    sent = first_saved(f)
+    upload = f.one("sealed", upload=sent.upload)
+    upload.token = "its own"
+    sent.receipt = next(receipt for receipt, word in upload.receipts.items() if word == "refused")
+    sent.clock += 2 * 3600
+
+
 def faults(f, **facts):
     return [fault for fault in f.good.events["fault"] if vars(fault).items() >= facts.items()]
 

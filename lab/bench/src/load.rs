@@ -329,8 +329,8 @@ impl Ready {
         self.results.borrow_mut().wrongly_refused += u64::from(verdict == Some(Verdict::Refused));
         Ok(match verdict {
             Some(Verdict::Saved) => Fate::Saved,
-            Some(Verdict::Closed) => Fate::Closed,
-            _ => Fate::Unknown,
+            Some(Verdict::Closed | Verdict::Refused) => Fate::Closed,
+            None => Fate::Unknown,
         })
     }
 

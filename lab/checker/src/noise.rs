@@ -13,6 +13,7 @@ use crate::{
     findings::{Check, Findings},
     history::Slots,
     statistics::{Gaussian, Pairs, Sample, Trials},
+    totals::NARROW,
 };
 
 /// The chance that honest noise fails any test here, shared equally among them.
@@ -108,12 +109,13 @@ fn test_shape(sample: &Sample, what: &str, tests: &mut Vec<Test>) {
     }
 }
 
-/// A cohort's columns, in twos; neighbouring cohorts; and the same cohort in one release and the next.
+/// A cohort's neighbouring columns; neighbouring cohorts; and the same cohort in one release and the next.
 fn test_within(job: &Series, tests: &mut Vec<Test>) {
-    let [mut columns, mut cohorts, mut releases] = [Pairs::default(); 3];
+    let [mut columns, mut cohorts, mut releases, mut caps] = [Pairs::default(); 4];
     for (_, scores) in &job.releases {
-        for ((cohort, column), counter) in scores.iter().filter(|(at, _)| at.1 % 2 == 1) {
-            columns.add(scores[&(*cohort, column - 1)], *counter);
+        for ((cohort, column), counter) in scores.iter().filter(|(at, _)| at.1 > 0) {
+            let pairs = if *column == NARROW { &mut caps } else { &mut columns };
+            pairs.add(scores[&(*cohort, column - 1)], *counter);
         }
         for column in 0..COLUMNS.len() {
             let all: Vec<f64> = scores.iter().filter(|(at, _)| at.1 == column).map(|(_, z)| *z).collect();
@@ -123,7 +125,9 @@ fn test_within(job: &Series, tests: &mut Vec<Test>) {
     for [(_, first), (_, second)] in job.releases.as_chunks().0 {
         pair_up(first, second, &mut releases);
     }
-    for (pairs, what) in [(columns, "columns"), (cohorts, "cohorts"), (releases, "releases")] {
+    for (pairs, what) in
+        [(columns, "columns"), (caps, "counters"), (cohorts, "cohorts"), (releases, "releases")]
+    {
         test_pairs(&pairs, &format!("two {what} of \"{}\"", job.name), tests);
     }
 }

@@ -93,7 +93,8 @@ fn is_rolled_back(seed: u32) {
     assert!(run.any(|event| {
         matches!(event, Event::Fault(fault) if fault.action == "restore-old-disk" && fault.majority_of_disks_lost)
     }));
-    assert!(run.count("/releases/released") > 0 && run.count("/refused/closed") > 0);
+    assert!(run.count("/releases/released") > 0);
+    assert!(run.count("/refused/closed") + run.count("/refused/refused") > 0, "no retry came too late");
 }
 
 #[test]
