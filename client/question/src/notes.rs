@@ -8,6 +8,8 @@ use std::{
 use protocol::{Hash, Job, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::Question;
+
 /// A front works out every measure for every row, so these bound what one job can make it do.
 const MAX_MEASURES: usize = 48;
 const MAX_NAME_BYTES: usize = 128;
@@ -80,8 +82,18 @@ pub struct Pair {
 }
 
 impl Pair {
-    fn fits(&self, job: &Job) -> bool {
-        [self.wide, self.narrow].iter().all(|column| (1..job.columns()).contains(column))
+    /// Whether phones do send one count under both caps. Anybody can write notes, and this one spares a job its caveats.
+    fn fits(&self, job: &Job, question: &Question) -> bool {
+        let counter = |column: usize| job.counters.get(column.checked_sub(1)?);
+        let (Some(sample), Some(wide), Some(narrow)) =
+            (&question.sample, counter(self.wide), counter(self.narrow))
+        else {
+            return false;
+        };
+        sample.is_narrow(narrow)
+            && !sample.is_narrow(wide)
+            && !sample.is_cut(wide)
+            && question.select.get(&wide.name) == question.select.get(&narrow.name)
             && (1.0..=100.0).contains(&self.ratio)
     }
 }
@@ -144,7 +156,11 @@ impl Notes {
     pub fn of(job: &Job) -> Self {
         let mut notes = Self::as_written(job);
         notes.order.truncate(MAX_ORDER);
-        if 2 * notes.pairs.len() > job.counters.len() || !notes.pairs.iter().all(|pair| pair.fits(job)) {
+        let fit = |question: Question| {
+            2 * notes.pairs.len() < job.counters.len()
+                && notes.pairs.iter().all(|pair| pair.fits(job, &question))
+        };
+        if !notes.pairs.is_empty() && !job.question.parse().is_ok_and(fit) {
             notes.pairs.clear();
         }
         if notes.fit() { notes } else { Self { measures: Vec::new(), ..notes } }

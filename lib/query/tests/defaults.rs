@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use phone::{Admitted, Limits, Meter, Tariff};
 use privacy::Noise;
-use protocol::{CheckedJob, CohortKey, Slot};
+use protocol::{CheckedJob, CohortKey, Job, Slot};
 use query::{Caveat, Estimator, Interval, Schema, Total, compile, without_bounds};
 use question::{Formula, Notes, Question, Value};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
@@ -463,4 +463,16 @@ fn the_compilers_own_counters_take_no_name_that_the_job_uses() {
     let names: Vec<_> = job.counters.iter().map(|it| it.name.as_str()).collect();
     assert_eq!(names, ["n", "n_narrow", "n_narrow_", "n_narrow_narrow", "cut_"]);
     assert!(job.question.parse::<Question>().unwrap().sample.unwrap().fits(&job));
+}
+
+#[test]
+fn notes_cannot_pass_a_job_off_as_one_that_measures_its_loss() {
+    let paired =
+        job("epsilon = 1, noise = 'typical'", "COUNT(*) AS n, COUNTIF(score > 7) AS high FROM warnings");
+    let (question, mut swapped) = (paired.question.parse::<Question>().unwrap(), Notes::of(&paired));
+    (swapped.pairs[0].narrow, swapped.pairs[1].narrow) = (swapped.pairs[1].narrow, swapped.pairs[0].narrow);
+    let undrawn = Job { question: Question { sample: None, ..question }.text(), ..Job::clone(&paired) };
+    for job in [undrawn, Job { notes: swapped.text(), ..Job::clone(&paired) }] {
+        assert!(Caveat::of(&job).starts_with(&[Caveat::Bounded, Caveat::MayHoldBack]), "{job:?}");
+    }
 }
