@@ -1,10 +1,10 @@
 //! `tally job try`: one release of a job, made with no cluster and shown beside the truth.
 //!
-//! Events come from a simulated fleet (`simulated.rs`) or from a file (`sample.rs`). They go through the phone's own
+//! Events come from a simulated fleet (`simulated.rs`) or from a file (`events/`, `sample.rs`). They go through the phone's own
 //! counting and privacy meter (`phones.rs`), and then through the aggregator's own counting, noise and thresholds
 //! (`release.rs`). Only the encryption and the network are left out.
 
-mod event_file;
+mod events;
 mod phones;
 mod release;
 mod report;
@@ -25,12 +25,12 @@ use cli::{
     job_file::{JobFile, choose_schema},
 };
 use front::api::TrialRequest;
-use indicatif::{ProgressBar, ProgressFinish};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use platform::Clock;
 use protocol::{Job, Slot};
 use query::{Fleet, Schema};
 
-use self::{phones::TrialJob, report::Report, sample::Sample, simulated::Effort};
+use self::{events::Events, phones::TrialJob, report::Report, simulated::Effort};
 use crate::{
     output::{self, say},
     target::Target,
@@ -55,7 +55,7 @@ pub struct Args {
     /// The tables and columns that the job may use [default: the deployment's; with none, the example schema]
     #[arg(long, value_name = "FILE")]
     schema: Option<PathBuf>,
-    /// Count the events in this CSV or Parquet file, in place of a simulated fleet's
+    /// Count the events in this CSV or Parquet file, folder or pipe, in place of a simulated fleet's
     ///
     /// It has a row for each event, and a column for each that the job reads. A column named `phone` says which events
     /// are one phone's, `time` says when they happened, and `table` which table they are in. All three may be left out.
@@ -73,6 +73,8 @@ pub struct Args {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten, next_help_heading = "The file of events")]
+    reading: events::Options,
     #[command(flatten, next_help_heading = "The simulated fleet")]
     guesses: Guesses,
     #[command(flatten, next_help_heading = "The deployment whose schema is used")]
@@ -91,7 +93,12 @@ pub async fn run(args: Args) -> Result<()> {
                 "--scale must be from 1 to a billion"
             );
             let job = TrialJob::new(job, args.hours)?;
-            let (uploads, source) = Sample::read(path, &job, &schema)?.upload(&job, args.scale)?;
+            spinner.set_style(ProgressStyle::with_template("{msg} {wide_bar} {percent}%")?);
+            spinner.set_message("reading");
+            let events = Events::read(path, &args.reading, &job, &schema, &spinner)?;
+            spinner.reset();
+            spinner.set_message("counting");
+            let (uploads, source) = sample::upload(events, &job, args.scale, &spinner)?;
             Report::new(&job, uploads, source)?
         }
         None => {

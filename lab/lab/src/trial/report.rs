@@ -4,12 +4,13 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Context, Result};
 use front::api::{Estimate, LabelledRow, ReleaseReport, label_rows};
-use protocol::{CohortKey, Hash, Row, Slots};
+use protocol::{CohortKey, Hash, Row};
 use query::{Interval, Total};
 use question::{Formula, Value, domain_name};
 use serde::Serialize;
 
 use super::{
+    events::Account,
     phones::{TrialJob, Uploads},
     release::{self, Outcome},
     words,
@@ -55,13 +56,8 @@ pub enum Source {
     /// So many `phones` were simulated, of the whole `fleet`.
     Simulated { fleet: u64, phones: u64 },
     File {
-        phones: u64,
-        rows: u64,
-        rows_in_release: u64,
-        /// If not, each row was taken for a phone of its own.
-        names_phones: bool,
-        /// The release, in the file's own times, if it has any.
-        slots: Option<Slots>,
+        #[serde(flatten)]
+        account: Account,
         #[serde(skip)]
         scale: f64,
     },

@@ -4,7 +4,7 @@ use indicatif::HumanCount;
 use query::Interval;
 
 use super::report::{Cohort, Kind, Number, Report, Shares, Source};
-use crate::output::{self, period, table};
+use crate::output::{self, table};
 
 /// A share of the true total whose loss the report says how to avoid.
 const WORTH_ADVICE: f64 = 0.05;
@@ -117,22 +117,8 @@ fn source(Report { source, scale, hours, day, .. }: &Report) -> Vec<String> {
             }));
             notes
         }
-        Source::File { phones, rows, rows_in_release, names_phones, slots, .. } => {
-            let [phones, rows, in_release] = [phones, rows, rows_in_release].map(HumanCount);
-            let mut notes = vec![match slots {
-                Some(slots) => format!(
-                    "This is the fullest release, for {}. It has {in_release} of the file's {rows} rows, which are from {phones} phones.",
-                    period(slots)
-                ),
-                None => {
-                    format!("This is one release of the file's {rows} rows, which are from {phones} phones.")
-                }
-            }];
-            notes.extend((!names_phones).then(|| {
-                "The file has no column named phone, so every row was counted as a different phone. If a column says whose \
-                 event a row is, rename it to phone: the bounds on each phone will then cut what they would in life."
-                    .into()
-            }));
+        Source::File { ref account, .. } => {
+            let mut notes = account.notes();
             notes.extend((*scale > 1.0).then(|| format!("Each phone was counted {scale} times. {unscaled}")));
             notes
         }

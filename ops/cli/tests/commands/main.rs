@@ -15,6 +15,7 @@ mod defaults;
 mod demo;
 mod distant;
 mod endorsing;
+mod event_files;
 mod installing;
 mod issuing;
 mod lab;

@@ -1,0 +1,177 @@
+//! From the text of a cell to what the SDK would have recorded, or else to why it would have refused.
+
+use std::{
+    borrow::Cow,
+    hash::{DefaultHasher, Hasher},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexSet;
+use phone::{Action, Column, Values};
+use question::{Value, domain_name};
+use unicode_normalization::UnicodeNormalization;
+
+use super::file::bare;
+
+/// How databases, data frames and spreadsheets write NULL. A name that the schema lists, such as Namibia's `NA`, is not.
+const NULLS: &[&str] = &[
+    "",
+    "NULL",
+    "null",
+    "Null",
+    "(null)",
+    "\\N",
+    "NA",
+    "N/A",
+    "n/a",
+    "#N/A",
+    "<NA>",
+    "NaN",
+    "nan",
+    "None",
+    "__HIVE_DEFAULT_PARTITION__",
+];
+/// A file repeats a few texts many times, so this many are remembered for each column.
+const MAX_REMEMBERED: usize = 1 << 16;
+
+/// One column that the job reads, in four bytes for each event.
+pub struct Cells<'a> {
+    pub column: &'a Column,
+    /// If it is worked out from the column `action`, the action for which it is 1.
+    pub is_action: Option<Action>,
+    /// How many cells of a column of domains held something else, which phones record as NULL.
+    pub not_domains: u64,
+    /// The schema's names, by what each is with its case and its accents' form set aside.
+    names: HashMap<String, Vec<&'a String>>,
+    /// For each text, its place in `values`, and whether it counts in `not_domains`.
+    remembered: HashMap<Box<[u8]>, (u32, bool)>,
+    values: IndexSet<Option<Value>, RandomState>,
+    /// For each event, a place in `values`.
+    places: Vec<u32>,
+}
+
+impl<'a> Cells<'a> {
+    /// For the column `action`, if `is_action` is given, and otherwise for the column itself.
+    pub fn new(column: &'a Column, is_action: Option<Action>) -> Self {
+        let mut names = HashMap::<_, Vec<_>>::default();
+        if let Values::Names(listed) = &column.values {
+            listed.iter().for_each(|name| names.entry(folded(name)).or_default().push(name));
+        }
+        let (remembered, values, places) = Default::default();
+        Self { column, is_action, not_domains: 0, names, remembered, values, places }
+    }
+
+    pub fn get(&self, event: u32) -> Option<&Value> {
+        self.values[self.places[event as usize] as usize].as_ref()
+    }
+
+    pub fn push(&mut self, cell: &[u8]) -> Result<()> {
+        let (place, is_not_domain) = match self.remembered.get(cell) {
+            Some(known) => *known,
+            None => {
+                let text = text(cell, &self.column.name)?;
+                let value = self.value(text)?;
+                let is_not_domain = value.is_none() && !NULLS.contains(&text);
+                let known = (self.values.insert_full(value).0 as u32, is_not_domain);
+                if self.remembered.len() < MAX_REMEMBERED {
+                    self.remembered.insert(cell.into(), known);
+                }
+                known
+            }
+        };
+        self.not_domains += u64::from(is_not_domain);
+        self.places.push(place);
+        Ok(())
+    }
+
+    fn value(&self, text: &str) -> Result<Option<Value>> {
+        let Column { name, values, optional, .. } = self.column;
+        let alike = self.names.get(&folded(text)).map_or(&[][..], |it| it);
+        let listed = match alike {
+            // `None` could be the name `none`, or NULL.
+            [only] if !(*optional && NULLS.contains(&text)) => Some(only),
+            _ => alike.iter().find(|it| **it == text),
+        };
+        if let Some(listed) = listed {
+            let ever = self.is_action.map(|it| Value::Integer((it.name() == *listed).into()));
+            return Ok(ever.or_else(|| Some(Value::Name(listed.to_string()))));
+        }
+        ensure!(
+            alike.is_empty(),
+            "{name} is {text:?}; spell it as the schema does, or leave it empty for NULL"
+        );
+        if NULLS.contains(&text) {
+            let text = if text.is_empty() { "empty" } else { text };
+            ensure!(*optional, "{name} is {text}, and the schema does not make it optional");
+            return Ok(None);
+        }
+        match *values {
+            Values::Domains => Ok(domain_name::registrable(text).map(Value::Name)),
+            Values::Names(_) => bail!("{name} is {text:.80?}, which the schema does not list"),
+            Values::Range { from, to } => {
+                let is_allowed = |it: &i64| (from..=to).contains(it);
+                let integer = integer(text).filter(is_allowed);
+                let integer = integer.with_context(|| {
+                    format!("{name} is {text:.80?}, and must be an integer from {from} to {to}")
+                })?;
+                let thousands = text.strip_suffix(".000").and_then(|_| integer.checked_mul(1000));
+                if let Some(other) =
+                    thousands.filter(|it| is_allowed(it) && (1000..1_000_000).contains(&it.abs()))
+                {
+                    bail!("{name} is {text:?}, which could be {integer} or {other}; write it with no point");
+                }
+                Ok(Some(Value::Integer(integer)))
+            }
+        }
+    }
+}
+
+/// Stands for the phone that `cell` names. Among 36 million phones, the chance that any two share a hash is 1 in 28,000.
+pub fn phone(cell: &[u8]) -> Result<u64> {
+    let mut hasher = DefaultHasher::new();
+    let Ok(name) = str::from_utf8(cell).map(bare) else {
+        hasher.write(cell.trim_ascii());
+        return Ok(hasher.finish());
+    };
+    ensure!(
+        !NULLS.contains(&name),
+        "phone is {}; say whose each row is, or leave the column out",
+        if name.is_empty() { "empty" } else { name }
+    );
+    ensure!(
+        !(name.as_bytes().contains(&b'+')
+            && name.contains("E+")
+            && name.replace(',', ".").parse::<f64>().is_ok()),
+        "phone is {name}, which a spreadsheet has rounded; save that column as text"
+    );
+    let name: Cow<'_, str> = if name.is_ascii() { name.into() } else { name.nfc().collect() };
+    hasher.write(name.as_bytes());
+    Ok(hasher.finish())
+}
+
+pub fn text<'a>(cell: &'a [u8], column: &str) -> Result<&'a str> {
+    let text = str::from_utf8(cell).ok().map(bare);
+    text.with_context(|| format!("{column} is not UTF-8, as the start of the file is; give --encoding"))
+}
+
+fn folded(name: &str) -> String {
+    name.nfc().collect::<String>().to_lowercase()
+}
+
+fn integer(text: &str) -> Option<i64> {
+    if let Ok(integer) = text.parse() {
+        return Some(integer);
+    }
+    if let Ok(truth) = text.to_lowercase().parse::<bool>() {
+        return Some(truth.into());
+    }
+    // A spreadsheet may group the digits in threes.
+    let groups: Vec<_> = text.split([',', '\'', ' ', '\u{a0}', '\u{202f}']).collect();
+    if groups.len() > 1 && groups[1..].iter().all(|it| it.len() == 3) {
+        return groups.concat().parse().ok().filter(|_| !groups[0].trim_start_matches('-').starts_with('0'));
+    }
+    // A data frame writes integers as 3.0 if their column has any gaps.
+    let number = text.replace(',', ".").parse::<f64>().ok()?;
+    (number.fract() == 0.0 && number.abs() < 2f64.powi(53)).then_some(number as i64)
+}

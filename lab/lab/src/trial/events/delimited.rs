@@ -1,0 +1,180 @@
+//! CSV and its relatives. `csv_nose` tells the encoding and the delimiter, `encoding_rs` decodes, and `csv` parses.
+
+use std::{
+    cmp::Reverse,
+    collections::VecDeque,
+    io::{Read, Take},
+    mem::replace,
+};
+
+use anyhow::{Context, Result, ensure};
+use csv::{ByteRecord, Reader, ReaderBuilder};
+use csv_nose::{Quote, Sniffer};
+use encoding_rs::{Encoding, UTF_8};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::{
+    Options,
+    file::{BATCH_ROWS, Batch, Bytes, Table, plain_name},
+};
+
+const MAX_ROW_BYTES: u64 = 4 << 20;
+/// The heading is one of so many rows at the top.
+const TOP_ROWS: usize = 50;
+/// Follows the text, as a row of its own. `csv` lets a quotation run to the end, which shows by its swallowing this.
+const END: &[u8] = b"\n\0the end\0";
+const OPEN_QUOTE: &str = "a quotation mark is not closed";
+
+pub struct Delimited {
+    rows: Rows,
+    heading: Vec<String>,
+    /// How many rows were above it.
+    titles: u64,
+    /// Those below it that were read in looking for it.
+    top: VecDeque<Result<ByteRecord>>,
+}
+
+struct Rows {
+    reader: Reader<Take<Bytes>>,
+    delimiter: u8,
+}
+
+impl Delimited {
+    /// `None` if it has nothing but empty rows. `head` is the start of `bytes`.
+    pub fn open(head: &[u8], bytes: Bytes, options: &Options, known: &[String]) -> Result<Option<Self>> {
+        let sniffed = Sniffer::new().quote(Quote::Some(b'"')).sniff_bytes(head).ok();
+        let encoding = sniffed.as_ref().and_then(|it| Encoding::for_label(it.encoding.name.as_bytes()));
+        // UTF-8 is passed on unchecked, so that a stray byte matters only in a cell that the job reads.
+        let encoding = options.encoding.or(encoding).filter(|it| *it != UTF_8);
+        let mut decoder = DecodeReaderBytesBuilder::new();
+        let text = decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).build(bytes);
+        // In a file of one column, the sniffer settles for the spaces of a time or the slashes of a link.
+        let delimiter = sniffed.map(|it| it.dialect.delimiter).filter(|it| b";\t|".contains(it));
+        let delimiter = options.delimiter.or(delimiter).unwrap_or(b',');
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true).buffer_capacity(1 << 16);
+        let reader = builder.from_reader((Box::new(text.chain(END)) as Bytes).take(0));
+        let mut rows = Rows { reader, delimiter };
+
+        let mut top = VecDeque::new();
+        while top.len() < TOP_ROWS && top.back().is_none_or(Result::is_ok) {
+            let mut row = ByteRecord::new();
+            let Some(row) = rows.next(&mut row).map(|more| more.then_some(row)).transpose() else { break };
+            top.push_back(row);
+        }
+        if top.iter().all(|row| row.as_ref().is_ok_and(is_empty)) {
+            return Ok(None);
+        }
+        let names_known = |row: &ByteRecord| names(row).iter().filter(|it| known.contains(it)).count();
+        let readable = top.iter().flatten().enumerate();
+        let (titles, _) = readable.min_by_key(|(_, row)| Reverse(names_known(row))).unzip();
+        let titles = titles.unwrap_or(0);
+        let heading =
+            top.drain(..=titles).next_back().context("it has no heading")?.context("in the heading")?;
+        ensure!(
+            names_known(&heading) > 0,
+            "it is neither Parquet nor CSV with a heading that names one of the table's columns; it begins {:.60}",
+            format!("{:?}", names(&heading).join(","))
+        );
+        Ok(Some(Self { rows, heading: names(&heading), titles: titles as u64, top }))
+    }
+
+    fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
+        match self.top.pop_front() {
+            Some(early) => early.map(|early| *row = early).map(|()| true),
+            None => self.rows.next(row),
+        }
+    }
+
+    /// Joined files repeat their heading.
+    fn is_heading(&self, row: &ByteRecord) -> bool {
+        let last = self.heading.len() - 1;
+        let could_be = row.get(last).is_some_and(|it| it.trim_ascii().len() == self.heading[last].len());
+        could_be && row.iter().zip(&self.heading).all(|(cell, name)| is_named(cell, name))
+    }
+
+    fn check(&self, row: &ByteRecord, width: usize) -> Result<()> {
+        if memchr::memchr2(b'\n', b'\r', row.as_slice()).is_some() {
+            // Some later quotation mark closed it, if each of the lines between would be a whole row.
+            let text = row.iter().collect::<Vec<_>>().join(&self.rows.delimiter);
+            let mut lines = text.split(|it| b"\r\n".contains(it)).filter(|line| !line.is_empty());
+            let is_row = |line: &[u8]| line.split(|it| *it == self.rows.delimiter).count() >= width;
+            ensure!(lines.clone().count() < 2 || !lines.all(is_row), "{OPEN_QUOTE} until a later row");
+        }
+        let mut extra = row.iter().skip(self.heading.len());
+        ensure!(
+            row.len() == self.heading.len() || row.len() >= width && extra.all(is_blank),
+            "it has {} cell(s), and the heading has {width}",
+            row.len()
+        );
+        Ok(())
+    }
+}
+
+impl Table for Delimited {
+    fn heading(&self) -> &[String] {
+        &self.heading
+    }
+
+    fn first_row(&self) -> Vec<String> {
+        let row = self.top.iter().flatten().find(|row| !is_empty(row));
+        row.into_iter().flatten().map(|cell| String::from_utf8_lossy(cell).into()).collect()
+    }
+
+    fn read(mut self: Box<Self>, places: &[usize], take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<u64> {
+        let width = self.heading.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
+        let (mut row, mut batch, mut passed_over) =
+            (ByteRecord::new(), Batch::new(places.len()), self.titles);
+        for number in 1u64.. {
+            let place = || format!("in row {number}");
+            if !self.next(&mut row).with_context(place)? {
+                break;
+            }
+            // In a file of one column, an empty cell is a row whose value is NULL.
+            if is_empty(&row) && self.heading.len() > 1 || self.is_heading(&row) {
+                passed_over += 1;
+                continue;
+            }
+            self.check(&row, width).with_context(place)?;
+            batch.numbers.push(number);
+            batch.columns.iter_mut().zip(places).for_each(|(column, at)| column.push_field(&row[*at]));
+            if batch.numbers.len() == BATCH_ROWS {
+                take(replace(&mut batch, Batch::new(places.len())))?;
+            }
+        }
+        take(batch)?;
+        Ok(passed_over)
+    }
+}
+
+impl Rows {
+    /// Whether there was another.
+    fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
+        self.reader.get_mut().set_limit(MAX_ROW_BYTES);
+        let has_row = self.reader.read_byte_record(row).context("the file is damaged or cut short")?;
+        ensure!(
+            self.reader.get_ref().limit() > 0,
+            "it is longer than the limit of {} MiB, or {OPEN_QUOTE}",
+            MAX_ROW_BYTES >> 20
+        );
+        ensure!(!row.as_slice().ends_with(END), OPEN_QUOTE);
+        Ok(has_row && *row.as_slice() != END[1..])
+    }
+}
+
+fn names(row: &ByteRecord) -> Vec<String> {
+    row.iter().map(|cell| plain_name(&String::from_utf8_lossy(cell))).collect()
+}
+
+fn is_named(cell: &[u8], name: &str) -> bool {
+    // The first test spares nearly every row the second.
+    cell.len() >= name.len() && plain_name(&String::from_utf8_lossy(cell)) == name
+}
+
+fn is_empty(row: &ByteRecord) -> bool {
+    is_blank(row.as_slice())
+}
+
+fn is_blank(cell: &[u8]) -> bool {
+    cell.trim_ascii().is_empty()
+}

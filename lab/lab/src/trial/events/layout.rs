@@ -1,0 +1,124 @@
+//! Which of a file's columns holds what.
+
+use anyhow::{Context, Result, bail, ensure};
+use phone::{Action, Column, HOURS_AGO};
+
+use super::{
+    Options,
+    file::{bare, plain_name},
+    times::is_time,
+};
+
+/// What exports call the time of an event.
+const TIME_NAMES: &[&str] = &[
+    "timestamp",
+    "ts",
+    "datetime",
+    "date_time",
+    "date",
+    "day",
+    "dt",
+    "event_time",
+    "event_timestamp",
+    "event_date",
+    "created_at",
+    "occurred_at",
+];
+
+/// The names of the file's columns that are read.
+#[derive(PartialEq)]
+pub struct Layout {
+    pub phone: Option<String>,
+    pub time: Option<String>,
+    pub table: Option<String>,
+    /// The job's columns that are read, with the action that each tests, if it follows from the column `action`.
+    pub columns: Vec<(String, Option<Action>)>,
+}
+
+/// The names by which a heading is recognised. `table` is the columns of the job's table.
+pub fn known_names(options: &Options, table: &[&Column]) -> Vec<String> {
+    let given = [&options.phone_column, &options.time_column].into_iter().flatten();
+    let declared = given.chain(table.iter().map(|it| &it.name)).map(String::as_str);
+    declared.chain(["phone", "time", "table"]).chain(TIME_NAMES.iter().copied()).map(plain_name).collect()
+}
+
+impl Layout {
+    /// For a job that `reads` some columns of a `table`, and a file with this `heading` and `first_row`.
+    pub fn of(
+        heading: &[String],
+        first_row: impl FnOnce() -> Vec<String>,
+        options: &Options,
+        table: &[&Column],
+        reads: &[&Column],
+    ) -> Result<Self> {
+        let find = |name: &str| heading.iter().find(|it| *it == name).cloned();
+        let lacks = |what: String| format!("{what}, and the file's columns are {:.1000}", heading.join(", "));
+        let chosen = |option: &str, given: &Option<String>, default| match given {
+            Some(name) => {
+                find(&plain_name(name)).map(Some).with_context(|| lacks(format!("{option} is {name}")))
+            }
+            None => Ok(find(default)),
+        };
+        let phone = chosen("--phone-column", &options.phone_column, "phone")?;
+        let time = match chosen("--time-column", &options.time_column, "time")? {
+            _ if options.one_day => None,
+            None => other_time(heading, first_row, table)?,
+            named => named,
+        };
+        let mut columns = Vec::new();
+        for column in reads {
+            let name = &column.name;
+            let ever = Action::EVER.iter().find(|(ever, _)| ever == name && column.is_built_in());
+            match (find(name), ever.filter(|_| find(Action::COLUMN).is_some())) {
+                (Some(name), _) => columns.push((name, None)),
+                (None, Some((_, action))) => columns.push((name.clone(), Some(*action))),
+                (None, None) if name == HOURS_AGO && time.is_some() => {}
+                (None, None) => bail!(lacks(format!("the job reads {name}"))),
+            }
+        }
+        Ok(Self { phone, time, table: find("table"), columns })
+    }
+
+    /// Where `heading` has the phone, the time and the table, for those that it has, and then each of the job's columns.
+    pub fn places(&self, heading: &[String]) -> Result<Vec<usize>> {
+        let own = self.columns.iter().map(|(name, action)| action.map_or(&**name, |_| Action::COLUMN));
+        let place = |name: &str| {
+            let mut places = (0..heading.len()).filter(|at| heading[*at] == name);
+            let place = places.next().with_context(|| format!("it has no column named {name}"))?;
+            ensure!(places.next().is_none(), "it has two columns named {name}; rename or remove one");
+            Ok(place)
+        };
+        [&self.phone, &self.time, &self.table]
+            .into_iter()
+            .flatten()
+            .map(String::as_str)
+            .chain(own)
+            .map(place)
+            .collect()
+    }
+}
+
+/// With no column named `time`, one that has another usual name for it. Days are not merged if any other holds times.
+fn other_time(
+    heading: &[String],
+    first_row: impl FnOnce() -> Vec<String>,
+    table: &[&Column],
+) -> Result<Option<String>> {
+    let is_spare = |name: &&String| table.iter().all(|column| column.name != **name);
+    let mut names: Vec<_> =
+        heading.iter().filter(is_spare).filter(|it| TIME_NAMES.contains(&it.as_str())).collect();
+    match names[..] {
+        [only] => return Ok(Some(only.clone())),
+        [] => {
+            let with_times = heading.iter().zip(first_row()).filter(|(_, cell)| is_time(bare(cell)));
+            names.extend(with_times.map(|(name, _)| name).filter(is_spare));
+        }
+        _ => {}
+    }
+    ensure!(
+        names.is_empty(),
+        "it has no column named time, and has times in {names:?}. Give --time-column with the one that says when each \
+         event happened, or --one-day to count all rows as one day's"
+    );
+    Ok(None)
+}

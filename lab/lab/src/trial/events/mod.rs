@@ -1,0 +1,273 @@
+//! The user's own events, from CSV or Parquet. Each takes 16 bytes, and 4 more for each column that the job reads.
+//!
+//! One thread turns a file into batches of text (`file.rs`, `delimited.rs`, `columnar.rs`), with only the columns that
+//! are needed (`layout.rs`). Another turns those into events (`cells.rs`, `times.rs`). See journal/reading-event-files.md.
+
+mod account;
+mod cells;
+mod columnar;
+mod delimited;
+mod file;
+mod layout;
+mod times;
+
+use std::{path::Path, sync::mpsc::sync_channel, thread};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use encoding_rs::Encoding;
+use indicatif::{HumanCount, ProgressBar};
+use phone::{Action, Column};
+use protocol::Slot;
+use query::Schema;
+use question::Value;
+
+pub use self::account::Account;
+use self::{
+    cells::Cells,
+    file::{Batch, Shard, Table, plain_name},
+    layout::Layout,
+    times::Times,
+};
+use super::phones::TrialJob;
+
+const MAX_ROWS: u64 = 100_000_000;
+/// A column with more values than this does not hold the names of tables.
+const MAX_OTHER_TABLES: usize = 100;
+
+#[derive(clap::Args)]
+#[group(requires = "events", multiple = true)]
+pub struct Options {
+    /// The column that says which events are one phone's [default: phone]
+    #[arg(long, value_name = "NAME")]
+    phone_column: Option<String>,
+    /// The column that says when each event happened [default: time, or a usual name such as timestamp]
+    #[arg(long, value_name = "NAME")]
+    time_column: Option<String>,
+    /// How its times are written, as for strptime, such as '%d/%m/%Y %H:%M' [default: any usual way]
+    #[arg(long, value_name = "FORMAT")]
+    time_format: Option<String>,
+    /// Read no times, and count all rows as one day's
+    #[arg(long, conflicts_with_all = ["time_column", "time_format"])]
+    one_day: bool,
+    /// What separates the cells of a CSV file [default: a comma, semicolon, tab or bar, as the file's start shows]
+    #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
+    delimiter: Option<u8>,
+    /// The encoding of a CSV file, such as windows-1252 [default: as the file's start shows]
+    #[arg(long, value_name = "NAME", value_parser = encoding)]
+    encoding: Option<&'static Encoding>,
+}
+
+/// The events of the job's table.
+pub struct Events<'a> {
+    pub list: Vec<Event>,
+    pub columns: Columns<'a>,
+    pub account: Account,
+}
+
+/// They sort by phone and then by time, and otherwise keep the file's order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Event {
+    pub phone: u64,
+    /// Slot 0, if the file has no times.
+    pub hour: Slot,
+    number: u32,
+}
+
+/// What the events hold in the columns that the job reads.
+pub struct Columns<'a>(Vec<(String, Cells<'a>)>);
+
+struct Reading<'a, 'b> {
+    events: Events<'a>,
+    options: &'b Options,
+    from: &'b str,
+    /// The columns of that table, and those of them that the job reads.
+    table: Vec<&'a Column>,
+    reads: Vec<&'a Column>,
+    /// That of the first file, which all must share.
+    layout: Option<Layout>,
+    times: Times,
+    rows: u64,
+}
+
+impl<'a> Events<'a> {
+    /// `bar` is moved on by the bytes that are read.
+    pub fn read(
+        path: &Path,
+        options: &Options,
+        job: &TrialJob,
+        schema: &'a Schema,
+        bar: &ProgressBar,
+    ) -> Result<Self> {
+        let (from, read) = (&job.question.from, job.question.columns(&job.job));
+        let table: Vec<_> = schema.columns(from).collect();
+        let reading = Reading {
+            events: Self { list: Vec::new(), columns: Columns(Vec::new()), account: Account::default() },
+            options,
+            from,
+            reads: table.iter().copied().filter(|column| read.contains(&*column.name)).collect(),
+            table,
+            layout: None,
+            times: Times::new(options.time_format.clone()),
+            rows: 0,
+        };
+        reading.all(path, bar).with_context(|| format!("cannot use the events in {}", path.display()))
+    }
+}
+
+impl Columns<'_> {
+    /// `None` if the file does not have that column, and `Some(None)` for NULL.
+    pub fn get(&self, event: &Event, column: &str) -> Option<Option<&Value>> {
+        self.0.iter().find(|(name, _)| name == column).map(|(_, cells)| cells.get(event.number))
+    }
+}
+
+impl<'a> Reading<'a, '_> {
+    fn all(mut self, path: &Path, bar: &ProgressBar) -> Result<Events<'a>> {
+        let (shards, known) = (Shard::all(path)?, layout::known_names(self.options, &self.table));
+        bar.set_length(shards.iter().map(|shard| shard.bytes).sum());
+        for shard in &shards {
+            let table = shard.open(self.options, &known, bar);
+            let read = table.and_then(|table| table.map_or(Ok(()), |table| self.shard(shard, table)));
+            if shard.path == path {
+                read
+            } else {
+                read.with_context(|| format!("in {}", shard.name.display()))
+            }?;
+        }
+        let Events { mut list, columns, mut account } = self.events;
+        let layout = self.layout.context("it is empty")?;
+        let others: Vec<_> =
+            account.rows_of_other_tables.keys().map(|name| format!(", but has some of {name:?}")).collect();
+        ensure!(
+            !list.is_empty(),
+            "it has no rows of the table {}{}",
+            self.from,
+            others.first().map_or("", |it| it)
+        );
+        let hour = self.times.finish()?;
+        list.iter_mut().for_each(|event| event.hour = hour(event.hour));
+        (account.files, account.rows) = (shards.len(), list.len() as u64);
+        (account.names_phones, account.time_column) = (layout.phone.is_some(), layout.time);
+        account.from_action =
+            layout.columns.into_iter().filter_map(|(name, action)| action.map(|_| name)).collect();
+        account.not_domains = columns.0.iter().map(|(_, cells)| cells.not_domains).sum();
+        Ok(Events { list, columns, account })
+    }
+
+    fn shard(&mut self, shard: &Shard, table: Box<dyn Table>) -> Result<()> {
+        let (mut heading, width) = (table.heading().to_vec(), table.heading().len());
+        let (names, constants): (Vec<_>, Vec<_>) =
+            shard.partitions().into_iter().filter(|(name, _)| !heading.contains(name)).unzip();
+        heading.extend(names);
+        let first_row = || {
+            let mut row = table.first_row();
+            row.resize(width, String::new());
+            [row, constants.clone()].concat()
+        };
+        let layout = Layout::of(&heading, first_row, self.options, &self.table, &self.reads)?;
+        let places = layout.places(&heading)?;
+        let has = [&layout.phone, &layout.time, &layout.table].map(Option::is_some);
+        self.adopt(layout)?;
+
+        let (sender, batches) = sync_channel(4);
+        let in_file: Vec<_> = places.iter().copied().filter(|at| *at < width).collect();
+        let passed_over = thread::scope(|scope| {
+            let reader = scope.spawn(move || table.read(&in_file, &mut |batch| Ok(sender.send(batch)?)));
+            for mut batch in batches {
+                for (column, place) in places.iter().enumerate().filter(|(_, at)| **at >= width) {
+                    batch
+                        .columns
+                        .insert(column, batch.numbers.iter().map(|_| &constants[place - width]).collect());
+                }
+                self.batch(shard, &batch, has)?;
+            }
+            reader.join().map_err(|_| anyhow!("it is damaged"))?
+        });
+        self.events.account.rows_without_events += passed_over?;
+        Ok(())
+    }
+
+    fn adopt(&mut self, layout: Layout) -> Result<()> {
+        if let Some(first) = &self.layout {
+            ensure!(*first == layout, "it does not have the same columns as the files before it");
+            return Ok(());
+        }
+        for (name, action) in &layout.columns {
+            let source = action.map_or(&**name, |_| Action::COLUMN);
+            let column =
+                self.table.iter().find(|it| it.name == source).context("the schema lacks a column")?;
+            self.events.columns.0.push((name.clone(), Cells::new(column, *action)));
+        }
+        self.layout = Some(layout);
+        Ok(())
+    }
+
+    /// The file `has` a column for the phone, the time and the table, or not.
+    fn batch(&mut self, shard: &Shard, batch: &Batch, has: [bool; 3]) -> Result<()> {
+        self.rows += batch.numbers.len() as u64;
+        check_rows(self.rows)?;
+        let mut columns = batch.columns.iter();
+        let [phones, times, tables] = has.map(|has| if has { columns.next() } else { None });
+        for (row, number) in batch.numbers.iter().enumerate() {
+            let mut add = || {
+                if !tables.map_or(Ok(true), |tables| self.is_of_the_table(&tables[row]))? {
+                    return anyhow::Ok(());
+                }
+                let Events { list, columns: Columns(read), .. } = &mut self.events;
+                for ((_, cells), column) in read.iter_mut().zip(columns.clone()) {
+                    cells.push(&column[row])?;
+                }
+                let place = || format!("in row {number} of {}", shard.path.display());
+                let hour = times.map(|times| self.times.read(cells::text(&times[row], "time")?, place));
+                list.push(Event {
+                    hour: hour.unwrap_or(Ok(Slot(0)))?,
+                    phone: phones.map_or(Ok(list.len() as u64), |phones| cells::phone(&phones[row]))?,
+                    number: list.len() as u32,
+                });
+                Ok(())
+            };
+            add().with_context(|| format!("in row {number}"))?;
+        }
+        Ok(())
+    }
+
+    /// Counts the row if it is not.
+    fn is_of_the_table(&mut self, cell: &[u8]) -> Result<bool> {
+        if cell == self.from.as_bytes() {
+            return Ok(true);
+        }
+        let name = plain_name(cells::text(cell, "table")?);
+        ensure!(!name.is_empty(), "table is empty; say which each row is in, or leave the column out");
+        if name == self.from {
+            return Ok(true);
+        }
+        let others = &mut self.events.account.rows_of_other_tables;
+        *others.entry(name).or_default() += 1;
+        ensure!(
+            others.len() <= MAX_OTHER_TABLES,
+            "the column table names over {MAX_OTHER_TABLES} other tables"
+        );
+        Ok(false)
+    }
+}
+
+fn check_rows(rows: u64) -> Result<()> {
+    ensure!(
+        rows <= MAX_ROWS,
+        "it has more than the limit of {} rows; take a sample of its phones, and give --scale",
+        HumanCount(MAX_ROWS)
+    );
+    Ok(())
+}
+
+fn delimiter(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        br"\t" => Ok(b'\t'),
+        [byte] if !b"\"\r\n".contains(byte) && !byte.is_ascii_alphanumeric() => Ok(*byte),
+        _ => Err("it must be one mark of ASCII, or \\t for a tab"),
+    }
+}
+
+fn encoding(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(name.as_bytes()).ok_or("no encoding has that name")
+}

@@ -1,0 +1,296 @@
+//! `tally job try --events`, on files as people and their tools save them.
+
+use std::{
+    fs,
+    io::Write,
+    process::{Output, Stdio},
+};
+
+use serde_json::{Value, json};
+
+use crate::{
+    outsiders::{install, python_program, run},
+    site::Site,
+};
+
+/// `NA` is Namibia. The last event is on a second day.
+const CLEAN: &str = "\
+phone,time,sender,action,score,confidence,region
+ann,2030-01-03T09:30:00Z,stranger,blocked,9,934,NA
+ann,2030-01-03T13:05:00Z,stranger,none,7,,NA
+bob,2030-01-03T10:00:00Z,group,trusted,5,512,BR
+cat,2030-01-03T23:59:00Z,stranger,reported,8,801,IN
+dan,2030-01-03T00:10:00Z,contact,blocked,6,,DE
+eve,2030-01-03T17:45:00Z,group,blocked,9,990,IN
+ann,2030-01-04T08:00:00Z,contact,none,5,500,NA
+";
+const BY_SENDER: &str = "sender, COUNT(*) AS warnings, COUNTIF(action = 'blocked') AS blocked,
+    COUNTIF(score >= 8) AS high, COUNTIF(confidence >= 800) AS sure, COUNTIF(region = 'NA') AS namibian
+    FROM warnings GROUP BY sender";
+const BY_ACTION: &str = "action, COUNT(*) AS warnings FROM warnings GROUP BY action";
+
+fn site_with(options: &str, job: &str) -> Site {
+    let site = Site::empty();
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {job}");
+    fs::write(site.path("job.sql"), sql).unwrap();
+    site
+}
+
+fn by_sender() -> Site {
+    site_with(", max_groups_contributed = 3", BY_SENDER)
+}
+
+fn tried(site: &Site, events: &str) -> Value {
+    serde_json::from_str(&site.ok(&format!("job try job.sql --json --events {events}"))).unwrap()
+}
+
+fn tried_on(site: &Site, file: impl AsRef<[u8]>, options: &str) -> Value {
+    fs::write(site.path("events.csv"), file).unwrap();
+    tried(site, format!("events.csv {options}").trim_end())
+}
+
+fn refuses(site: &Site, file: impl AsRef<[u8]>, advice: &str) {
+    fs::write(site.path("events.csv"), file).unwrap();
+    site.fails("job try job.sql --events events.csv", advice);
+}
+
+/// Each cohort's true numbers, by its name.
+fn truth(report: &Value) -> Value {
+    let cohort = |row: &Value| {
+        let numbers = row["numbers"].as_array().unwrap().iter().map(|it| it["true"].as_f64().unwrap() as u64);
+        (row["labels"][0]["name"].as_str().unwrap_or("").to_owned(), numbers.collect::<Vec<_>>())
+    };
+    report["rows"].as_array().unwrap().iter().map(cohort).collect()
+}
+
+#[track_caller]
+fn assert_clean(report: &Value, what: &str) {
+    let expected =
+        json!({ "stranger": [3, 1, 2, 2, 2], "group": [2, 1, 1, 1, 0], "contact": [1, 1, 0, 0, 0] });
+    assert_eq!(truth(report), expected, "{what}");
+    let counts =
+        ["phones", "rows", "rows_in_release", "rows_outside_release"].map(|it| &report["source"][it]);
+    assert_eq!(counts, [5, 7, 6, 1], "{what}");
+    assert!(
+        report["notes"][0].as_str().unwrap().contains("2030-01-03 00:00 to 2030-01-04"),
+        "{what}: {report}"
+    );
+}
+
+fn with_times(rewrite: impl Fn(&str, &str) -> String) -> String {
+    let line = |line: &str| match line.split(',').nth(1).and_then(|time| time.strip_prefix("2030-01-")) {
+        Some(time) => line.replace(&format!("2030-01-{time}"), &rewrite(&time[..2], &time[3..8])) + "\n",
+        None => format!("{line}\n"),
+    };
+    CLEAN.lines().map(line).collect()
+}
+
+fn with_column(name: &str, cell: impl Fn(usize) -> &'static str) -> String {
+    CLEAN
+        .lines()
+        .enumerate()
+        .map(|(at, line)| format!("{line},{}\n", if at == 0 { name } else { cell(at) }))
+        .collect()
+}
+
+fn piped(site: &Site, path: &str, bytes: &[u8]) -> Value {
+    let mut command = site.command(&format!("job try job.sql --json --events {path}"));
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdin.take().unwrap().write_all(bytes).unwrap();
+    let Output { stdout, .. } = child.wait_with_output().unwrap();
+    serde_json::from_slice(&stdout).unwrap()
+}
+
+#[test]
+fn a_pipe_loses_no_bytes() {
+    let site = by_sender();
+    for path in ["/dev/stdin", "-"] {
+        assert_clean(&piped(&site, path, CLEAN.as_bytes()), path);
+    }
+}
+
+#[test]
+fn text_as_spreadsheets_and_databases_save_it_gives_the_clean_answer() {
+    let site = by_sender();
+    let (heading, rows) = CLEAN.split_once('\n').unwrap();
+    let quoted: String = CLEAN.lines().map(|line| format!("\"{}\"\n", line.replace(',', "\",\""))).collect();
+    for text in [
+        CLEAN.into(),
+        format!("\u{feff}{}", CLEAN.replace(',', ";").replace('\n', "\r\n").replace("934", "934,0")),
+        format!("sep=;\n{}", CLEAN.replace(',', ";")),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', "|"),
+        CLEAN.replace(',', ", ").replace('\n', "\r"),
+        CLEAN.replace('\n', ",\n"),
+        CLEAN.trim_end().into(),
+        quoted.replace(',', ", "),
+        quoted,
+        format!("{}\n{rows}", heading.to_uppercase()),
+        CLEAN.replace(",,", ",NULL,"),
+        CLEAN.replace(",,", ",\\N,"),
+        CLEAN.replace(",,", ",NA,"),
+        CLEAN.replace("934", "934.0").replace("512", "5.12e2").replace("stranger", "Stranger"),
+        CLEAN.replacen("ann", "zoe\u{308}", 1).replace("ann", "zoë"),
+        with_column("note", |_| "\"two\nlines, and a \"\"quotation\"\"\""),
+        with_column("table", |at| ["warnings", "Warnings", " WARNINGS"][at % 3]),
+        with_times(|day, time| format!("2030-01-{day} {time}:00 UTC")),
+        with_times(|day, time| format!("2030-01-{day} {}:00", time.strip_prefix('0').unwrap_or(time))),
+        with_times(|day, time| format!("{day}.01.2030 {time}")),
+    ] {
+        assert_clean(&tried_on(&site, &text, ""), &text);
+    }
+    let windows: Vec<_> = CLEAN.replace("eve", "zoë").chars().map(|it| it as u8).collect();
+    assert_clean(&tried_on(&site, windows, ""), "Windows-1252");
+    let wide = format!("\u{feff}{}", CLEAN.replace(',', "\t"));
+    assert_clean(
+        &tried_on(&site, wide.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>(), ""),
+        "UTF-16",
+    );
+}
+
+#[test]
+fn every_row_is_accounted_for() {
+    let site = by_sender();
+    let table = with_column("table", |_| "warnings");
+    let (heading, other) = (table.lines().next().unwrap(), "fay,2030-01-03,,,,,IN");
+    let text =
+        format!("Sample,,,,,,,\n,,,,,,,\n{table},,,,,,,\n{heading}\n{other},Scam_Reports\n{other},warning\n");
+    let report = tried_on(&site, text, "");
+    assert_clean(&report, "with other rows");
+    assert_eq!(report["source"]["rows_of_other_tables"], json!({ "scam_reports": 1, "warning": 1 }));
+    assert_eq!(report["source"]["rows_without_events"], 4);
+    let words = site.ok("job try job.sql --events events.csv");
+    for part in [
+        "6 of the file's 9 rows",
+        "1 row(s) fall outside",
+        "2 row(s) were skipped",
+        "\"warning\" 1",
+        "4 more",
+    ] {
+        assert!(words.contains(part), "{words}");
+    }
+
+    let site = site_with("", "COUNT(*) AS phones FROM check_ins");
+    assert_eq!(tried_on(&site, CLEAN, "")["source"]["rows_superseded"], 1);
+    let site = site_with("", "link_domain, COUNT(*) AS warnings FROM warnings GROUP BY link_domain");
+    let report = tried_on(&site, "link_domain\nhttps://a.example/b/c\nnot a link\nNULL\n", "");
+    assert_eq!((truth(&report), &report["source"]["not_domains"]), (json!({ "a.example": [1] }), &json!(1)));
+}
+
+#[test]
+fn days_are_never_merged_in_silence() {
+    let site = by_sender();
+    let report = tried_on(&site, CLEAN.replace("time", "Timestamp"), "");
+    assert_clean(&report, "timestamp");
+    assert!(report["notes"].to_string().contains("from the column timestamp"));
+
+    let renamed = CLEAN.replace("phone,time", "Device ID,seen");
+    refuses(&site, &renamed, "has times in [\"seen\"]. Give --time-column");
+    assert_clean(&tried_on(&site, &renamed, "--time-column seen --phone-column device_id"), "options");
+    let merged = tried_on(&site, &renamed, "--one-day");
+    assert_eq!(truth(&merged)["contact"][0], 2);
+    assert!(merged["notes"].to_string().contains("all rows were counted as one day's"));
+    site.fails("job try job.sql --events events.csv --phone-column imei", "--phone-column is imei");
+
+    let slashes = with_times(|day, time| format!("{day}/01/2030-{time}"));
+    assert_clean(&tried_on(&site, slashes, "--time-format %d/%m/%Y-%H:%M"), "a format");
+}
+
+#[test]
+fn a_stray_date_neither_hides_the_fullest_day_nor_splits_a_week() {
+    let rows = "bob,2030-01-03,blocked\ncat,2030-01-03,blocked\ndan,2030-01-03,blocked\n";
+    let site = site_with("", BY_ACTION);
+    for stray in ["1970-01-01", "2029-11-01", "2030-01-01", "2099-01-01"] {
+        let report = tried_on(&site, format!("phone,time,action\nann,{stray},none\n{rows}"), "");
+        assert_eq!(truth(&report), json!({ "blocked": [3] }), "{stray}");
+    }
+    let site = site_with(", releases = '1w'", BY_ACTION);
+    let week: String = (11..18).map(|day| format!("p{day},2030-01-{day},blocked\n")).collect();
+    let report = tried_on(&site, format!("phone,time,action\nann,2030-01-01,none\n{week}"), "");
+    assert_eq!(truth(&report), json!({ "blocked": [7] }));
+}
+
+#[test]
+fn an_ambiguous_file_is_refused_with_the_cause_and_the_row() {
+    let site = site_with("", BY_ACTION);
+    let open = "phone,action,note\nann,none,ok\nann,none,\"see ticket\nbob,blocked,ok\n";
+    for (text, advice) in [
+        (open, "in row 2: a quotation mark is not closed"),
+        (&format!("{open}cat,blocked,\"ok\"\n"), "in row 2: a quotation mark is not closed"),
+        (
+            &format!("{open}{}", "cat,blocked,ok\n".repeat(400_000)),
+            "in row 2: it is longer than the limit of 4 MiB",
+        ),
+        ("phone,action,Action\nann,none,blocked\n", "two columns named action"),
+        ("phone,action,phone\nann,none,bob\n", "two columns named phone"),
+        (
+            "phone,action,note\nann,none,ok\nbob,blocked\n",
+            "in row 2: it has 2 cell(s), and the heading has 3",
+        ),
+        ("phone,action\nNULL,none\n", "in row 1: phone is NULL"),
+        ("phone,action\n3.56938E+14,none\n", "a spreadsheet has rounded"),
+        ("action,table\nnone,\n", "in row 1: table is empty"),
+        ("action,time\nnone,03/01/2030\n", "in row 1 of events.csv could have the day or the month first"),
+        ("action,date,created_at\nnone,2030-01-03,2029-01-01\n", "--time-column"),
+        ("ann,none\nbob,blocked\n", "neither Parquet nor CSV with a heading"),
+        ("PK\u{3}\u{4}", "save it as CSV"),
+        ("PAR1", "damaged or cut short"),
+        ("", "it is empty"),
+    ] {
+        refuses(&site, text, advice);
+    }
+}
+
+#[test]
+fn was_blocked_and_was_reported_follow_from_the_action_unless_the_file_has_them() {
+    let counts = "COUNTIF(was_blocked = 1) AS blocked, COUNTIF(was_reported = 1) AS reported FROM warnings";
+    let site = site_with("", counts);
+    assert_eq!(truth(&tried_on(&site, CLEAN, "")), json!({ "": [3, 1] }));
+    assert_eq!(truth(&tried_on(&site, with_column("was_blocked", |_| "TRUE"), "")), json!({ "": [6, 1] }));
+}
+
+#[test]
+fn parquet_compressed_files_and_shards_give_the_clean_answer() {
+    install();
+    let site = by_sender();
+    fs::write(site.path("clean.csv"), CLEAN).unwrap();
+    fs::create_dir(site.path("made")).unwrap();
+    let make = r#"
+import bz2, duckdb, gzip, lzma, pathlib, pyarrow as pa, pyarrow.parquet as pq
+text = open('clean.csv', 'rb').read()
+for module in gzip, bz2, lzma:
+    open(f'made/{module.__name__}', 'wb').write(module.compress(text[:200]) + module.compress(text[200:]))
+open('cut.gz', 'wb').write(gzip.compress(text)[:-20])
+duckdb.sql("CREATE TABLE t AS FROM read_csv('clean.csv', types = {'time': 'TIMESTAMP'})")
+def copy(select, name, options='FORMAT parquet'):
+    duckdb.sql(f"COPY (SELECT {select} FROM t) TO 'made/{name}' ({options})")
+copy('*', 'zstd', 'FORMAT csv, COMPRESSION zstd')
+copy("time - time AS gap, [1, 2] AS list, {'a': 1} AS record, *", 'unused')
+copy('* REPLACE (score::DECIMAL(38, 0) AS score, confidence::DECIMAL(9, 3) AS confidence)', 'decimals')
+copy('* REPLACE (score::UTINYINT AS score, confidence::DOUBLE AS confidence, md5(phone)::UUID AS phone)', 'types')
+copy('* REPLACE (time::DATE AS time, unhex(md5(phone)) AS phone)', 'dates')
+copy('* EXCLUDE (time), time::DATE AS date', 'partitions', 'FORMAT parquet, PARTITION_BY (date, sender)')
+copy('*', 'shards', 'FORMAT csv, PARTITION_BY (region), WRITE_PARTITION_COLUMNS true')
+for name in '_SUCCESS', '.part.crc':
+    pathlib.Path('made/shards', name).write_text('not events')
+table = duckdb.sql('FROM t').to_arrow_table()
+for codec in 'gzip', 'brotli', 'lz4', 'none':
+    pq.write_table(table, f'made/{codec}.parquet', compression=codec, row_group_size=3)
+pq.write_table(table, 'made/int96', use_deprecated_int96_timestamps=True, data_page_version='2.0')
+pq.write_table(table.set_column(1, 'time', table['time'].cast(pa.timestamp('ns'))), 'made/nanoseconds')
+open('made/parquet.gz', 'wb').write(gzip.compress(open('made/unused', 'rb').read()))
+duckdb.sql("COPY (SELECT * REPLACE (time - time AS score) FROM t) TO 'interval.parquet'")
+"#;
+    run(python_program(&site, "python").args(["-c", make]));
+    let made: Vec<_> = fs::read_dir(site.path("made")).unwrap().map(|it| it.unwrap().file_name()).collect();
+    assert_eq!(made.len(), 17);
+    for name in made {
+        let path = format!("made/{}", name.display());
+        assert_clean(&tried(&site, &path), &path);
+    }
+    assert_clean(&piped(&site, "-", &fs::read(site.path("made/unused")).unwrap()), "Parquet in a pipe");
+    site.fails("job try job.sql --events cut.gz", "cut short");
+    site.fails("job try job.sql --events interval.parquet", "in the column score: it holds intervals");
+    fs::write(site.path("made/shards/z.csv"), CLEAN.replace("phone", "device")).unwrap();
+    site.fails("job try job.sql --events made/shards", "in z.csv: it does not have the same columns");
+}
