@@ -93,7 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
                 "--scale must be from 1 to a billion"
             );
             let job = TrialJob::new(job, args.hours)?;
-            spinner.set_style(ProgressStyle::with_template("{msg} {wide_bar} {percent}%")?);
+            spinner.set_style(ProgressStyle::with_template("{msg} {wide_bar} {elapsed}")?);
             spinner.set_message("reading");
             let events = Events::read(path, &args.reading, &job, &schema, &spinner)?;
             spinner.reset();

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use front::api::move_long_lists_out;
-use phone::{Admitted, Limits, MAX_WARNINGS, Meter, Tariff};
+use phone::{Admitted, Limits, Meter, Tariff};
 use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Hash, Job, Layout, Slot, Slots};
 use question::{Expr, Formula, Lists, Notes, Question, Row, Sample, Touched};
 use rand::{RngExt, rngs::SmallRng};
@@ -129,8 +129,7 @@ impl Uploads {
         for<'a> &'a R: Row,
     {
         let TrialJob { job, question, lists, .. } = trial;
-        let kept = &rows[rows.len().saturating_sub(MAX_WARNINGS)..];
-        let touched = question.touched(job, kept.iter(), lists);
+        let touched = question.touched(job, rows.iter(), lists);
         let chosen = question.choose(job, touched.clone(), || self.coins.random());
         let (tariff, mut paid) = (&trial.tariffs[(slot.0 - job.slots.start.0) as usize], chosen.clone());
         let admitted = meter.admit(tariff, &mut paid, &Limits::default());

@@ -294,3 +294,23 @@ duckdb.sql("COPY (SELECT * REPLACE (time - time AS score) FROM t) TO 'interval.p
     fs::write(site.path("made/shards/z.csv"), CLEAN.replace("phone", "device")).unwrap();
     site.fails("job try job.sql --events made/shards", "in z.csv: it does not have the same columns");
 }
+
+#[test]
+fn a_phone_with_over_a_thousand_equal_events_keeps_them_all() {
+    let site = site_with(
+        "",
+        "COUNTIF(action = 'blocked', contribution_bounds_per_group => (0, 3)) AS n FROM warnings",
+    );
+    let report = tried_on(&site, format!("phone,action\nann,blocked\n{}", "ann,none\n".repeat(1500)), "");
+    assert_eq!(report["shares"]["cut_by_bounds"], 0.0);
+}
+
+#[test]
+fn a_null_in_a_file_of_one_column_is_not_dropped() {
+    let site = site_with("", "COUNT(*) AS warnings, COUNTIF(confidence > 600) AS sure FROM warnings");
+    for end in ["\n", "\r\n"] {
+        let text = "confidence\nNULL\n700\n\"\"\n500\n\n".replace('\n', end);
+        assert_eq!(truth(&tried_on(&site, text, "")), json!({ "": [4, 1] }), "{end:?}");
+        refuses(&site, "confidence\n700\n\n500\n".replace('\n', end), "in row 2: a blank line is above it");
+    }
+}

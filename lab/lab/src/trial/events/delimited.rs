@@ -30,6 +30,8 @@ pub struct Delimited {
     heading: Vec<String>,
     /// How many rows were above it.
     titles: u64,
+    /// The line at which the latest row ended.
+    line: u64,
     /// Those below it that were read in looking for it.
     top: VecDeque<Result<ByteRecord>>,
 }
@@ -76,7 +78,7 @@ impl Delimited {
             "it is neither Parquet nor CSV with a heading that names one of the table's columns; it begins {:.60}",
             format!("{:?}", names(&heading).join(","))
         );
-        Ok(Some(Self { rows, heading: names(&heading), titles: titles as u64, top }))
+        Ok(Some(Self { rows, heading: names(&heading), titles: titles as u64, line: line(&heading), top }))
     }
 
     fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
@@ -93,7 +95,7 @@ impl Delimited {
         could_be && row.iter().zip(&self.heading).all(|(cell, name)| is_named(cell, name))
     }
 
-    fn check(&self, row: &ByteRecord, width: usize) -> Result<()> {
+    fn check(&mut self, row: &ByteRecord, width: usize) -> Result<()> {
         if memchr::memchr2(b'\n', b'\r', row.as_slice()).is_some() {
             // Some later quotation mark closed it, if each of the lines between would be a whole row.
             let text = row.iter().collect::<Vec<_>>().join(&self.rows.delimiter);
@@ -101,6 +103,12 @@ impl Delimited {
             let is_row = |line: &[u8]| line.split(|it| *it == self.rows.delimiter).count() >= width;
             ensure!(lines.clone().count() < 2 || !lines.all(is_row), "{OPEN_QUOTE} until a later row");
         }
+        // `csv` passes over blank lines, and they are how DuckDB writes NULL if it has no other column.
+        let has_gap = line(row) > replace(&mut self.line, line(row)) + 1;
+        ensure!(
+            self.heading.len() > 1 || !has_gap,
+            "a blank line is above it, which in a file of one column could be a row; remove it, or write NULL"
+        );
         let mut extra = row.iter().skip(self.heading.len());
         ensure!(
             row.len() == self.heading.len() || row.len() >= width && extra.all(is_blank),
@@ -132,7 +140,7 @@ impl Table for Delimited {
             }
             // In a file of one column, an empty cell is a row whose value is NULL.
             if is_empty(&row) && self.heading.len() > 1 || self.is_heading(&row) {
-                passed_over += 1;
+                (passed_over, self.line) = (passed_over + 1, line(&row));
                 continue;
             }
             self.check(&row, width).with_context(place)?;
@@ -158,12 +166,17 @@ impl Rows {
             MAX_ROW_BYTES >> 20
         );
         ensure!(!row.as_slice().ends_with(END), OPEN_QUOTE);
+        row.set_position(Some(self.reader.position().clone()));
         Ok(has_row && *row.as_slice() != END[1..])
     }
 }
 
 fn names(row: &ByteRecord) -> Vec<String> {
     row.iter().map(|cell| plain_name(&String::from_utf8_lossy(cell))).collect()
+}
+
+fn line(row: &ByteRecord) -> u64 {
+    row.position().map_or(0, csv::Position::line)
 }
 
 fn is_named(cell: &[u8], name: &str) -> bool {
