@@ -37,4 +37,4 @@ An independent tester made it on real processes, under load. An idle copy's disk
 In some the good disk came late, had been removed by the copy or could not dial, or machines crashed during the start. No hour was lost. In two such cases on the ledger, a revocation and a new token both stood.
 In four true rollbacks in which the disk that now wins was itself old, the hour was reported lost, and never released short. The one assertion that the fix changed, of which commands are vital, was read and found as strict.
 
-But a copy of only one disk still wins. That is [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md), which is open.
+But a copy of only one disk still won. That is [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md).

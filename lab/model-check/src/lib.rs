@@ -1,6 +1,6 @@
 //! Every order of events, up to a bound, for the two protocols in which order matters most.
 //!
-//! - `restart`: new ids, changes of voters and cold starts, with empty, stale and lost disks.
+//! - `restart`: new ids, changes of voters and cold starts, with empty, stale and lost disks, and those of an idle copy.
 //! - `release`: drafts, entries and charges, with rollbacks and clones.
 //! - `walks`: the restart protocol again, in long random walks of three machines and of five.
 //!

@@ -59,6 +59,12 @@ pub struct Report {
     /// The last entry of its history, committed or not, that is a [vital](crate::StateMachine::is_vital) command or a cold start
     /// that reported a loss. A history that has this entry has all such entries of this disk.
     pub last_vital: Option<Position>,
+    /// If that entry is an *alarm*, the last vital entry that is not.
+    ///
+    /// An alarm is a cold start that found most disks empty, other than a history's first. It names nothing that was lost, and a
+    /// copy that is started from one backup raises it too. So it gives way to a majority of whole disks that lack it.
+    #[serde(skip)] // It is sent as an appendix.
+    pub before_alarm: Option<Position>,
     /// Where each earlier leader's entries end in its log.
     pub lineage: Lineage,
     /// The last membership that it knows to be committed.
@@ -205,7 +211,8 @@ pub enum Loss {
     /// have been rolled back long ago and dealt with it then, in which case such a disk is only a leftover. Clocks number
     /// the generations, so the highest need not be the latest.
     ///
-    /// If a majority of whole disks vouch for the kept history, a disk is left out unless it holds a vital entry that this lacks.
+    /// If a majority of whole disks vouch for the kept history, a disk is left out unless it holds a vital entry that this lacks,
+    /// other than an [alarm](Report::before_alarm).
     Of(BTreeSet<Generation>),
     /// Most disks are empty or gone, so any entry may be missing. A group's first start looks like this too.
     Anything,
@@ -248,7 +255,7 @@ pub fn decide(size: usize, reports: &BTreeMap<MachineId, Report>) -> Decision {
         // A disk that adds nothing vital may be taken for an empty one, unless that would leave too few to vouch for the winner.
         let agrees = |it: &&Report| it.vouches_for(&lineage);
         let is_vouched_for = reports.values().filter(agrees).count() >= majority(size);
-        let matters = |it: &&Report| !(is_vouched_for && it.last_vital.is_some_and(|at| lineage.holds(at)));
+        let matters = |it: &&Report| !(is_vouched_for && it.adds_nothing_to(&lineage));
         let disks = without_other_first_starts(size, reports, best);
         // A disk that was passed over may be the good one, if most were put back to a history that it had left.
         let branches = as_given.values().filter(|report| report.first_start() == best.first_start());
@@ -314,6 +321,20 @@ impl Report {
         self.standing.whole && self.last_commits().all(|at| history.holds(at))
     }
 
+    /// Its last vital entry that is no alarm.
+    fn last_evidence(&self) -> Option<Position> {
+        self.before_alarm.or(self.last_vital)
+    }
+
+    /// Whether `history` is known to have all its vital entries, alarms aside.
+    fn adds_nothing_to(&self, history: &Lineage) -> bool {
+        self.last_evidence().is_some_and(|at| history.holds(at))
+    }
+
+    fn has_an_alarm_outside(&self, history: &Lineage) -> bool {
+        self.before_alarm.and(self.last_vital).is_some_and(|at| !history.holds(at))
+    }
+
     /// Whether its log is the more advanced, and yet stops short of what `other` knows to be committed or had another first start. By
     /// the invariant, that takes a majority of bad disks at some time. Merely to lack such an entry does not, as a deposed leader may.
     fn would_undo(&self, other: &Report) -> bool {
@@ -352,20 +373,24 @@ fn most_advanced(reports: &BTreeMap<MachineId, Report>) -> Option<(MachineId, &R
     best.map(|(machine, report)| (*machine, report))
 }
 
-/// The log that a majority of whole disks vouch for, if each more advanced one would lose a vital entry of it and adds none.
+/// The log that a majority of whole disks vouch for, if each more advanced one adds no vital entry to it, and either would lose
+/// one of it or would raise an [alarm](Report::before_alarm).
 ///
 /// A copy of the group that started later and did nothing has the most advanced log. [`without_abandoned_histories`] does not
 /// pass it over if one of the good disks is behind. This loses nothing vital, since the log that is kept has every vital entry of
-/// the most advanced. Nor does it excuse any machine: two of these logs disagree, so [`must_hear_everyone`] has applied.
+/// the most advanced. Nor does it excuse any machine: [`must_hear_everyone`] or [`may_hold_an_idle_copy`] has applied.
+///
+/// A true alarm is dropped only if a majority of the disks have been put back to before it. No disk then holds anything of what
+/// was lost, and the cold start says just what it would have said if they had been put back before the alarm was raised.
 fn behind_idle_copies(size: usize, reports: &BTreeMap<MachineId, Report>) -> Option<(MachineId, &Report)> {
     let should_win = |(_, kept): &(&MachineId, &Report)| {
         let history = kept.history();
         let (ahead, mut vouching): (Vec<_>, Vec<_>) = reports.values().partition(|it| it.last > kept.last);
         vouching.retain(|it| it.vouches_for(&history));
         let is_idle_copy = |copy: &&Report| {
-            vouching.iter().any(|good| copy.would_undo(good))
-                && copy.last_vital.is_some_and(|at| history.holds(at))
-                && kept.last_vital.is_some_and(|at| !copy.history().holds(at))
+            let lacks_something = vouching.iter().any(|good| copy.would_undo(good))
+                && kept.last_evidence().is_some_and(|at| !copy.history().holds(at));
+            copy.adds_nothing_to(&history) && (lacks_something || copy.has_an_alarm_outside(&history))
         };
         !ahead.is_empty() && vouching.len() >= majority(size) && ahead.iter().all(is_idle_copy)
     };
@@ -454,13 +479,15 @@ fn must_hear_everyone(size: usize, reports: &BTreeMap<MachineId, Report>) -> boo
     few_are_whole || one_is_back || two_disagree
 }
 
-/// Whether a membership is from a generation that added nothing vital, and of which most disks have nothing. It may be that of a
+/// Whether a membership or an alarm is from a generation that added nothing else vital, and of which most disks have nothing. It may be that of a
 /// copy of the group, and leave out the one machine whose log should be kept: see [`behind_idle_copies`].
 fn may_hold_an_idle_copy(size: usize, reports: &BTreeMap<MachineId, Report>) -> bool {
     reports.values().any(|one| {
-        let generation = one.settled.as_ref().map(|roll| roll.at.generation);
+        let alarm = one.before_alarm.and(one.last_vital);
+        let generation = one.settled.as_ref().map(|roll| roll.at).max(alarm).map(|at| at.generation);
         let sharing = reports.values().filter(|other| other.last.map(|at| at.generation) >= generation);
-        one.last_vital.is_some_and(|at| Some(at.generation) < generation) && sharing.count() < majority(size)
+        one.last_evidence().is_some_and(|at| Some(at.generation) < generation)
+            && sharing.count() < majority(size)
     })
 }
 
@@ -651,6 +678,40 @@ mod tests {
         // Nor does its word alone excuse the good disk.
         let without_good = Report { settled: Some(roll(end(7, 15), &[1, 2])), ..idle };
         assert_eq!(decide(3, &[(1, without_good), (2, behind)].into()), Decision::Wait([0].into()));
+    }
+
+    #[test]
+    fn an_alarm_gives_way_only_to_a_majority_of_whole_disks_that_have_all_else_that_is_vital() {
+        let end = |number, index| Position { generation: Generation { number, tag: 0 }, ..at(1, index) };
+        let log = |last, last_vital| Report {
+            committed: Some(last),
+            last_vital: Some(last_vital),
+            ..disk(last, &[0, 1, 2])
+        };
+        let (good, behind) = (log(end(1, 30), end(1, 25)), log(end(1, 9), end(1, 5)));
+        let copy = Report {
+            lineage: Lineage(vec![end(1, 9)]),
+            before_alarm: Some(end(1, 5)),
+            ..log(end(7, 20), end(7, 10))
+        };
+        let outcome = |reports: [&Report; 3]| {
+            let Plan { winner, loss, .. } = plan(3, reports.map(Report::clone));
+            (winner, loss)
+        };
+        assert_eq!(outcome([&good, &copy, &behind]), (0, None));
+        assert_eq!(outcome([&good, &copy, &good]), (2, None));
+        assert_eq!(outcome([&behind, &copy, &behind]), (2, None));
+        assert_eq!(decide(3, &[(1, copy.clone()), (2, behind.clone())].into()), Decision::Wait([0].into()));
+
+        // It stands beside an empty disk, on a majority of disks, or if its history has an upload that the others lack.
+        assert_eq!(outcome([&good, &copy, &Report::default()]), (1, loss_of([1])));
+        assert_eq!(outcome([&good, &copy, &copy]), (2, loss_of([1])));
+        let older = log(end(1, 4), end(1, 3));
+        assert_eq!(outcome([&older, &copy, &older]), (1, None));
+        // A cold start that named what was lost is no mere alarm.
+        let evidence = Report { before_alarm: None, ..copy };
+        assert_eq!(outcome([&good, &evidence, &behind]), (1, loss_of([1])));
+        assert_eq!(outcome([&good, &evidence, &good]), (2, loss_of([7])));
     }
 
     #[test]

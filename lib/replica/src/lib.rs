@@ -18,6 +18,7 @@
 
 mod alarm;
 mod api;
+mod appendix;
 pub mod cold_start;
 mod disk;
 mod handle;

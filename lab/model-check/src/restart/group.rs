@@ -10,15 +10,15 @@ use std::{
 
 use replica::{
     cold_start::{
-        Decision, Generation, Lineage, MachineId, Machines, NodeId, Plan, Report, decide, majority,
-        next_generation,
+        Decision, Generation, Lineage, Loss, MachineId, Machines, NodeId, Plan, Position, Report, decide,
+        majority, next_generation,
     },
     roster::{Health, Roster},
 };
 
 use super::{
     Defence,
-    machine::{Disk, Log, Machine, Member, Seat, Target},
+    machine::{Disk, Entry, Log, Machine, Member, Seat, Target, Vitality},
 };
 
 pub const SIZE: usize = 3;
@@ -36,6 +36,10 @@ pub struct Group {
     pub acknowledged: Log,
     /// Whether a commit left out an acknowledged entry, without saying that it might have.
     pub lost_silently: bool,
+    /// Whether a cold start reported nothing, although one of its disks knew of evidence that its winner lacks.
+    pub hid_evidence: bool,
+    /// Whether a disk has come from a copy of the group. It may then cost entries that are not vital.
+    pub has_met_a_copy: bool,
     /// The last generation that was founded without a disk that hangs.
     founded_without_a_disk: Option<Generation>,
     /// How many ids each machine has used. Real ones are random.
@@ -49,6 +53,8 @@ pub struct ColdStart {
     /// Those invited that have yet to promise, as they were polled.
     polled: BTreeMap<MachineId, Report>,
     promised: BTreeMap<MachineId, Report>,
+    /// The evidence that they knew to be committed. Only the checker sees this.
+    evidence: BTreeSet<Position>,
     /// The coordinator, if it has copied the winner's log.
     copier: Option<MachineId>,
     begun: Machines,
@@ -58,6 +64,13 @@ fn decide_without(without: Option<Defence>, reports: &BTreeMap<MachineId, Report
     let mut reports = reports.clone();
     if without == Some(Defence::Keepers) {
         reports.values_mut().for_each(|report| report.withdrawn = false);
+    }
+    for report in reports.values_mut() {
+        match without {
+            Some(Defence::AlarmsGiveWay) => report.before_alarm = None,
+            Some(Defence::EvidenceStands) => report.last_vital = report.history().0.first().copied(),
+            _ => {}
+        }
     }
     decide(SIZE, &reports)
 }
@@ -79,6 +92,41 @@ impl Group {
         group
     }
 
+    /// Goes through a whole cold start, in which every machine takes part, and returns its winner. With `commits`, the new
+    /// generation is also elected, and all its disks learn that it is committed.
+    pub fn cold_start(&mut self, tag: u64, commits: bool) -> MachineId {
+        self.poll(MACHINES.into(), tag).unwrap();
+        let start = self.cold_starts.len() - 1;
+        MACHINES.into_iter().for_each(|machine| self.promise(start, machine, None).unwrap());
+        let Decision::Start(Plan { winner, .. }) = decide(SIZE, &self.cold_starts[start].promised) else {
+            unreachable!("every machine has promised")
+        };
+        let others: Vec<_> = MACHINES.into_iter().filter(|machine| *machine != winner).collect();
+        others.iter().chain([&winner]).for_each(|machine| self.begin(start, *machine, None).unwrap());
+        if commits {
+            self.elect(winner, others[0]).unwrap();
+            others.repeat(2).into_iter().for_each(|other| self.replicate(winner, other).unwrap());
+            self.machines.iter_mut().for_each(|machine| machine.disk.committed = machine.committed);
+        }
+        winner
+    }
+
+    /// Somebody starts a copy of the group elsewhere, from the backup and two empty disks, and sends it no upload. Its disk for
+    /// `at` then replaces the group's. `is_late` says that its clock numbers it above any generation that the group reaches.
+    pub fn put_in_a_copys_disk(&mut self, at: MachineId, commits: bool, is_late: bool) -> Option<()> {
+        let (owner, backup) = self.backup.take()?;
+        // An upload that the group itself dropped, unacknowledged, cannot be told from one that it has lost.
+        let mut vital = backup.log.iter().filter(|entry| entry.vitality != Vitality::None);
+        vital.all(|entry| self.acknowledged.contains(entry)).then_some(())?;
+        let mut copy = Self { incarnations: [100; SIZE], ..Self::default() };
+        *copy.machine_mut(owner) = Machine::started_on(Disk::clone(&backup));
+        copy.machine_mut(owner).disk.standing.promised.number += if is_late { 10 } else { 0 };
+        copy.cold_start(50, commits);
+        self.restart(at, copy.machine(at).disk.clone(), None);
+        self.has_met_a_copy = true;
+        Some(())
+    }
+
     pub fn machine(&self, machine: MachineId) -> &Machine {
         &self.machines[usize::from(machine)]
     }
@@ -91,9 +139,9 @@ impl Group {
         &mut self.machines[usize::from(machine)]
     }
 
-    pub fn write(&mut self, leader: MachineId) -> Option<()> {
+    pub fn write(&mut self, leader: MachineId, vitality: Vitality) -> Option<()> {
         let member = self.leader(leader)?;
-        self.machine_mut(leader).append(member, None, None);
+        self.machine_mut(leader).append(member, None, None, vitality);
         Some(())
     }
 
@@ -110,7 +158,7 @@ impl Group {
         (ours.vote, ours.leads, theirs.vote, theirs.leads) = (vote, true, vote, false);
         self.machine_mut(candidate).seat = Seat::Running(ours);
         self.machine_mut(voter).seat = Seat::Running(theirs);
-        self.write(candidate)
+        self.write(candidate, Vitality::None)
     }
 
     pub fn replicate(&mut self, leader: MachineId, follower: MachineId) -> Option<()> {
@@ -147,7 +195,7 @@ impl Group {
         let target = running.unwrap_or_else(|| self.new_target(machine, generation));
         self.machine_mut(machine).joining = running.is_none().then_some((target, None));
         self.machine_mut(leader).hear_from(machine);
-        self.machine_mut(leader).append(member, Some(roster.admitting(target.id)), None);
+        self.machine_mut(leader).append(member, Some(roster.admitting(target.id)), None, Vitality::None);
         Some(())
     }
 
@@ -173,7 +221,7 @@ impl Group {
             }
         };
         let next = self.settled_roster(leader)?.next(SIZE, health)?;
-        self.machine_mut(leader).append(member, Some(next), None);
+        self.machine_mut(leader).append(member, Some(next), None, Vitality::None);
         Some(())
     }
 
@@ -194,8 +242,14 @@ impl Group {
         let polled = answering.into_iter().map(report).collect::<Option<_>>()?;
         let Decision::Start(_) = decide_without(without, &polled) else { return None };
         let generation = next_generation(&polled, 0, tag);
-        let start =
-            ColdStart { generation, polled, promised: BTreeMap::new(), copier: None, begun: Machines::new() };
+        let start = ColdStart {
+            generation,
+            polled,
+            promised: BTreeMap::new(),
+            evidence: BTreeSet::new(),
+            copier: None,
+            begun: Machines::new(),
+        };
         self.cold_starts.push(Arc::new(start));
         Some(())
     }
@@ -217,7 +271,11 @@ impl Group {
             (machine.seat, machine.joining) = (Seat::Promised(target), None);
         }
         let report = Report { id: Some(target.id), withdrawn: before.withdrawn, ..machine.report() };
+        let known =
+            machine.disk.log[..machine.committed].iter().filter(|it| it.vitality == Vitality::Evidence);
+        let evidence: Vec<_> = known.map(|entry| entry.at).collect();
         let start = Arc::make_mut(&mut self.cold_starts[start]);
+        start.evidence.extend(evidence);
         start.polled.remove(&at);
         start.promised.insert(at, report);
         Some(())
@@ -231,7 +289,7 @@ impl Group {
         lacking: usize,
         without: Option<Defence>,
     ) -> Option<()> {
-        let ColdStart { generation, polled, promised, copier, begun } = &*self.cold_starts[start].clone();
+        let ColdStart { generation, polled, promised, copier, begun, .. } = &*self.cold_starts[start].clone();
         let holds_promise = |(machine, report): (&MachineId, &Report)| {
             report.id.is_some_and(|id| {
                 self.machine(*machine).seat == Seat::Promised(Target { generation: *generation, id })
@@ -256,7 +314,8 @@ impl Group {
 
     /// A machine whose disk hangs only confirms its promise.
     pub fn begin(&mut self, start: usize, at: MachineId, without: Option<Defence>) -> Option<()> {
-        let ColdStart { generation, polled, promised, copier, begun } = &*self.cold_starts[start].clone();
+        let ColdStart { generation, polled, promised, evidence, copier, begun } =
+            &*self.cold_starts[start].clone();
         let id = |machine| promised.get(&machine).and_then(|report| report.id);
         let target = Target { generation: *generation, id: id(at)? };
         let holds_promise = match without {
@@ -287,7 +346,13 @@ impl Group {
             let voters: BTreeSet<_> = voters.into_iter().map(seat).collect();
             let roster = Roster { members: voters.clone(), voters: vec![voters] };
             let founder = Member { target, vote: (0, target.id), leads: false };
-            self.machine_mut(at).append(founder, Some(roster), Some(loss.is_some()));
+            let vitality = match loss {
+                None => Vitality::None,
+                Some(Loss::Anything) if self.machine(at).last().is_some() => Vitality::Alarm,
+                Some(_) => Vitality::Evidence,
+            };
+            self.hid_evidence |= loss.is_none() && evidence.iter().any(|at| !lineage.holds(*at));
+            self.machine_mut(at).append(founder, Some(roster), Some(loss.is_some()), vitality);
         } else {
             return None;
         }
@@ -327,7 +392,8 @@ impl Group {
         let shared = self.acknowledged.iter().zip(&log).take_while(|(old, new)| old == new).count();
         if shared < log.len() {
             let said_so = log[shared..].iter().any(|entry| entry.cold_start == Some(true));
-            self.lost_silently |= shared < self.acknowledged.len() && !said_so;
+            let matters = |entry: &Arc<Entry>| entry.vitality != Vitality::None || !self.has_met_a_copy;
+            self.lost_silently |= self.acknowledged[shared..].iter().any(matters) && !said_so;
             self.acknowledged = log;
         }
     }

@@ -15,6 +15,16 @@ pub struct Entry {
     pub roster: Option<Roster>,
     /// On a generation's first entry: whether it says that entries may have been lost.
     pub cold_start: Option<bool>,
+    pub vitality: Vitality,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Vitality {
+    None,
+    /// See [`Report::before_alarm`].
+    Alarm,
+    /// An upload, a history's first start, or a cold start that named what was lost.
+    Evidence,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -98,6 +108,10 @@ impl Machine {
             Some(Roll::new(entry.at, voters.clone(), members))
         };
         let (committed, rest) = self.disk.log.split_at(self.committed);
+        let last = |wanted: &[Vitality]| {
+            self.disk.log.iter().rfind(|entry| wanted.contains(&entry.vitality)).map(|entry| entry.at)
+        };
+        let last_vital = last(&[Vitality::Alarm, Vitality::Evidence]);
         Report {
             id: self.target().map(|target| target.id),
             leads: None,
@@ -105,7 +119,8 @@ impl Machine {
             written_off: Default::default(),
             last: self.last(),
             committed: committed.last().map(|entry| entry.at),
-            last_vital: None,
+            last_vital,
+            before_alarm: last(&[Vitality::Evidence]).filter(|at| Some(*at) != last_vital),
             lineage: self.lineage(),
             settled: committed.iter().rev().find_map(roll),
             pending: rest.iter().filter_map(roll).collect(),
@@ -126,10 +141,16 @@ impl Machine {
     }
 
     /// Appends an entry of its own.
-    pub fn append(&mut self, by: Member, roster: Option<Roster>, cold_start: Option<bool>) {
+    pub fn append(
+        &mut self,
+        by: Member,
+        roster: Option<Roster>,
+        cold_start: Option<bool>,
+        vitality: Vitality,
+    ) {
         let (Target { generation, id }, index) = (by.target, self.disk.log.len() as u64);
         let at = Position { generation, term: by.vote.0, leader: id, index };
-        let entry = Arc::new(Entry { at, roster, cold_start });
+        let entry = Arc::new(Entry { at, roster, cold_start, vitality });
         self.write(id, self.disk.log.iter().cloned().chain([entry]).collect());
     }
 

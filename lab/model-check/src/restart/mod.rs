@@ -15,14 +15,17 @@ use stateright::{Model, Property};
 
 use self::{
     group::{Group, MACHINES},
-    machine::Disk,
+    machine::{Disk, Vitality},
 };
 
 const NOTHING_LOST: &str = "nothing acknowledged is lost, unless the group says that it may be";
 const NO_FALSE_ALARM: &str = "a minority of bad disks is never reported as a loss";
+const NO_EVIDENCE_HIDDEN: &str = "however many disks are bad, a loss is reported if one of them shows it";
 
 #[derive(Clone, Debug)]
 struct Restarts {
+    /// Whether the group has just lost two disks, and recovered with an alarm. The backup is then from before that.
+    has_recovered: bool,
     /// How often each kind of event may happen. The other steps are free.
     budget: Budget,
     /// How many disks may be bad at once.
@@ -47,6 +50,8 @@ enum Event {
     Wipe,
     Backup,
     Rollback,
+    /// A disk of an idle copy, which was started from the backup alone.
+    Transplant,
     Loss,
 }
 
@@ -58,6 +63,10 @@ enum Defence {
     IdsStopBeforeReporting,
     /// Only members count towards the majority that goes on without a hung disk.
     Keepers,
+    /// An alarm gives way to a majority of whole disks that lack it.
+    AlarmsGiveWay,
+    /// No other vital entry does.
+    EvidenceStands,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -106,6 +115,11 @@ enum Action {
     Wipe(MachineId),
     Backup(MachineId),
     Rollback(MachineId),
+    Transplant {
+        machine: MachineId,
+        commits: bool,
+        is_late: bool,
+    },
     Lose(MachineId),
     /// A new machine, with an empty disk, takes the name of one that was lost.
     Replace(MachineId),
@@ -116,7 +130,13 @@ impl Model for Restarts {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Self::State> {
-        vec![(Group::settled(), self.budget.clone())]
+        let mut group = Group::settled();
+        if self.has_recovered {
+            group.backup = Some((0, Arc::new(group.machine(0).disk.clone())));
+            [1, 2].into_iter().for_each(|machine| group.restart(machine, Disk::default(), None));
+            group.cold_start(1, true);
+        }
+        vec![(group, self.budget.clone())]
     }
 
     fn actions(&self, (group, budget): &Self::State, actions: &mut Vec<Action>) {
@@ -142,6 +162,9 @@ impl Model for Restarts {
             actions.extend([Action::Restart(machine), Action::Backup(machine)]);
             if group.damaged.iter().filter(|other| **other != machine).count() < self.bad_disks {
                 actions.extend([Action::Wipe(machine), Action::Rollback(machine), Action::Lose(machine)]);
+                for (commits, is_late) in [(false, false), (false, true), (true, false), (true, true)] {
+                    actions.push(Action::Transplant { machine, commits, is_late });
+                }
             }
             for start in 0..group.cold_starts.len() {
                 actions.extend([Action::Promise { start, machine }, Action::Begin { start, machine }]);
@@ -172,7 +195,7 @@ impl Model for Restarts {
             *budget.get_mut(&event)? -= 1;
         }
         match action {
-            Action::Write(leader) => group.write(leader)?,
+            Action::Write(leader) => group.write(leader, Vitality::Evidence)?,
             Action::Elect { candidate, voter } => group.elect(candidate, voter)?,
             Action::Replicate { leader, follower } => group.replicate(leader, follower)?,
             Action::Ask { machine, leader } => group.ask(machine, leader)?,
@@ -205,6 +228,10 @@ impl Model for Restarts {
                 group.restart(machine, Disk::clone(&disk), self.without);
                 group.damaged.insert(machine);
             }
+            Action::Transplant { machine, commits, is_late } => {
+                group.put_in_a_copys_disk(machine, commits, is_late)?;
+                group.damaged.insert(machine);
+            }
             Action::Lose(machine) => {
                 group.declare_lost(machine);
                 group.damaged.insert(machine);
@@ -215,11 +242,17 @@ impl Model for Restarts {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(NOTHING_LOST, |_, (group, _): &Self::State| !group.lost_silently),
+            Property::always(NOTHING_LOST, |model: &Self, (group, _): &Self::State| {
+                // Old disks that are a majority can hide a loss. It is for the witnesses to show that.
+                let has_old_disks =
+                    [Event::Rollback, Event::Transplant].iter().any(|it| model.budget.contains_key(it));
+                !group.lost_silently || model.bad_disks > 1 && has_old_disks
+            }),
+            Property::always(NO_EVIDENCE_HIDDEN, |_, (group, _): &Self::State| !group.hid_evidence),
             Property::always(NO_FALSE_ALARM, |model: &Self, (group, _): &Self::State| {
                 // The very first start, with every disk empty, does say so.
-                let mut later = group.acknowledged.iter().skip(1);
-                model.bad_disks > 1 || later.all(|entry| entry.cold_start != Some(true))
+                let alarms = group.acknowledged.iter().filter(|entry| entry.cold_start == Some(true));
+                model.bad_disks > 1 || alarms.count() <= 1 + usize::from(model.has_recovered)
             }),
             Property::sometimes(
                 "every event happens, and then all catch up whose disks do not hang",
@@ -250,6 +283,7 @@ impl Action {
             Self::Wipe(_) => Event::Wipe,
             Self::Backup(_) => Event::Backup,
             Self::Rollback(_) => Event::Rollback,
+            Self::Transplant { .. } => Event::Transplant,
             Self::Lose(_) => Event::Loss,
             _ => return None,
         })

@@ -82,6 +82,59 @@ fn the_loss_of_a_majority_is_never_silent() {
 }
 
 #[test]
+fn a_disk_of_an_idle_copy_of_one_backup_loses_nothing_and_raises_no_alarm() {
+    prove(allowing(&[Backup, Write, RosterChange, Transplant, ColdStart]));
+    prove(allowing(&[Backup, ColdStart, Transplant, ColdStart]));
+}
+
+#[test]
+fn nor_does_it_after_an_election() {
+    prove(allowing(&[Backup, Write, Election, Transplant, ColdStart]));
+}
+
+#[test]
+fn r8k_is_found_if_an_alarm_never_gives_way() {
+    let budget = allowing(&[Backup, Write, Transplant, ColdStart]);
+    let story = refute(Restarts { without: Some(Defence::AlarmsGiveWay), ..budget }, NO_FALSE_ALARM);
+    assert!(story.iter().any(|step| matches!(step, Action::Transplant { .. })));
+}
+
+#[test]
+fn a_true_alarm_outlasts_any_minority_of_old_disks() {
+    for events in
+        [&[Rollback, Write, RosterChange, ColdStart][..], &[Transplant, Write, RosterChange, ColdStart]]
+    {
+        prove(Restarts { has_recovered: true, ..allowing(events) });
+    }
+}
+
+#[test]
+fn no_majority_of_old_disks_hides_an_upload_that_another_holds() {
+    let events = [Backup, Rollback, Backup, Transplant, Write, ColdStart];
+    let model = Restarts { bad_disks: 3, ..allowing(&events) };
+    prove(model.clone());
+    refute(Restarts { without: Some(Defence::EvidenceStands), ..model }, NO_EVIDENCE_HIDDEN);
+}
+
+/// The limit of what disks can show. Two are wiped and later restored, and the third had not been sent the last upload.
+#[test]
+fn a_majority_of_restored_disks_hides_the_same_loss_whether_or_not_an_alarm_came_between() {
+    for raises_an_alarm in [false, true] {
+        let mut group = Group::settled();
+        let backups = [0, 1].map(|machine| group.machine(machine).disk.clone());
+        group.write(0, Vitality::Evidence).unwrap();
+        group.replicate(0, 1).unwrap();
+        [0, 1].into_iter().for_each(|machine| group.restart(machine, Disk::default(), None));
+        if raises_an_alarm {
+            group.cold_start(1, false);
+        }
+        (0..).zip(backups).for_each(|(machine, disk)| group.restart(machine, disk, None));
+        group.cold_start(2, true);
+        assert!(group.lost_silently && !group.hid_evidence);
+    }
+}
+
+#[test]
 fn f1_is_found_if_a_restarted_process_resumes_its_id() {
     let model = Restarts { without: Some(Defence::NewIds), ..allowing(&[Write, Election, Wipe]) };
     let story = refute(model, NOTHING_LOST);
@@ -130,5 +183,5 @@ fn a_stale_or_empty_disk_does_not_bring_back_a_declaration_of_loss() {
 fn allowing(events: &[Event]) -> Restarts {
     let mut budget = Budget::new();
     events.iter().for_each(|event| *budget.entry(*event).or_default() += 1);
-    Restarts { budget, bad_disks: 1, without: None }
+    Restarts { has_recovered: false, budget, bad_disks: 1, without: None }
 }

@@ -18,6 +18,7 @@ use super::folder::Folder;
 use super::seal::{Chain, FileKey, Salt, TAG_BYTES, extend, random};
 use super::{damaged, drop_from_cache, sync};
 use crate::Part;
+use crate::appendix::Appendix;
 use crate::cold_start::Lineage;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership};
 
@@ -41,6 +42,9 @@ pub(crate) struct Progress {
     pub lineage: Lineage,
     /// The last vital entry that it has applied. See [`crate::cold_start::Report::last_vital`].
     pub last_vital: Option<LogId>,
+    /// See [`crate::cold_start::Report::before_alarm`].
+    #[serde(skip)] // It is stored and sent as an appendix.
+    pub before_alarm: Option<LogId>,
 }
 
 impl Progress {
@@ -88,7 +92,10 @@ pub(crate) struct SnapshotStore {
 
 impl SnapshotStore {
     pub fn open(folder: Arc<Folder>) -> io::Result<Self> {
-        let newest = folder.sealer.read(&folder.checkpoint(), MANIFEST)?.map(Arc::new);
+        let newest = folder.sealer.read(&folder.checkpoint(), MANIFEST)?;
+        let newest = newest.map(|(Manifest { progress, parts }, Appendix(before_alarm))| {
+            Arc::new(Manifest { progress: Progress { before_alarm, ..progress }, parts })
+        });
         Ok(Self { folder, held: newest.iter().map(Arc::downgrade).collect(), newest, loose: Vec::new() })
     }
 
@@ -156,11 +163,16 @@ impl SnapshotStore {
         if self.newest.as_ref().is_none_or(|newest| newest.progress.applied < manifest.progress.applied) {
             sync(&self.folder.checkpoint())?;
             // Commit point. A crash before it leaves the old checkpoint and some stray files.
-            self.folder.sealer.write(&self.folder.checkpoint(), MANIFEST, &*manifest)?;
+            self.write_manifest(&manifest)?;
             self.newest = Some(manifest.clone());
         }
         self.loose.clear();
         Ok(manifest)
+    }
+
+    fn write_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        let stored = (manifest, Appendix(manifest.progress.before_alarm));
+        self.folder.sealer.write(&self.folder.checkpoint(), MANIFEST, &stored)
     }
 
     /// Writes `bytes` in place of the part `broken`, if the newest checkpoint still has it, and returns that checkpoint.
@@ -173,7 +185,7 @@ impl SnapshotStore {
         manifest.parts[place] = self.finish_part(writer)?;
         sync(&self.folder.checkpoint())?;
         // Commit point. A crash before it leaves the damaged part and a stray file.
-        self.folder.sealer.write(&self.folder.checkpoint(), MANIFEST, &manifest)?;
+        self.write_manifest(&manifest)?;
         let manifest = Arc::new(manifest);
         self.held.push(Arc::downgrade(&manifest));
         self.newest = Some(manifest);
@@ -312,6 +324,22 @@ mod tests {
     fn after(index: u64) -> Progress {
         let leader = crate::raft::LeaderId { term: Default::default(), node_id: Default::default() };
         Progress { applied: Some(LogId::new(leader, index)), ..Progress::default() }
+    }
+
+    #[test]
+    fn a_manifest_keeps_what_came_before_an_alarm_and_one_of_format_1_still_opens() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Arc::new(Folder::claim(root.path(), "ours", &[0; 32]).unwrap());
+        folder.prepare().unwrap();
+        let progress = Progress { before_alarm: after(3).applied, ..after(9) };
+        let manifest = SnapshotStore::open(folder.clone()).unwrap().write(progress, Vec::new()).unwrap();
+        let reopened = || {
+            let progress = &SnapshotStore::open(folder.clone()).unwrap().newest().unwrap().progress;
+            (progress.applied, progress.before_alarm)
+        };
+        assert_eq!(reopened(), (after(9).applied, after(3).applied));
+        folder.sealer.write(&folder.checkpoint(), MANIFEST, &*manifest).unwrap();
+        assert_eq!(reopened(), (after(9).applied, None));
     }
 
     /// A lagging replica takes a checkpoint, and the leader's reaches its disk before its own is written.

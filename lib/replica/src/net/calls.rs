@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use super::wire::{IDLE_TIMEOUT, Peers, Process, Purpose, Redial, Target, Wire};
 use super::{refused, within};
+use crate::appendix::Appendix;
 use crate::cold_start::{Lineage, Plan, Report};
 use crate::ids::{Generation, MachineId, Machines, NodeId, Position};
 use crate::locks::Mutex;
@@ -159,7 +160,10 @@ async fn carry(
     };
     let receive = async {
         loop {
-            let (number, answer): (u64, Answer) = reader.receive().await?;
+            let (number, mut answer, Appendix(before_alarm)): (u64, _, _) = reader.receive().await?;
+            if let Answer::Report { report, .. } = &mut answer {
+                report.before_alarm = before_alarm;
+            }
             let caller: Option<oneshot::Sender<_>> = waiting.lock().remove(&number);
             _ = caller.ok_or_else(refused)?.send(answer);
         }
@@ -183,7 +187,10 @@ pub(crate) async fn answer<F: Future<Output = Answer>>(
         tokio::select! {
             request = requests.next(), if working.len() < MAX_CALLS => {
                 let Some((number, request)) = request else { return Ok(()) };
-                working.push(handle(request).map(move |answer| (number, answer)));
+                working.push(handle(request).map(move |answer| {
+                    let before_alarm = if let Answer::Report { report, .. } = &answer { report.before_alarm } else { None };
+                    (number, answer, Appendix(before_alarm))
+                }));
             }
             Some(first) = working.next() => {
                 for answer in [first].into_iter().chain(std::iter::from_fn(|| working.next().now_or_never()?)) {

@@ -15,9 +15,10 @@ use tokio::sync::{mpsc, oneshot};
 use super::wire::Wire;
 use super::{refused, within};
 use crate::StateMachine;
+use crate::appendix::Appendix;
 use crate::disk::checkpoint::{Manifest, Outline, Progress, SnapshotStore};
 use crate::node::Member;
-use crate::raft::{Types, Vote};
+use crate::raft::{LogId, Types, Vote};
 use crate::store::{Store, blocking, snapshot};
 
 pub(super) const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,6 +35,7 @@ struct Offer {
     progress: Progress,
     /// How many outlines follow, each in a message of its own, since together they may not fit in one.
     parts: usize,
+    before_alarm: Appendix<LogId>,
 }
 
 pub(crate) async fn send<S: StateMachine>(
@@ -53,7 +55,8 @@ pub(super) async fn send_parts<S: StateMachine>(
     store: &Store<S>,
     manifest: Arc<Manifest>,
 ) -> io::Result<()> {
-    wire.writer.queue(&Offer { progress: manifest.progress.clone(), parts: manifest.parts.len() })?;
+    let (progress, before_alarm) = (manifest.progress.clone(), Appendix(manifest.progress.before_alarm));
+    wire.writer.queue(&Offer { progress, parts: manifest.parts.len(), before_alarm })?;
     for part in &manifest.parts {
         if !wire.writer.queue(&part.outline)? {
             within(CHUNK_TIMEOUT, wire.writer.flush()).await?;
@@ -97,7 +100,8 @@ pub(super) async fn receive_parts<S: StateMachine>(
     wire: &mut Wire,
     store: &Arc<Store<S>>,
 ) -> io::Result<Arc<Manifest>> {
-    let Offer { progress, parts: count } = within(CHUNK_TIMEOUT, wire.reader.receive()).await?;
+    let Offer { progress, parts: count, before_alarm } = within(CHUNK_TIMEOUT, wire.reader.receive()).await?;
+    let progress = Progress { before_alarm: before_alarm.0, ..progress };
     let mut parts = Vec::<Outline>::new();
     while parts.len() < count {
         parts.push(within(CHUNK_TIMEOUT, wire.reader.receive()).await?);

@@ -20,7 +20,7 @@ use self::log::Log;
 pub(crate) use self::log::RaftLog;
 pub(crate) use self::machine::{RaftMachine, Snapshot, snapshot};
 use crate::alarm::Alarm;
-use crate::cold_start::Report;
+use crate::cold_start::{Loss, Report};
 use crate::disk::checkpoint::{Manifest, Progress, SnapshotStore, StoredPart};
 use crate::disk::folder::Folder;
 use crate::disk::is_damage;
@@ -197,20 +197,22 @@ impl<S: StateMachine> Store<S> {
 
     /// What the disk has to say in a cold start.
     pub fn report(&self) -> Report {
-        let Progress { applied, membership, mut lineage, last_vital } = self.progress.borrow().clone();
-        let entries = self.log.entries();
+        let mut progress = self.progress.borrow().clone();
+        let (applied, entries) = (progress.applied, self.log.entries());
+        // While a checkpoint is being installed, the entries that it covers are gone, and any of them may have been vital.
+        if entries.purged > applied {
+            (progress.last_vital, progress.before_alarm) = (entries.purged, None);
+        }
         let (mut pending, mut before) = (Vec::new(), applied.map(raft::position));
         for entry in entries.since(applied.next_index()) {
             let at = raft::position(entry.log_id);
-            lineage.note(before.replace(at), at);
+            progress.lineage.note(before.replace(at), at);
+            Self::note_if_vital(&mut progress, entry);
             if let EntryPayload::Membership(later) = &entry.payload {
                 pending.push(raft::roll(entry.log_id, later));
             }
         }
-        let unapplied = entries.since(applied.next_index()).rfind(|entry| Self::is_vital(entry));
-        // While a checkpoint is being installed, the entries that it covers are gone, and any of them may have been vital.
-        let unseen = entries.purged.filter(|purged| Some(*purged) > applied);
-        let last_vital = unapplied.map(|entry| entry.log_id).or(unseen).or(last_vital);
+        let Progress { membership, lineage, last_vital, before_alarm, .. } = progress;
         Report {
             id: None,
             leads: None,
@@ -219,10 +221,22 @@ impl<S: StateMachine> Store<S> {
             last: entries.last().map(raft::position),
             committed: applied.map(raft::position),
             last_vital: last_vital.map(raft::position),
+            before_alarm: before_alarm.map(raft::position),
             lineage,
             settled: membership.log_id().map(|at| raft::roll(at, membership.membership())),
             pending,
             standing: self.log.standing(),
+        }
+    }
+
+    fn note_if_vital(progress: &mut Progress, entry: &Entry) {
+        if Self::is_vital(entry) {
+            let found_most_disks_empty = matches!(
+                entry.payload,
+                EntryPayload::Normal(Action::ColdStart { loss: Some(Loss::Anything) })
+            );
+            let before = progress.last_vital.replace(entry.log_id);
+            progress.before_alarm = progress.before_alarm.or(before).filter(|_| found_most_disks_empty);
         }
     }
 
@@ -312,9 +326,7 @@ impl<S: StateMachine> Store<S> {
         self.advance(|progress| {
             let (before, at) = (progress.applied.replace(entry.log_id), raft::position(entry.log_id));
             progress.lineage.note(before.map(raft::position), at);
-            if Self::is_vital(&entry) {
-                progress.last_vital = progress.applied;
-            }
+            Self::note_if_vital(progress, &entry);
             match entry.payload {
                 EntryPayload::Membership(new) => {
                     progress.membership = StoredMembership::new(progress.applied, new)

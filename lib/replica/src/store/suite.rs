@@ -128,6 +128,29 @@ async fn a_report_names_its_last_vital_entry_whether_it_is_unapplied_applied_or_
     assert_eq!(other.store.report().last_vital, Some(position(id(2))));
 }
 
+#[tokio::test]
+async fn a_report_names_what_came_before_an_alarm_and_takes_no_other_loss_for_one() {
+    let (_root, _, RaftMachine { store, me }) = Fresh.build().await.unwrap();
+    let id = |index| LogId::new(LeaderId { term: 1.into(), node_id: me }, index);
+    let start = |loss| Action::ColdStart { loss };
+    let actions = [
+        (start(Some(Loss::Anything)), None),
+        (start(Some(Loss::Anything)), Some(0)),
+        (Action::Command(Bytes::from_static(b"vital")), None),
+        (start(Some(Loss::Anything)), Some(2)),
+        (start(None), Some(2)),
+        (start(Some(Loss::Anything)), Some(2)),
+        (start(Some(Loss::Of([Generation::default()].into()))), None),
+    ];
+    for ((action, before_alarm), index) in actions.into_iter().zip(0..) {
+        let entry = Entry { log_id: id(index), payload: EntryPayload::Normal(action) };
+        store.log.append(me, vec![entry.clone()]).await.unwrap();
+        assert_eq!(store.report().before_alarm, before_alarm.map(id).map(position));
+        store.apply(Some(me), entry).unwrap();
+        assert_eq!(store.report().before_alarm, before_alarm.map(id).map(position));
+    }
+}
+
 /// Generation 1 has 5,000 leaders that each take a command, and then 100 that commit nothing. Generation 2 inherits them all.
 #[tokio::test]
 async fn a_report_does_not_grow_with_elections_and_still_tells_which_commits_its_log_holds() {
@@ -181,7 +204,7 @@ impl Disk {
 }
 
 /// Disks from generations that each start from any earlier disk, under any clock, and have up to 60 leaders. Also returns the
-/// vital entries that their own generation committed, since only those can have been acknowledged.
+/// vital entries that their own generation committed, since only those can have been acknowledged. An alarm acknowledges nothing.
 fn rival_disks(rng: &mut StdRng) -> (Vec<Disk>, BTreeSet<LogId>) {
     let (mut disks, mut acknowledged) = (vec![Disk::default()], BTreeSet::new());
     for tag in 0..5 {
@@ -192,8 +215,9 @@ fn rival_disks(rng: &mut StdRng) -> (Vec<Disk>, BTreeSet<LogId>) {
             let leader = LeaderId { term: Term { generation, number }, node_id: NodeId::default() };
             log.push(Entry { log_id: LogId::new(leader, log.len() as u64), payload });
         };
-        let (inherited, loss) =
-            (log.len(), (log.is_empty() || rng.random_bool(0.1)).then_some(Loss::Anything));
+        let is_alarm = !log.is_empty() && tag % 2 == 1;
+        let loss = if is_alarm || log.is_empty() { Loss::Anything } else { Loss::Of([generation].into()) };
+        let (inherited, loss) = (log.len(), (log.is_empty() || rng.random_bool(0.1)).then_some(loss));
         write(&mut log, 0, EntryPayload::Normal(Action::ColdStart { loss }));
         let (mut logs, mut committed) = (vec![log], applied);
         let (terms, busy) = ([2, 6, 60][rng.random_range(0..3)], [0.0, 0.05, 0.5][rng.random_range(0..3)]);
@@ -209,7 +233,9 @@ fn rival_disks(rng: &mut StdRng) -> (Vec<Disk>, BTreeSet<LogId>) {
                     write(&mut log, term, EntryPayload::Normal(Action::Command(bytes)));
                 }
                 committed = rng.random_range(first..=log.len());
-                let vital = log[inherited..committed].iter().filter(|it| Store::<Stateless>::is_vital(it));
+                let vital = log[inherited + usize::from(is_alarm)..committed]
+                    .iter()
+                    .filter(|it| Store::<Stateless>::is_vital(it));
                 acknowledged.extend(vital.map(|entry| entry.log_id));
                 logs.clear();
             }
@@ -259,7 +285,8 @@ async fn no_mix_of_rival_disks_hides_the_loss_of_a_vital_entry_that_one_of_them_
                 }
             }
             // Disks that name no vital entry are judged by their commits alone, and the most advanced wins.
-            let strict = plan_with(&|disk| Report { last_vital: None, ..reports[disk].clone() });
+            let strict =
+                plan_with(&|disk| Report { last_vital: None, before_alarm: None, ..reports[disk].clone() });
             if plan == strict {
                 continue;
             }
@@ -275,6 +302,7 @@ async fn no_mix_of_rival_disks_hides_the_loss_of_a_vital_entry_that_one_of_them_
                 // No disk is left out that holds a lost entry, even one that it has not applied.
                 let names = |disk: usize| Report {
                     last_vital: reports[disk].last_vital.filter(|_| has_all(&disks[disk])),
+                    before_alarm: reports[disk].before_alarm.filter(|_| has_all(&disks[disk])),
                     ..reports[disk].clone()
                 };
                 assert_eq!(plan, plan_with(&names), "{story}");
@@ -282,7 +310,11 @@ async fn no_mix_of_rival_disks_hides_the_loss_of_a_vital_entry_that_one_of_them_
             } else {
                 let passed_over = &disks[picked[strict.winner as usize]];
                 assert!(has_all(passed_over), "{story}");
-                assert!(kept.log.iter().filter(is_vital).any(|it| !passed_over.has(it.log_id)), "{story}");
+                let adds = |one: &Disk, other: &Disk| {
+                    one.log.iter().filter(is_vital).any(|it| !other.has(it.log_id))
+                };
+                // What the other adds can only be an alarm.
+                assert!(adds(kept, passed_over) || adds(passed_over, kept), "{story}");
                 overruled += 1;
             }
         }
@@ -311,8 +343,7 @@ async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_st
 
 /// The copy was started from one backup and two empty disks, so its cold start reported a loss. It did nothing else.
 #[tokio::test]
-#[should_panic(expected = "the copy won")]
-async fn known_issue_r8k_an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind() {
+async fn an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind() {
     let longer = |mut disk: Disk, number, action| {
         let term = Term { generation: Generation { number, tag: 0 }, number: 1 };
         let log_id = LogId::new(LeaderId { term, node_id: NodeId::default() }, disk.log.len() as u64);
