@@ -85,7 +85,8 @@ Where a later decision replaced part of a page, this index says so.
 - [A failed sync and the page cache](a-failed-sync-and-the-page-cache.md)
 - [A killed leader is noticed by its closed connections](failover.md)
 - [A close belongs to a key, and carries a random mark](closes-and-loss.md)
-- [A slot's grace counts only time in service](grace-counts-time-in-service.md)
+- [A slot's grace counts only time in service](grace-counts-time-in-service.md). Its mechanism is gone: see [probes](probes.md).
+- [Probes decide when a slot has had its grace](probes.md)
 - [A restored group must prove that its view of the ledger is fresh](rollback-detection.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
@@ -460,7 +461,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [R8h: a disk that a cold start passes over gives no evidence of a loss](bug-r8h-a-passed-over-disk-showed-no-loss.md)
 - [R8i: one disk of a copy that took no upload costs the open slots](bug-r8i-an-idle-copys-disk-costs-the-open-slots.md)
 - [R8j: the disk of an idle copy won a cold start, if a good disk was behind](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md)
-- [R8k: an idle copy that was started from one backup still wins a cold start](bug-r8k-an-idle-copy-of-one-disk-wins.md)
+- [R8k: an idle copy that was started from one backup won a cold start](bug-r8k-an-idle-copy-of-one-disk-wins.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [R12: a later leader's uncommitted entry passed for an earlier commit, so a loss went unreported](bug-r12-a-later-term-passed-for-a-commit.md)
@@ -503,15 +504,15 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [V4d: with many large releases due, such a leader still led for minutes](bug-v4d-a-leader-tried-every-large-release-first.md)
 - [V4e: a leader of the ledger that reached only a cut-off aggregator kept leading](bug-v4e-a-refusal-passed-for-the-groups-answer.md)
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
-- [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
-- [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)
-- [V6c: a front's stall made a long spell of refusals count as service](bug-v6c-a-stall-ended-a-spell-of-refusals.md)
-- [V6d: breaks in service that were each under a minute never added up to an outage](bug-v6d-short-breaks-did-not-add-up.md)
-- [V6e: a restart in the middle of an outage hid it](bug-v6e-a-restart-hid-an-outage.md)
-- [V6f: a slot's grace ran while the witnesses answered too slowly for any receipt](bug-v6f-grace-ran-while-witnesses-were-slow.md)
-- [V6g: a leader that was slow to begin forgot the outage before it](bug-v6g-a-slow-leader-forgot-an-outage.md)
-- [V6h: after an outage of the ledger, phones that had just sealed got two seconds of grace](bug-v6h-no-grace-after-an-outage-of-the-ledger.md)
-- [V6i: a slot's grace ran while reminders passed and batches got no answer](bug-v6i-grace-ran-while-batches-got-no-answer.md)
+- [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md). Its mechanism is gone: see [probes](probes.md).
+- [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md). Its mechanism is gone: see [probes](probes.md).
+- [V6c: a front's stall made a long spell of refusals count as service](bug-v6c-a-stall-ended-a-spell-of-refusals.md). Its mechanism is gone: see [probes](probes.md).
+- [V6d: breaks in service that were each under a minute never added up to an outage](bug-v6d-short-breaks-did-not-add-up.md). Its mechanism is gone: see [probes](probes.md).
+- [V6e: a restart in the middle of an outage hid it](bug-v6e-a-restart-hid-an-outage.md). Its mechanism is gone: see [probes](probes.md).
+- [V6f: a slot's grace ran while the witnesses answered too slowly for any receipt](bug-v6f-grace-ran-while-witnesses-were-slow.md). Its mechanism is gone: see [probes](probes.md).
+- [V6g: a leader that was slow to begin forgot the outage before it](bug-v6g-a-slow-leader-forgot-an-outage.md). Its mechanism is gone: see [probes](probes.md).
+- [V6h: after an outage of the ledger, phones that had just sealed got two seconds of grace](bug-v6h-no-grace-after-an-outage-of-the-ledger.md). Its mechanism is gone: see [probes](probes.md).
+- [V6i: a slot's grace ran while reminders passed and batches got no answer](bug-v6i-grace-ran-while-batches-got-no-answer.md). Its mechanism is gone: see [probes](probes.md).
 - [V6j: restarts hide a standstill of witnessed time](bug-v6j-restarts-hide-a-standstill.md)
 - [V6k: a slot's grace runs while every answer to the fronts is late](bug-v6k-late-answers-count-as-grace.md)
 - [V6l: one front whose batches get no answer holds up every release](bug-v6l-one-sick-front-holds-up-releases.md)
@@ -528,7 +529,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [X6: one front that did not answer stopped a relay's views](bug-x6-a-silent-front.md)
 - [X7: while one group was down, the other groups' phones were refused too](bug-x7-one-group-down.md)
 - [X7b: encapsulated retries for one group that was down made a relay refuse every group's phones](bug-x7b-encapsulated-retries-stopped-every-group.md)
-- [X8: a stranger made an outage of the relay count as service](bug-x8-a-stranger-vouches-for-the-relay.md)
+- [X8: a stranger made an outage of the relay count as service](bug-x8-a-stranger-vouches-for-the-relay.md). Its mechanism is gone: see [probes](probes.md).
 - [X9: strangers could flood the ledger with a logged endorsement](bug-x9-endorsements-sent-again.md)
 - [X10: two models could be logged under one version](bug-x10-two-models-of-one-version.md)
 - [X10b: of two models with one version, the SDK fetched one and loaded the other](bug-x10b-the-sdk-fetched-one-model-and-loaded-another.md)

@@ -1,6 +1,6 @@
 # V6j: restarts hide a standstill of witnessed time
 
-**This bug is open.**
+**Fixed by [probes](probes.md)**, and not in the way that is sketched below.
 
 **How it showed.** The ledger was down for three hours, and meanwhile the aggregators restarted in turn, each sooner than it could notice the standstill. Twenty phones whose first try failed just as the ledger returned were told `closed`, as in [V6h](bug-v6h-no-grace-after-an-outage-of-the-ledger.md). No acknowledged upload was lost.
 With the usual settings, every replica that leads must restart at least every eleven minutes throughout the outage. Found by an independent tester, in an attempt to break the fix of V6h.
@@ -9,4 +9,4 @@ With the usual settings, every replica that leads must restart at least every el
 
 **What would fix it.** The leader could record that length in the replicated state, as it does [the deficit](bug-v6e-a-restart-hid-an-outage.md). Time stands still for five minutes at a stretch in any idle deployment, so healthy groups would commit those records too. This has not been tried.
 
-**Test.** `known_issue_v6j_a_standstill_is_seen_although_the_replica_keeps_restarting`, in `aggregator-host`, is expected to fail. It shows the cause in the watch alone, and starts no cluster.
+**Test.** `slots::a_slot_has_its_grace_after_an_outage_of_the_ledger_although_its_replicas_keep_restarting`, in `accidents`. It replaces a test of the watch alone, which went with the watch.

@@ -1,6 +1,6 @@
 # V6k: a slot's grace runs while every answer to the fronts is late
 
-**This bug is open.** Found by an independent tester, in the attempt to break the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).
+**Fixed by [probes](probes.md)**, and not in the way that is sketched below. Found by an independent tester, in the attempt to break the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).
 
 **How it showed.** Everything from the aggregators to the fronts came two seconds late, for three hours. No upload got a receipt, no outage was recorded, and all 20 waiting phones were then told `closed`. No acknowledged upload was lost.
 
@@ -8,4 +8,4 @@
 
 **What would fix it.** A reminder could also say that its front has lately had no answers, and the group could take that for no contact. This has not been tried.
 
-**Test.** `slots::known_issue_v6k_a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late`, in `accidents`, is expected to fail. `make known-issues` runs it.
+**Test.** `slots::a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late`, in `accidents`. It was expected to fail until then.

@@ -1,6 +1,6 @@
 # V6l: one front whose batches get no answer holds up every release
 
-**This bug is open.** It came with the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md). Found by an independent tester, in the attempt to break that fix.
+**Fixed by [probes](probes.md)**, and not in the way that is sketched below. It came with the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md). Found by an independent tester, in the attempt to break that fix.
 
 **How it showed.** One of two fronts had links to the group that stalled at large packets. The other saved hundreds of uploads. No release came in the 4.5 hours that were played, and the sick front's `/readyz` passed. `tally status` failed.
 
@@ -10,4 +10,4 @@
 
 **What would fix it.** Such a front should fail its readiness, and tell the relay to pass it over. It would then get no batch by which to learn that it is well again, so it needs a probe of a batch's size. This has not been tried.
 
-**Test.** `slots::known_issue_v6l_a_front_whose_batches_get_no_answer_stops_drawing_phones`, in `accidents`, is expected to fail. It shows that the front stays ready, and does not wait for a release. `make known-issues` runs it.
+**Test.** `slots::a_front_whose_batches_get_no_answer_stops_drawing_phones`, in `accidents`. It was expected to fail until then.

@@ -23,6 +23,10 @@ def upgrade(site: LocalDeployment) -> None:
     """The steps of "Upgrade" in docs/changing.md, and those of CHANGELOG.md."""
     site.insist("status")
     site.program = NEW / "tally"
+    deployment = site.folder / "tally-local"
+    for ledger in deployment.glob("machines/ledger-*"):
+        shutil.copy(deployment / "public/relays.txt", ledger / "probes.txt")
+        shutil.copy(deployment / "public/ca.pem", ledger / "probes-ca.pem")
     site.restart(*sorted(site.machines(), key=lambda name: not name.startswith("ledger")))
     print("Every machine runs the new `tally`.")
     site.tally(f"upgrade {NEW}/tally-aggregator --commit new")

@@ -17,7 +17,7 @@ pub const FOLLOWER_HEADER: &str = "tally-follower";
 pub const KEYS_PATH: &str = "/v1/keys";
 /// `GET` a replica's [`ChipEvidence`](crate::ChipEvidence).
 pub const CHIP_PATH: &str = "/v1/chip";
-/// `POST` a [`Reminder`]; the answer is a [`ReminderAnswer`].
+/// `POST` the [`REMINDER`]; the answer is a [`ReminderAnswer`].
 pub const REMINDER_PATH: &str = "/v1/reminder";
 /// Marks an answer to a batch that was committed.
 pub const COMMITTED_HEADER: &str = "tally-committed";
@@ -29,7 +29,7 @@ pub const LOG_PATH: &str = "/v1/log";
 pub const UNPUBLISHED_PATH: &str = "/v1/unpublished";
 /// A relay `POST`s a bundle here, to a front: a [`Batch`] for one group. The answer is one [`Outcome`] for each upload.
 pub const BUNDLE_PATH: &str = "/v1/bundle";
-/// `GET` a front's `/log/checkpoint`. A relay asks here, which shows that it is up and that phones can get in.
+/// `GET` a front's `/log/checkpoint`. A relay asks here, and learns too whether that front reaches any group.
 pub const RELAY_CHECKPOINT_PATH: &str = "/log/relay-checkpoint";
 /// `GET` the node's state as JSON. Every role answers it.
 pub const STATUS_PATH: &str = "/status";
@@ -67,18 +67,13 @@ pub enum Outcome {
     Retry,
 }
 
-/// What a front tells every replica several times a second. It can delay the close of a slot, and change nothing else.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reminder {
-    /// Whether phones can reach this front. Only then does it show that the group is in service.
-    pub serves_phones: bool,
-    /// The offer that it shows them. A group that has not read that one refuses their uploads, and so is not in service.
-    pub offer: Option<Hash>,
-    /// Whether its latest batch for this group got no answer. Reminders need no disk and no large packet, and may pass where batches do not.
-    pub lacks_receipts: bool,
-}
+/// With this a front asks every replica, several times a second, how it is. Only a host of version 0.1 reads it, and takes it for
+/// a front that phones cannot reach. So that host closes no slot too soon.
+pub const REMINDER: Reminder = (false, None, false);
+/// Its form. A front of version 0.1 sends other values.
+pub type Reminder = (bool, Option<Hash>, bool);
 
-/// A replica's answer to a [`Reminder`]. It does not wait for the disk.
+/// A replica's answer to a [`REMINDER`]. It does not wait for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReminderAnswer {
     /// Whether the replica leads a quorum, or follows a leader, just now. If so its batches are in good hands.

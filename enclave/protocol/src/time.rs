@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 const SLOT_SECONDS: u64 = 3600;
 const DAY_SLOTS: u32 = 24;
 
-/// How long after its end a slot still takes uploads. Only time in which its group is in service counts.
+/// How long after its end a slot still takes uploads. It takes them for longer if its group's probes go unanswered.
 pub const GRACE_SECONDS: u64 = 3600;
-/// This long after its end a slot closes, however little of that time its group was in service.
+/// This long after its end a slot closes, however few of its group's probes were answered.
 pub const LONGEST_GRACE_SECONDS: u64 = 24 * 3600;
 
 /// An hour.

@@ -22,7 +22,7 @@ use crate::{
 
 const VERSION: u8 = 1;
 /// What an upload has besides its plaintext.
-pub const UPLOAD_OVERHEAD_BYTES: usize = 1 + 32 + 32 + 4 + size_of::<Encapsulation>() + TAG_BYTES;
+pub const UPLOAD_OVERHEAD_BYTES: usize = Header::BYTES + size_of::<Encapsulation>() + TAG_BYTES;
 
 /// The largest upload that an offer may call for.
 pub const MAX_UPLOAD_BYTES: usize = UPLOAD_OVERHEAD_BYTES + MAX_RECORD_BYTES + TOKEN_BYTES;
@@ -137,7 +137,11 @@ impl Sealer {
 }
 
 impl Header {
-    fn bytes(&self) -> Vec<u8> {
+    /// How many bytes it takes.
+    pub const BYTES: usize = 1 + 32 + 32 + 4;
+
+    /// What an upload begins with.
+    pub fn bytes(&self) -> Vec<u8> {
         [&[VERSION][..], &self.offer.0, &self.key.0, &self.slot.0.to_le_bytes()].concat()
     }
 

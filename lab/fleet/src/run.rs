@@ -160,7 +160,6 @@ async fn run_in(
                 volatile_disks,
                 slow_disks,
                 between_sites,
-                short_outages: true,
                 checkpoint_bytes,
                 days_per_token,
             };

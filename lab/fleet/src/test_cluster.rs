@@ -44,8 +44,6 @@ pub struct ClusterOptions<'a> {
     pub slow_disks: bool,
     /// The round trip between any two of three sites, over proxied links.
     pub between_sites: Duration,
-    /// Whether an outage of seconds is one of hours by its clock, which will go on running fast to the end.
-    pub short_outages: bool,
     /// How much log aggregators write between checkpoints, if not the usual amount.
     pub checkpoint_bytes: Option<u64>,
     /// For how many days a token is good, if not for the usual number.
@@ -67,7 +65,6 @@ impl TestCluster {
             volatile_disks,
             slow_disks,
             between_sites,
-            short_outages,
             checkpoint_bytes,
             days_per_token,
         } = options;
@@ -91,11 +88,6 @@ impl TestCluster {
             dial: if proxied { Some(&mut dial) } else { None },
             checkpoint_every_bytes: checkpoint_bytes.unwrap_or(Options::default().checkpoint_every_bytes),
             days_per_token: days_per_token.unwrap_or(RunLength::DEFAULT),
-            outage_after_ms: if short_outages {
-                Options::SHORT_OUTAGE_MS
-            } else {
-                Options::default().outage_after_ms
-            },
             ..Options::default()
         };
         let deployment =

@@ -77,9 +77,6 @@ pub struct Issuer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Access {
-    /// The hashes of the tokens by which `tally`'s own relays show that they are up.
-    #[serde(default)]
-    pub relay_tokens: Vec<Hash>,
     /// API tokens that have no name but their roles', such as those that `tally init` makes.
     #[serde(default)]
     pub grants: Vec<TokenGrant>,

@@ -196,7 +196,6 @@ impl Powers {
     pub fn access(&self, mut file: Access, revoked: &BTreeSet<Hash>) -> Access {
         let heeds = |power: String| self.heeds(&power, revoked);
         file.grants.retain(|it| heeds(format!("the {}'s grant {}", it.role.name(), it.sha256)));
-        file.relay_tokens.retain(|token| heeds(format!("the relay token {token}")));
         if let Some(oidc) = &mut file.oidc {
             let audiences = Vec::from_iter([&oidc.client_id].into_iter().chain(&oidc.api_audience));
             let source = format!("{:?} of {}'s tokens for {audiences:?}", oidc.groups_claim, oidc.issuer);

@@ -1,9 +1,9 @@
 //! The certificate authorities that a TLS client trusts.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use rustls::RootCertStore;
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
 
 use crate::read_pem;
 
@@ -18,6 +18,21 @@ pub fn read_authorities(path: &Path) -> Result<RootCertStore> {
         Ok(roots)
     };
     read().with_context(|| format!("cannot read the certificate authorities in {}", path.display()))
+}
+
+/// TLS that trusts the certificate authorities in a PEM file, and no others.
+pub fn tls_client(authorities: &Path) -> Result<Arc<ClientConfig>> {
+    let roots = read_authorities(authorities)?;
+    // The operator is at the other end, so a post-quantum exchange would hide nothing from him. Uploads carry their own.
+    let mut provider = default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    let builder = ClientConfig::builder_with_provider(Arc::new(provider));
+    Ok(Arc::new(
+        builder
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_no_client_auth(),
+    ))
 }
 
 /// This machine's own authorities, and those in the PEM file `more`.

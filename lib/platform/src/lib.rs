@@ -14,7 +14,7 @@ mod registers;
 mod seed;
 mod steady;
 
-pub use authorities::{read_authorities, system_authorities};
+pub use authorities::{read_authorities, system_authorities, tls_client};
 pub use clock::{Clock, real_ms};
 pub use folder::{DataFolder, create_folder, remove_unfinished, replace_file};
 pub use logging::init_logging;

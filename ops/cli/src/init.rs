@@ -88,11 +88,6 @@ pub fn run(
     let mut options = Options {
         build: Some(build),
         no_noise_jobs: test_clock.is_some(),
-        outage_after_ms: if test_clock.is_some() {
-            Options::SHORT_OUTAGE_MS
-        } else {
-            Options::default().outage_after_ms
-        },
         clock_plan: test_clock,
         days_per_token,
         ..Options::default()

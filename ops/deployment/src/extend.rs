@@ -175,8 +175,8 @@ impl Editing {
             token: operator.for_role(Party::Aggregator),
             callers,
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
-            outage_after_ms: Options::default().outage_after_ms,
-            standstill_after_ms: aggregator_host::HostConfig::usual_standstill_ms(),
+            outage_after_ms: 0,
+            standstill_after_ms: 0,
         };
         let chip = chip.install(&folder, &deployment.trust()?, host)?;
         write_toml(&folder.config(node.role), &chip)?;

@@ -129,7 +129,7 @@ impl Deployment {
 
     /// TLS for reaching its fronts, its issuer and its own relays.
     pub fn tls(&self) -> Result<Arc<rustls::ClientConfig>> {
-        api::tls_client(&self.ca_path())
+        platform::tls_client(&self.ca_path())
     }
 
     /// The certificates of the front on `machine`, for a server that is to pass for it.

@@ -40,9 +40,8 @@ pub struct Options<'a> {
     pub clock_plan: Option<PathBuf>,
     /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
     pub checkpoint_every_bytes: u64,
-    /// How long no front must have been able to commit before a group takes that for an outage. A deployment whose
-    /// clock runs fast wants [`Options::SHORT_OUTAGE_MS`].
-    pub outage_after_ms: u64,
+    /// See [`ledger::Config::probe_hour_ms`].
+    pub probe_hour_ms: Option<u64>,
     /// The aggregator that the first groups are to run. Each of their folders gets it as its
     /// [own build](MachineFolder::own_build). Without one they run whichever is installed.
     pub build: Option<Vec<u8>>,
@@ -64,12 +63,6 @@ pub struct Link<'a> {
     pub service: Service,
 }
 
-impl Options<'_> {
-    /// Longer than an election. A test that moves its clock by hand must not use it: if a starved machine falls
-    /// silent for this long just as the clock jumps, the jump gives no grace, and the slot stays open.
-    pub const SHORT_OUTAGE_MS: u64 = 3000;
-}
-
 impl Default for Options<'_> {
     fn default() -> Self {
         Self {
@@ -78,7 +71,7 @@ impl Default for Options<'_> {
             days_per_token: RunLength::DEFAULT,
             clock_plan: None,
             checkpoint_every_bytes: 64 << 20,
-            outage_after_ms: 60_000,
+            probe_hour_ms: None,
             build: None,
             dial: None,
         }
@@ -126,7 +119,6 @@ struct Secrets {
     keepers: BTreeMap<String, Seed>,
     authority: Authority,
     operator: RoleToken,
-    relay: BearerToken,
     tokens: [(api::Role, BearerToken); 3],
 }
 
@@ -186,7 +178,6 @@ impl Secrets {
             witnesses,
             keepers,
             operator: RoleToken::generate(),
-            relay: BearerToken::generate(),
             tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
         })
     }
@@ -230,7 +221,7 @@ impl<'a> Writer<'a, '_> {
             match node.role {
                 Role::Witness => write_toml(&path, &self.witness(node, listen)?),
                 Role::Keeper => write_toml(&path, &self.keeper(node, listen)),
-                Role::Ledger => write_toml(&path, &self.ledger(node, listen)?),
+                Role::Ledger => write_toml(&path, &self.ledger(node, listen, folder)?),
                 Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
                 Role::Front => write_toml(&path, &self.front(node, listen, folder)?),
                 Role::Issuer => write_toml(&path, &self.issuer(node, listen, folder)?),
@@ -264,9 +255,18 @@ impl<'a> Writer<'a, '_> {
         }
     }
 
-    fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
+    fn ledger(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<ledger::Config> {
+        let role = crate::probes::entrance(self.topology);
+        let entrances = self.dial(node, Service::Main, |to| to.role == role).into_iter().map(|(_, it)| it);
+        crate::probes::write_files(folder, entrances, &self.secrets.authority.certificate_pem())?;
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
+            probe_hour_ms: self.options.probe_hour_ms,
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
             listen: listen(Service::Main),
@@ -318,8 +318,8 @@ impl<'a> Writer<'a, '_> {
             watermark_key: self.secrets.watermark_key.clone(),
             callers: self.secrets.operator.callers_of(Party::Aggregator),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
-            outage_after_ms: self.options.outage_after_ms,
-            standstill_after_ms: aggregator_host::HostConfig::usual_standstill_ms(),
+            outage_after_ms: 0,
+            standstill_after_ms: 0,
         };
         if let Some(binary) = &self.options.build {
             write(&folder.own_build(), PROGRAM, binary)?;
@@ -347,7 +347,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             certificates,
-            behind_relay: self.nodes.iter().any(|node| node.role == Role::Relay),
+            behind_relay: false,
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
@@ -365,7 +365,7 @@ impl<'a> Writer<'a, '_> {
     }
 
     fn first_config(&self) -> Document {
-        let (Secrets { endorsers, relay, tokens, gateway, accounts, .. }, groups) =
+        let (Secrets { endorsers, tokens, gateway, accounts, .. }, groups) =
             (self.secrets, groups_of(self.topology));
         Document {
             last_group: groups.keys().last().map_or(0, |last| last.0),
@@ -374,7 +374,6 @@ impl<'a> Writer<'a, '_> {
             gateway: Gateway { offered: gateway.as_ref().map(crate::gateway::public), next: None },
             issuer: accounts.is_some().then(Default::default),
             fronts: Some(Access {
-                relay_tokens: vec![protocol::Hash::of(relay.reveal().as_bytes())],
                 grants: tokens.iter().map(|(role, token)| TokenGrant::new(*role, token.reveal())).collect(),
                 endorsers: endorsers.clone(),
                 oidc: None,
@@ -431,7 +430,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
-            token: Some(self.secrets.relay.clone()),
+            token: None,
             clock_plan: self.clock_plan()?,
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,

@@ -45,6 +45,7 @@ mod loopback;
 mod moves;
 mod node;
 mod outside_witness;
+mod probes;
 mod process;
 mod replace;
 mod role_tokens;

@@ -32,8 +32,6 @@ pub struct NodeStatus {
     pub clock: Option<ClockReading>,
     /// An aggregator's build.
     pub measurement: Option<Hash>,
-    /// Whether the time that passes counts towards the grace of an aggregator's slots.
-    pub in_service: Option<bool>,
     /// Those that a front can open.
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,

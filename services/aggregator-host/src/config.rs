@@ -50,16 +50,10 @@ pub struct HostConfig {
     pub callers: Callers,
     /// How much log is written between checkpoints.
     pub checkpoint_every_bytes: u64,
-    /// Once fronts have been unable to commit for this much longer than they were able to, time stops counting towards slots' grace.
+    /// Version 0.1 wrote this, and it has no effect.
+    #[serde(default, skip_serializing)]
     pub outage_after_ms: u64,
-    /// Once witnessed time has stood still for this long, that is a break in service too.
-    #[serde(default = "HostConfig::usual_standstill_ms")]
+    /// Nor has this.
+    #[serde(default, skip_serializing)]
     pub standstill_after_ms: u64,
-}
-
-impl HostConfig {
-    /// Twice as long as an idle ledger waits between checkpoints.
-    pub fn usual_standstill_ms() -> u64 {
-        600_000
-    }
 }

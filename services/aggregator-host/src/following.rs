@@ -9,10 +9,10 @@ use protocol::{Closing, Entry, Hash, MAX_ENTRY_BYTES, Slot};
 
 use crate::{
     node::{Node, Setback},
-    state::{Command, Service},
+    state::Command,
 };
 
-/// How long a slot must have been due before it is closed. When witnessed time leaps, as it does after an outage of
+/// How long a witnessed time must have been known before slots are closed by it. When witnessed time leaps, as it does after an outage of
 /// the ledger, this lets in the uploads that were on their way.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 /// A longer silence than this, such as a pause of the process, starts that wait again.
@@ -21,28 +21,22 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A new group reads the whole log, which need not fit in one command.
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
 
-/// The first slot that was not due, at each moment of an unbroken run of contact with the ledger and with a quorum.
+/// The slot of the witnessed time, at each moment of an unbroken run of contact with the ledger and with a quorum.
 #[derive(Default)]
 struct Steadiness {
     seen: VecDeque<(Instant, Slot)>,
 }
 
-/// Where the group's history stood when this leader last looked for an outage.
-struct LastLook {
-    steps: Option<u32>,
-}
-
 /// Runs until dropped, which is when this replica stops leading.
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
-    let mut last_look = LastLook { steps: None };
     // Until its first sealing key, a group has no state that could take in the ledger.
     while !node.replica.read(|state| state.sealing_key().is_some()).unwrap_or(false) {
         tokio::time::sleep(RETRY_PAUSE).await;
     }
     let (mut duty, mut complained) = (node.replica.duty("follow the ledger"), false);
     loop {
-        match step(node, &mut steadiness, &mut last_look).await {
+        match step(node, &mut steadiness).await {
             Ok(()) => {
                 complained = false;
                 duty.done();
@@ -59,24 +53,15 @@ pub(crate) async fn follow(node: &Node) {
     }
 }
 
-async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook) -> Result<(), Setback> {
-    if last_look.steps.is_none() {
-        // The ledger may be slow to answer, and the next leader may not have seen the outage that this one has.
-        note_service(node, last_look).await?;
-    }
+async fn step(node: &Node, steadiness: &mut Steadiness) -> Result<(), Setback> {
     let position = node.replica.read(|state| state.catalog().position().clone())?;
-    let news = node.ledger.follow(position.clone(), &node.trust.ledger).await;
-    // Before the state learns the time, so that an outage is never taken for time in service.
-    note_service(node, last_look).await?;
-    let (advance, witnessed) = news?;
+    let (advance, witnessed) = node.ledger.follow(position.clone(), &node.trust.ledger).await?;
     let (time, has_entries) = (advance.time(), !advance.entries().is_empty());
     if has_entries || time > position.time() {
         for page in advance.pages(ENTRIES_PER_COMMAND) {
             // Only the last page of a long update has a time.
             let checkpoint = (page.time() > 0).then(|| witnessed.note().to_owned());
-            let followed = node.replica.propose(Command::Follow(page, checkpoint)).await;
-            node.contact().note_proposal(followed.is_ok(), Instant::now());
-            followed?;
+            node.replica.propose(Command::Follow(page, checkpoint)).await?;
         }
     }
     if has_entries {
@@ -94,14 +79,13 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
         );
         node.replica.propose(Command::GiveUpDoubtfulSlots).await?;
     }
-    let first_not_due = node.replica.read(|state| state.first_not_due())?;
-    if let Some(before) = steadiness.note(Instant::now(), first_not_due)
+    let now = node.replica.read(|state| Slot::at(state.catalog().position().time()))?;
+    let first_not_due = |steady: Slot| probe::first_not_due(steady.time(), *node.floor.borrow());
+    if let Some(before) = steadiness.note(Instant::now(), now).map(first_not_due)
         && node.replica.read(|state| state.has_open_slot_before(before))?
     {
         let mark = Hash(*platform::Seed::generate().bytes());
         node.replica.propose(Command::Close { before, mark }).await?;
-        // That moved the watermark once, which is no sign that a front could commit.
-        last_look.steps = last_look.steps.map(|steps| steps.wrapping_add(1));
     }
     while node.replica.read(|state| state.has_leftovers())? {
         node.replica.propose(Command::CountLeftovers).await?;
@@ -129,52 +113,8 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     Ok(())
 }
 
-/// Tells the state when fronts stop being able to commit, and when they can again.
-async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setback> {
-    let (service, recorded, awaits_ledger, steps) = node
-        .replica
-        .read(|state| (state.service(), state.deficit(), state.awaits_ledger(), state.steps()))?;
-    node.note_time(node.replica.read(|state| state.catalog().position().time())?);
-    let now = Instant::now();
-    if awaits_ledger {
-        // The cold start has stopped the count of time in service already.
-        node.contact().restart(now);
-    } else if node.awaits_witnesses() || node.register.is_too_slow() {
-        // Batches are still committed, but earn no receipts. No front need be heard for us to know that.
-        node.contact().note_refusal(now);
-    } else if last_look.steps.is_some_and(|last| last != steps) {
-        // Fronts that cannot reach the leader may still commit through its followers.
-        node.contact().note_commit(now);
-    }
-    let (is_lost, was_lost, seconds) = {
-        let mut contact = node.contact();
-        if awaits_ledger || last_look.steps.is_none() {
-            contact.inherit(recorded, now);
-        }
-        (contact.is_lost(now), contact.has_outage_to_record(now), contact.deficit(now).as_secs())
-    };
-    if was_lost && service != Service::Interrupted {
-        tracing::warn!(
-            "no front could commit for a while, or time stood still; open slots will stay open that much longer"
-        );
-        node.replica.propose(Command::InterruptService).await?;
-    }
-    if !is_lost && (was_lost || service == Service::Interrupted) {
-        node.replica.propose(Command::ResumeService).await?;
-    }
-    if seconds != recorded.as_secs() {
-        let recorded = node.replica.propose(Command::RecordDeficit { seconds }).await;
-        node.contact().note_proposal(recorded.is_ok(), Instant::now());
-        recorded?;
-    }
-    let steps = Some(node.replica.read(|state| state.steps())?);
-    *last_look = LastLook { steps };
-    node.contact().note_recorded(now);
-    Ok(())
-}
-
 impl Steadiness {
-    /// Notes that `slot` is the first that is not due at `now`. Returns which was, [`STEADY_FOR`] ago in this run.
+    /// Notes that witnessed time is in `slot` at `now`. Returns where it was [`STEADY_FOR`] ago in this run.
     fn note(&mut self, now: Instant, slot: Slot) -> Option<Slot> {
         if self.seen.back().is_some_and(|(last, _)| now - *last > LONGEST_GAP) {
             self.seen.clear();

@@ -1,9 +1,6 @@
 //! What the operator's processes may ask: see [`protocol::service`].
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use aggregator::Request;
 use axum::{
@@ -27,12 +24,7 @@ use replica::Unavailable;
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{Callers, Party, Problem, StatusCode, read_body};
 
-use crate::{
-    keyring_upkeep::add_key,
-    ledger_copy,
-    node::Node,
-    state::{MAX_MINTS_PER_DAY, Service},
-};
+use crate::{keyring_upkeep::add_key, ledger_copy, node::Node, state::MAX_MINTS_PER_DAY};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_KEY_REQUEST_BYTES: usize = 4096;
@@ -79,26 +71,9 @@ async fn refuse_other_groups(
 }
 
 async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
-    let reminder: Reminder = read(body, MAX_REMINDER_BYTES).await?;
-    let reading = node.replica.read(|state| {
-        let catalog = state.catalog();
-        (catalog.position().time(), reminder.offer.is_none_or(|offer| catalog.offer(&offer).is_some()))
-    });
-    let (time, knows_offer) = reading.map_err(unavailable)?;
-    if reminder.serves_phones && (!knows_offer || node.awaits_witnesses()) {
-        node.contact().note_refusal(Instant::now());
-    }
-    let has_quorum = node.replica.has_quorum();
-    if !reminder.serves_phones {
-        node.contact().note_shut(Instant::now());
-    } else if has_quorum {
-        node.contact().note(Instant::now());
-    }
-    if reminder.serves_phones && reminder.lacks_receipts {
-        node.contact().note_refusal(Instant::now());
-    }
-    node.note_time(time);
-    Ok(encode(&ReminderAnswer { has_quorum, time }))
+    read::<Reminder>(body, MAX_REMINDER_BYTES).await?;
+    let time = node.replica.read(|state| state.catalog().position().time()).map_err(unavailable)?;
+    Ok(encode(&ReminderAnswer { has_quorum: node.replica.has_quorum(), time }))
 }
 
 async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
@@ -170,7 +145,6 @@ async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "witnessed_time": position.as_ref().map(|position| position.time()),
         "lacks": node.lacks(),
         "problems": Vec::from_iter(crate::endorsements::problem(&node).into_iter().chain(lack_of_room)),
-        "in_service": node.replica.read(|state| state.service() == Service::Running).ok(),
         "open_ids": node.replica.read(|state| state.open_ids()).ok(),
     });
     ([(CONTENT_TYPE, "application/json")], status.to_string())

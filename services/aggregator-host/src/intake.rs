@@ -48,8 +48,32 @@ impl Intake {
         let request = request.ok_or(Unavailable::CatchingUp)?;
         let mut batch: Opened = self.enclave.call(request).await.map_err(obstacle)?;
         drop(core);
+
+        // The enclave calls an upload invalid only if it has all that it would need to open a good one.
+        let is_probe =
+            |place: &usize| batch.outcomes[*place] == Outcome::Invalid && probe::is_probe(&uploads[*place]);
+        let probes: Vec<_> = (0..uploads.len()).filter(is_probe).collect();
+        let answer_probes = async { !probes.is_empty() && self.could_give_receipts().await };
+        let (counted, are_answered) = tokio::join!(self.count(&uploads, &mut batch), answer_probes);
+        counted?;
+        let answer = if are_answered { Outcome::Receipt(probe::ANSWER) } else { Outcome::Retry };
+        probes.into_iter().for_each(|place| batch.outcomes[place] = answer);
+        Ok((batch.outcomes, are_answered || !batch.commands.is_empty()))
+    }
+
+    /// Goes through both of an upload's commit points. The watermark does not move, so no rollback is reported for a probe.
+    async fn could_give_receipts(&self) -> bool {
+        self.replica.read(State::is_current) == Ok(true)
+            && match self.replica.propose(Command::PROBE).await {
+                Ok(reply) => self.register.confirm(&self.replica, reply.watermark).await,
+                Err(_) => false,
+            }
+    }
+
+    /// Commits what `batch` has to count, and puts the receipts among its outcomes.
+    async fn count(&self, uploads: &Batch, batch: &mut Opened) -> Result<(), Unavailable> {
         if batch.commands.is_empty() {
-            return Ok((batch.outcomes, false));
+            return Ok(());
         }
 
         // Commit point. The verdicts are decided as each command is applied, after a majority's fsync.
@@ -74,11 +98,11 @@ impl Intake {
         receipts.into_iter().for_each(|(place, receipt)| batch.outcomes[place] = Outcome::Receipt(receipt));
         if batch.outcomes.iter().any(says_closed)
             && let Some(late) =
-                self.replica.read(|state| LateUploads::find(state, &uploads, &mut batch.outcomes))?
+                self.replica.read(|state| LateUploads::find(state, uploads, &mut batch.outcomes))?
         {
-            late.answer(&self.enclave, &mut batch).await;
+            late.answer(&self.enclave, batch).await;
         }
-        Ok((batch.outcomes, true))
+        Ok(())
     }
 }
 

@@ -6,15 +6,15 @@
 //! `state` is what a group's hosts agree on. The other modules each drive one trip through it and through the enclave:
 //!
 //! - an upload: `host_api` → `rounds` → `intake` → [Raft] → `state` → `register` → a receipt, through `verdicts` if it is late;
-//! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries;
+//! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries, as far as `floor` allows;
 //! - rollback detection: `register` and `watermarks` → [Raft] → `state`, and back out to the witnesses and the ledger;
 //! - a key: `keyring` → [Raft] → every other machine's `keyring`, through `peers`;
 //! - a release: `releasing` → `preparing` → [Raft] → the ledger → the blob store.
 
 mod config;
-mod contact;
 pub mod enclave;
 mod endorsements;
+mod floor;
 mod following;
 mod health;
 mod host_api;

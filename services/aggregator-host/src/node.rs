@@ -7,7 +7,6 @@ use std::{
     os::unix::net::UnixStream,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
-    time::{Duration, Instant},
 };
 
 use aggregator::{
@@ -17,15 +16,14 @@ use aggregator::{
 use anyhow::Context as _;
 use bytes::Bytes;
 use ledger_client::Ledger;
-use protocol::{ChipEvidence, Day, GroupId, Hash, Trust};
+use protocol::{ChipEvidence, Day, GroupId, Hash, Slot, Trust};
 use replica::Replica;
 use transport::{health_routes, listen, serve};
 
 use crate::{
     HostConfig,
-    contact::{Contact, Standstill},
     enclave::Enclave,
-    endorsements, following, host_api,
+    endorsements, floor, following, host_api,
     intake::Intake,
     keyring::Keyring,
     keyring_upkeep,
@@ -69,8 +67,8 @@ pub(crate) struct Node {
     groups: Mutex<BTreeMap<GroupId, Vec<String>>>,
     /// Rung when new ledger entries have reached the state.
     pub news: tokio::sync::Notify,
-    contact: Mutex<Contact>,
-    standstill: Mutex<Standstill>,
+    /// The highest that any of the ledger's replicas has given for this group.
+    pub floor: tokio::sync::watch::Sender<Slot>,
 }
 
 /// Runs one replica, for the enclave at the other end of `socket`, until SIGTERM or SIGINT. `trust` is the enclave's own.
@@ -117,8 +115,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         spare_bytes: config.checkpoint_every_bytes.saturating_mul(4),
         lack_of_room: Default::default(),
         news: tokio::sync::Notify::new(),
-        contact: Mutex::new(Contact::new(Duration::from_millis(config.outage_after_ms), Instant::now())),
-        standstill: Mutex::new(Standstill::new(Duration::from_millis(config.standstill_after_ms))),
+        floor: tokio::sync::watch::Sender::new(Slot(0)),
         enclave,
         chip,
         keyring,
@@ -143,7 +140,14 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
             )
         };
         let rotation = keyring_upkeep::rotate(&node);
-        tokio::join!(following::follow(&node), rotation, releasing::release(&node), watermarks).0
+        tokio::join!(
+            following::follow(&node),
+            rotation,
+            releasing::release(&node),
+            watermarks,
+            floor::keep_asking(&node)
+        )
+        .0
     };
     tokio::select! {
         biased;
@@ -219,20 +223,6 @@ impl Node {
         match self.enclave.call(Request::SealChunk(state, name)).await? {
             Some(sealed) => Ok(Some(sealed)),
             None => self.replica.read_part(role_of_cells(name)).await.map_err(io::Error::other),
-        }
-    }
-
-    /// How fronts have been reaching this replica.
-    pub fn contact(&self) -> MutexGuard<'_, Contact> {
-        self.contact.lock().expect("no holder panics")
-    }
-
-    /// Notes the witnessed `time` that the state holds. A standstill of it is a break in service. Followers watch for one too,
-    /// since the lead goes round while the ledger is down.
-    pub fn note_time(&self, time: u64) {
-        let now = Instant::now();
-        if self.standstill.lock().expect("no holder panics").note(time, now) {
-            self.contact().note_refusal(now);
         }
     }
 

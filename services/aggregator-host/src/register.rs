@@ -182,12 +182,6 @@ impl Register {
         self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.quorum
     }
 
-    /// Whether too few of them answer quickly enough. A receipt waits for the call that is under way, and then for its own.
-    pub fn is_too_slow(&self) -> bool {
-        let is_quick = |it: &&Heard| it.trouble.is_none() && it.took < PATIENCE / 2;
-        self.heard.borrow().iter().filter(is_quick).count() < self.quorum
-    }
-
     /// What is wrong with each witness that does not serve us, in words.
     pub fn troubles(&self) -> String {
         let heard = self.heard.borrow();

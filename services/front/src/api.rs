@@ -24,7 +24,7 @@ pub use crate::engineers::{
 };
 pub use admission::spending::Spending;
 pub use admission::{earliest_start, hours_missed, hours_uneven};
-pub use client::{Client, Error, tls_client};
+pub use client::{Client, Error};
 pub use configuration::Role;
 pub use console::*;
 pub use export::{Format, Table};

@@ -25,6 +25,7 @@ pub async fn answer(phones: &Phones, body: RequestBody) -> Result<Response, Prob
         || Problem::bad_request("malformed", format!("send a list of at most {MAX_BUNDLE_UPLOADS} uploads"));
     let uploads = is_short.then(|| decode_batch(&body).ok()).flatten().ok_or_else(malformed)?;
     drop(body);
+    let are_probes: Vec<_> = uploads.iter().map(|upload| probe::is_probe(upload)).collect();
 
     // The first upload that we know says which group the bundle is for. Those that go to it are marked `Retry`.
     let (mut outcomes, mut group, mut batch) = (vec![Outcome::Unknown; uploads.len()], None, Vec::new());
@@ -43,7 +44,10 @@ pub async fn answer(phones: &Phones, body: RequestBody) -> Result<Response, Prob
     phones.mirror.read(sort);
     if let Some(route) = group.and_then(|group| phones.groups.get(group)) {
         let Some(answered) = route.batcher.deliver_bundle(batch).await else {
-            outcomes.iter().for_each(|_| phones.vitals.count_refusal("overloaded"));
+            are_probes
+                .iter()
+                .filter(|is_probe| !**is_probe)
+                .for_each(|_| phones.vitals.count_refusal("overloaded"));
             return Err(overloaded());
         };
         let sent = outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Retry);
@@ -52,6 +56,7 @@ pub async fn answer(phones: &Phones, body: RequestBody) -> Result<Response, Prob
         // As for a single upload. `Retry` would blame a group that may have been removed long ago.
         outcomes.iter_mut().filter(|it| **it == Outcome::Retry).for_each(|it| *it = Outcome::Unknown);
     }
-    phones.vitals.count_outcomes(arrived, &outcomes);
+    let of_phones = outcomes.iter().zip(are_probes).filter_map(|(it, is_probe)| (!is_probe).then_some(*it));
+    phones.vitals.count_outcomes(arrived, &Vec::from_iter(of_phones));
     Ok(Response::new(encode(&outcomes).into()))
 }

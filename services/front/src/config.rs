@@ -40,20 +40,15 @@ pub struct Config {
     // measured; it costs a front 13 to 14 µs for each such upload. See journal/oblivious-http.md.
     #[serde(default)]
     pub gateway_seeds: Vec<Seed>,
-    /// Whether phones come through `tally`'s own relay. If so, time in which no relay is up is an outage, and slots
-    /// stay open that much longer.
-    // Off unless it is written, since a front with no relay of its own would see an outage all the time, and hold slots
-    // open for a day. Turn it on where the topology has a relay, as `tally init` does. Without it, after three hours'
-    // outage of the aggregators and three of the relay, 46% of those hours' check-ins were told `closed`. See
-    // journal/grace-counts-time-in-service.md.
-    #[serde(default)]
+    /// Version 0.1 wrote this, and it has no effect.
+    #[serde(default, skip_serializing)]
     pub behind_relay: bool,
+    /// Nor has this.
+    pub relay_tokens: Option<Vec<Hash>>,
     /// Where this front dials the first groups. The configuration says which groups there are.
     pub groups: Vec<Group>,
-    /// Release 0.1's setting. It and the five below are read only to bring them into the configuration, once.
+    /// Release 0.1's setting. It and the four below are read only to bring them into the configuration, once.
     pub schema: Option<String>,
-    /// Release 0.1's.
-    pub relay_tokens: Option<Vec<Hash>>,
     /// Release 0.1's.
     pub grants: Option<Vec<TokenGrant>>,
     /// Release 0.1's.

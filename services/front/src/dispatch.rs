@@ -7,6 +7,8 @@
 //! tell slow from dead, but the answers to our reminders can: they need no disk. So a batch stays with a replica for
 //! as long as that replica keeps saying that it has a quorum. See `journal/slow-disks.md`.
 
+mod blockage;
+
 use std::{
     sync::{
         Arc, Mutex, MutexGuard,
@@ -20,7 +22,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
     service::{
-        Batch, COMMITTED_HEADER, FOLLOWER_HEADER, Outcome, REMINDER_PATH, Reminder, ReminderAnswer,
+        Batch, COMMITTED_HEADER, FOLLOWER_HEADER, Outcome, REMINDER, REMINDER_PATH, ReminderAnswer,
         UPLOADS_PATH,
     },
 };
@@ -30,11 +32,12 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use crate::{entrance::Entrance, lateness::Timings};
+use self::blockage::Blockage;
+use crate::lateness::Timings;
 
 /// Long enough for an election. After it, phones are told to retry, unless a live replica has their batch.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// A replica with slow disks or witnesses may take longer. The group is then told that it is not in service.
+/// A replica with slow disks or witnesses may take longer.
 const LONGEST_CALL: Duration = Duration::from_secs(6);
 const REMIND_EVERY: Duration = Duration::from_millis(250);
 const REMINDER_PATIENCE: Duration = Duration::from_secs(1);
@@ -61,13 +64,8 @@ pub struct Dispatcher {
     reminders: JoinSet<()>,
     /// When any replica last answered a reminder with the news that it has a quorum.
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
-    failure: Arc<Failure>,
+    blockage: Arc<Blockage>,
 }
-
-/// Until when the group is told that its batches get no receipts, unless one does. A failure speaks for as long as it took,
-/// since the next may take as long to show.
-#[derive(Default)]
-struct Failure(Mutex<Option<Instant>>);
 
 struct Replica {
     client: Client,
@@ -78,8 +76,6 @@ struct Replica {
     had_quorum: Mutex<Option<Instant>>,
     /// The witnessed time in its last answer to a reminder.
     time: AtomicU64,
-    /// The group's.
-    failure: Arc<Failure>,
 }
 
 #[derive(Clone, Copy)]
@@ -105,7 +101,7 @@ enum Rank {
 
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
-        let (now, failure) = (Instant::now(), Arc::<Failure>::default());
+        let now = Instant::now();
         let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
         let replica = |address| {
             Arc::new(Replica {
@@ -115,7 +111,6 @@ impl Dispatcher {
                 timings: Mutex::default(),
                 had_quorum: Mutex::default(),
                 time: 0.into(),
-                failure: failure.clone(),
             })
         };
         Self {
@@ -123,21 +118,25 @@ impl Dispatcher {
             turn: AtomicUsize::new(0),
             reminders: JoinSet::new(),
             heard_of_quorum: Arc::default(),
-            failure,
+            blockage: Arc::default(),
         }
     }
 
-    /// Starts the tasks that tell each replica that phones can reach the group, and ask whether it has a quorum.
-    pub fn with_reminders(mut self, entrance: &Entrance) -> Self {
+    /// Starts the tasks that ask each replica whether it has a quorum, and the one that looks into unanswered batches.
+    pub fn with_reminders(mut self) -> Self {
         for replica in &self.replicas {
-            self.reminders
-                .spawn(replica.clone().keep_reminding(entrance.clone(), self.heard_of_quorum.clone()));
+            self.reminders.spawn(replica.clone().keep_reminding(self.heard_of_quorum.clone()));
         }
+        self.reminders.spawn(self.blockage.clone().keep_testing(self.replicas.clone()));
         self
     }
 
-    /// Whether a batch could be saved now. Reminders tell us, so this is known even when no uploads come.
+    /// Whether a batch could be saved now. This is known even when no uploads come.
     pub fn reaches_quorum(&self) -> bool {
+        self.hears_of_quorum() && !self.blockage.is_blocked()
+    }
+
+    fn hears_of_quorum(&self) -> bool {
         self.heard_of_quorum
             .lock()
             .expect("no holder panics")
@@ -157,17 +156,15 @@ impl Dispatcher {
             let (replica, body) = (replica.clone(), body.clone());
             tokio::spawn(async move { replica.call_until(body, Instant::now() + PATIENCE).await });
         }
-        let (began, had_quorum) = (Instant::now(), self.reaches_quorum());
-        let deadline = began + PATIENCE;
+        let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
             if let Some(outcomes) = self.round(&body, deadline).await {
                 return Some(outcomes);
             }
             sleep(REFUSAL_PAUSE).await;
         }
-        // A group that has no quorum, or hears no front, knows that it is not in service.
-        if had_quorum && self.reaches_quorum() {
-            self.failure.note(began.elapsed());
+        if self.hears_of_quorum() {
+            self.blockage.suspect();
         }
         None
     }
@@ -208,31 +205,12 @@ impl Dispatcher {
     }
 }
 
-impl Failure {
-    fn note(&self, took: Duration) {
-        let mut until = self.0.lock().expect("no holder panics");
-        *until = until.max(Some(Instant::now() + took.min(LONGEST_CALL)));
-    }
-
-    fn end(&self) {
-        *self.0.lock().expect("no holder panics") = None;
-    }
-
-    fn lasts(&self) -> bool {
-        self.0.lock().expect("no holder panics").is_some_and(|until| Instant::now() < until)
-    }
-}
-
 impl Replica {
     /// Each replica has a task of its own for this, so a frozen one delays nothing.
-    async fn keep_reminding(
-        self: Arc<Self>,
-        entrance: Entrance,
-        heard_of_quorum: Arc<Mutex<Option<Instant>>>,
-    ) {
+    async fn keep_reminding(self: Arc<Self>, heard_of_quorum: Arc<Mutex<Option<Instant>>>) {
         let mut complained = false;
         loop {
-            let answer = self.remind(entrance.reminder(self.failure.lasts()), &mut complained).await;
+            let answer = self.remind(&mut complained).await;
             if let Some(answer) = &answer {
                 self.time.store(answer.time, Relaxed);
             }
@@ -245,8 +223,8 @@ impl Replica {
         }
     }
 
-    async fn remind(&self, reminder: Reminder, complained: &mut bool) -> Option<ReminderAnswer> {
-        let body = encode(&reminder).into();
+    async fn remind(&self, complained: &mut bool) -> Option<ReminderAnswer> {
+        let body = encode(&REMINDER).into();
         let answer = self.client.call(Method::POST, &self.address, REMINDER_PATH, body, REMINDER_PATIENCE);
         let answer = answer.await.ok()?.ok();
         let mistake = answer.as_ref().err().filter(|problem| problem.code == "wrong_group");
@@ -283,7 +261,6 @@ impl Replica {
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.
         if committed {
             self.timings().answered(timed, now);
-            self.failure.end();
         }
         self.set(match &outcomes {
             Some(outcomes) if !(follows && is_behind(outcomes)) => {

@@ -11,7 +11,6 @@ mod config;
 mod console;
 mod dispatch;
 mod engineers;
-mod entrance;
 mod entry_bundles;
 mod freshness;
 mod gateway;

@@ -146,8 +146,10 @@ impl Phones {
     }
 
     pub async fn answer_upload(&self, upload: Result<Bytes, Problem>) -> Response {
-        let arrived = Instant::now();
+        let (arrived, is_probe) = (Instant::now(), upload.as_ref().is_ok_and(|it| probe::is_probe(it)));
         match async { self.upload(upload?).await }.await {
+            // The counts are of phones.
+            outcome if is_probe => outcome.and_then(Self::spell).unwrap_or_else(refusal),
             Ok(outcome) => {
                 self.vitals.count_outcomes(arrived, &[outcome]);
                 Self::spell(outcome).unwrap_or_else(refusal)

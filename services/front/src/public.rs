@@ -20,7 +20,6 @@ use transport::{Problem, StatusCode};
 
 use crate::{
     blobs::Blobs,
-    entrance::Entrance,
     freshness::Freshness,
     groups::Groups,
     mirror::{Log, Mirror},
@@ -34,7 +33,6 @@ struct Shared {
     blobs: Blobs,
     groups: Arc<Groups>,
     freshness: Freshness,
-    entrance: Entrance,
     turns: Arc<Turns>,
 }
 
@@ -46,7 +44,7 @@ struct Turns {
     others: Semaphore,
 }
 
-pub fn router(freshness: Freshness, blobs: Blobs, entrance: Entrance) -> Router {
+pub fn router(freshness: Freshness, blobs: Blobs) -> Router {
     let (mirror, groups) = (freshness.mirror.clone(), freshness.groups.clone());
     Router::new()
         .route("/log/checkpoint", get(checkpoint))
@@ -62,7 +60,6 @@ pub fn router(freshness: Freshness, blobs: Blobs, entrance: Entrance) -> Router 
             blobs,
             groups,
             freshness,
-            entrance,
             turns: Turns { for_phones: Semaphore::new(1), others: Semaphore::new(1) }.into(),
         })
 }
@@ -72,10 +69,9 @@ async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
 }
 
 /// The status 203 tells the relay that this front can reach no group. A header would not do, since relays read none.
-async fn checkpoint_for_relay(shared: State<Shared>, headers: http::HeaderMap) -> Result<Response, Problem> {
+async fn checkpoint_for_relay(shared: State<Shared>) -> Result<Response, Problem> {
     // A relay takes any checkpoint as a sign that its hour is still the present one.
     shared.freshness.check()?;
-    shared.entrance.hear_relay(&headers, &shared.groups.settings);
     let status =
         if shared.groups.reaches_any() { StatusCode::OK } else { StatusCode::NON_AUTHORITATIVE_INFORMATION };
     Ok((status, checkpoint(shared).await?).into_response())

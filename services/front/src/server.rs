@@ -8,9 +8,9 @@ use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
-    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
-    freshness::Freshness, gateway::Gateway, groups::Groups, mirror::Mirror, oidc::SignIn, phones::Phones,
-    public, settings::Settings, spares::Spares, status,
+    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, freshness::Freshness,
+    gateway::Gateway, groups::Groups, mirror::Mirror, oidc::SignIn, phones::Phones, public,
+    settings::Settings, spares::Spares, status,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -29,18 +29,15 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
-    let entrance = Entrance::new(config.behind_relay);
-    let vouching = entrance.clone();
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let batcher =
-        move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders(&vouching));
+        move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
     let groups = Groups::follow(config.groups, client, batcher, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
     let sign_in = SignIn::follow(settings.clone());
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
-    tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
-    let others = public::router(freshness.clone(), blobs.clone(), entrance)
+    let others = public::router(freshness.clone(), blobs.clone())
         .merge(console::router_for(sign_in.clone()))
         .merge(engineers::router(mirror.clone(), ledger, blobs, groups, sign_in.clone()));
     let phones = Arc::new(Phones::new(freshness, gateway, others));

@@ -11,7 +11,7 @@ use configuration::{
     v0_1::{FrontImport, Powers},
 };
 use ledger_client::{Ledger, LedgerError, Reading};
-use protocol::{Endorsers, Hash};
+use protocol::Endorsers;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{Config, mirror::Mirror};
@@ -44,9 +44,9 @@ struct OldFile {
 impl Settings {
     /// It knows nothing yet.
     pub fn new(config: &Config) -> Self {
-        let Config { powers, relay_tokens, grants, endorsers, oidc, schema, .. } = config.clone();
-        let (relay_tokens, grants) = (relay_tokens.unwrap_or_default(), grants.unwrap_or_default());
-        let access = Access { relay_tokens, grants, endorsers: endorsers.unwrap_or_default(), oidc };
+        let Config { powers, grants, endorsers, oidc, schema, .. } = config.clone();
+        let grants = grants.unwrap_or_default();
+        let access = Access { grants, endorsers: endorsers.unwrap_or_default(), oidc };
         Self { old_file: OldFile { powers, access, schema: schema.unwrap_or_default() }, ..Self::default() }
     }
 
@@ -132,18 +132,13 @@ impl Settings {
         self.access(|access| access.oidc.clone())?
     }
 
-    pub fn is_relays(&self, token: &Hash) -> bool {
-        !self.current().revoked.contains(token)
-            && self.access(|it| it.relay_tokens.contains(token)) == Some(true)
-    }
-
     /// For the status. An operator who edits the file, as he did in release 0.1, must hear that this does nothing.
     pub fn problem(&self) -> Option<&'static str> {
         let in_file = self.old_file.heeded(Some(&*self.current()).filter(|it| it.exists())?);
         match self.access(|access| in_file == Access::default() || in_file == *access) {
             Some(true) => None,
             Some(false) => Some(
-                "it ignores the `grants`, `relay_tokens`, [endorsers] and [oidc] in front.toml, which differ from the \
+                "it ignores the `grants`, [endorsers] and [oidc] in front.toml, which differ from the \
                  configuration's; see `tally config show`, and delete them from the file",
             ),
             None => Some(
@@ -172,6 +167,8 @@ impl OldFile {
 
 #[cfg(test)]
 mod tests {
+    use protocol::Hash;
+
     use super::*;
 
     /// A log of `log_size` entries, each of which revokes a token.

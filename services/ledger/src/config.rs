@@ -37,6 +37,11 @@ pub struct Config {
     // seconds. That gain was not measured. See journal/fleet.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_plan: Option<PathBuf>,
+    /// How long an hour is taken to last, for the pace of its probes. It otherwise follows the clock.
+    // Off by default, since a shorter hour shortens slots' grace after an outage. Set it only in a test that moves its clock by
+    // hand, and needs that grace to last more than a second. It gains nothing else. See journal/probes.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probe_hour_ms: Option<u64>,
     /// How much log it writes between checkpoints of its state.
     pub checkpoint_every_bytes: u64,
     /// The ledger's own token, for calling aggregators.

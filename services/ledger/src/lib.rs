@@ -8,7 +8,7 @@
 //! | `POST /v1/machines/{name}/lost` | Stops waiting for a machine that will never come back |
 //!
 //! An entry is committed by Raft, then signed, then cosigned, and only then shown to anyone. Every replica
-//! serves from the same state (`state`, `blobs`, `server`). The leader also has checkpoints cosigned
+//! serves from the same state (`state`, `blobs`, `server`), and probes the groups (`probing`). The leader also has checkpoints cosigned
 //! (`reconcile`, `deposit`, `cosign`) and keeps offers logged ahead of time (`plan`, `offers`).
 
 mod backlog;
@@ -25,6 +25,7 @@ mod node;
 mod offers;
 mod permissions;
 mod plan;
+mod probing;
 mod quotas;
 mod reconcile;
 mod refill;
@@ -38,4 +39,5 @@ pub use backlog::{Missing, Why};
 pub use config::{Config, Group};
 pub use node::run;
 pub use plan::{Lineup, retired_on_offer, settled_lineup, slots_ahead};
+pub use probing::{PROBES_CA_FILE, PROBES_FILE};
 pub use status::Status;

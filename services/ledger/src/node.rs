@@ -18,6 +18,7 @@ use crate::{
     Config, Group, clocks,
     cosign::Cosigning,
     offers::Offering,
+    probing::{self, Prober},
     server,
     state::{Command, Context, State},
 };
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     pub started_at: u64,
     /// How fast it ran then. A simulation that slows down has still had its outage at that speed.
     pub first_speed: f64,
+    pub prober: Prober,
     /// This replica's file.
     pub config: Config,
     pub config_key: Arc<configuration::Key>,
@@ -67,6 +69,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         config: config.clone(),
         config_key,
         changing: Arc::default(),
+        prober: Prober::new(&config, clock.inner()),
         started_at,
         first_speed,
         clock,
@@ -83,6 +86,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let routes = server::router(node.clone(), &config.callers).merge(health);
     let routes = routes
         .merge(config.callers.guard(&[transport::Party::Issuer], crate::registers::router(&config.folder)));
+    let routes =
+        routes.merge(config.callers.guard(&[transport::Party::Aggregator], probing::router(node.clone())));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let stopped = async {
         stop.await;
@@ -94,6 +99,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         never = node.replica.lead(lead) => match never {},
         never = clocks::keep_telling(&node, &config.machine) => match never {},
         never = crate::configuring::keep_first_version(&node) => match never {},
+        never = probing::keep_probing(&node) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }
 }

@@ -81,8 +81,14 @@ impl Status {
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.replica.read(pause_warning).ok().flatten();
         let ignored = node.replica.read(|state| config_warning(node, state)).ok().flatten();
-        let problems =
-            retired.into_iter().chain(paused).chain(drained).chain(expiring).chain(ignored).collect();
+        let problems = retired
+            .into_iter()
+            .chain(paused)
+            .chain(drained)
+            .chain(expiring)
+            .chain(ignored)
+            .chain(node.prober.problem())
+            .collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),

@@ -27,7 +27,7 @@ pub struct Config {
     // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
     // seconds. That gain was not measured. See journal/fleet.md.
     pub clock_plan: Option<PathBuf>,
-    /// Shown to the fronts with every request, if they count on this relay to let phones in.
+    /// Version 0.1 wrote this, and it has no effect.
     pub token: Option<BearerToken>,
     /// Its own, in order of preference.
     pub certificates: Vec<Certificate>,

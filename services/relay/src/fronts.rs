@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
-use transport::{BearerToken, Problem};
+use transport::Problem;
 
 use crate::{
     Response,
@@ -52,7 +52,6 @@ pub(crate) struct Fronts {
     /// Told of each new link, and of each request that has left one.
     room: Notify,
     budget: Budget,
-    token: Option<BearerToken>,
     /// When a front last said that every group is backed up.
     backed_up: Mutex<Option<Instant>>,
 }
@@ -70,7 +69,7 @@ struct Front {
 
 impl Fronts {
     /// Keeps links open for good, on the calling runtime.
-    pub fn start(addresses: Vec<String>, tls: &TlsConnector, token: Option<BearerToken>) -> Arc<Self> {
+    pub fn start(addresses: Vec<String>, tls: &TlsConnector) -> Arc<Self> {
         let front = |address| Front {
             address,
             links: RwLock::default(),
@@ -83,7 +82,6 @@ impl Fronts {
             turn: 0.into(),
             room: Notify::new(),
             budget: Budget::new(MAX_HELD_BYTES),
-            token,
             backed_up: Mutex::default(),
         });
         for index in 0..fronts.fronts.len() {
@@ -209,7 +207,7 @@ impl Fronts {
     }
 
     pub async fn call(&self, stream: Stream, errand: &Errand) -> Result<Response, Failure> {
-        let answer = timeout(ANSWER_TIMEOUT, stream.send(errand, self.token.as_ref(), &self.budget)).await;
+        let answer = timeout(ANSWER_TIMEOUT, stream.send(errand, &self.budget)).await;
         self.room.notify_one();
         answer.unwrap_or(Err(Failure::Lost))
     }

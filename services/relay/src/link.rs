@@ -13,7 +13,7 @@ use bytes::Bytes;
 use h2::{Ping, PingPong, Reason, RecvStream, client::SendRequest};
 use http::{
     HeaderValue, Method, Request, Uri,
-    header::{AUTHORIZATION, CONTENT_TYPE},
+    header::CONTENT_TYPE,
     uri::{Authority, PathAndQuery, Scheme},
 };
 use rustls::pki_types::ServerName;
@@ -23,7 +23,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
-use transport::BearerToken;
 
 use crate::Response;
 
@@ -37,7 +36,7 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 /// A front that takes longer over a ping is frozen or cut off.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// All that a front is ever told, besides the relay's own token.
+/// All that a front is ever told.
 #[derive(Clone)]
 pub(crate) struct Errand {
     pub path: PathAndQuery,
@@ -125,12 +124,7 @@ impl Stream {
     }
 
     /// The answer keeps none of its headers. It waits for as long as the caller does.
-    pub async fn send(
-        self,
-        errand: &Errand,
-        token: Option<&BearerToken>,
-        budget: &Budget,
-    ) -> Result<Response, Failure> {
+    pub async fn send(self, errand: &Errand, budget: &Budget) -> Result<Response, Failure> {
         let link = &*self.0;
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(link.authority.clone());
         let mut request = Request::new(());
@@ -139,7 +133,6 @@ impl Stream {
             *request.method_mut() = Method::POST;
             request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
         }
-        request.headers_mut().extend(token.map(|token| (AUTHORIZATION, token.header())));
         let sent = link.sender.clone().send_request(request, errand.body.is_none());
         let (answer, mut stream) = sent.map_err(|error| link.fail(&error, Failure::NotTaken))?;
         if let Some((_, body)) = &errand.body {

@@ -1,6 +1,7 @@
 //! What a phone may ask. Only a request's method, path and body are looked at.
 
 use std::{
+    convert::identity,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -38,19 +39,25 @@ impl Site for Phones {
         }
         let Some(_in_hand) = self.drain.admit() else { return refusal(stopping()) };
         // Each body is read whole, so that the front does not see the pace of a phone's network.
-        let answer = match (request.method(), request.uri().path()) {
-            (&Method::POST, "/v1/upload") if request.version() == Version::HTTP_2 => {
-                self.upload(request.into_body()).await
+        let (answer, is_probe) = match (request.method(), request.uri().path()) {
+            (&Method::POST, "/v1/upload") => {
+                // The phone has no more to say. To close now saves a packet and a waking, and frees the connection.
+                let end = if request.version() == Version::HTTP_2 { identity } else { last };
+                let upload = read_body(request.into_body(), MAX_UPLOAD_BYTES, BODY_TIMEOUT).await;
+                let is_probe = upload.as_ref().is_ok_and(|upload| probe::is_probe(upload));
+                (async { self.upload(upload?).await }.await.map(end), is_probe)
             }
-            // The phone has no more to say. To close now saves a packet and a waking, and frees the connection.
-            (&Method::POST, "/v1/upload") => self.upload(request.into_body()).await.map(last),
-            (&Method::POST, ohttp_codec::PATH) => Box::pin(self.encapsulated(request.into_body())).await,
+            (&Method::POST, ohttp_codec::PATH) => {
+                (Box::pin(self.encapsulated(request.into_body())).await, false)
+            }
             _ => return refusal(reads::no_such_path()),
         };
         // Anyone can send an upload for an unknown offer, so those are kept apart from the refusals that page.
         let refused =
             answer.as_ref().err().filter(|problem| problem.status == StatusCode::SERVICE_UNAVAILABLE);
-        self.forwarded.count(refused.map_or("answered", |problem| &problem.code));
+        if !is_probe {
+            self.forwarded.count(refused.map_or("answered", |problem| &problem.code));
+        }
         self.drain.last_if_begun(answer.unwrap_or_else(refusal))
     }
 
@@ -97,8 +104,8 @@ impl Phones {
             || self.bundles.are_backed_up(on_offer.map(|(group, _)| group))
     }
 
-    async fn upload(&self, body: RequestBody) -> Result<Response, Problem> {
-        let delivery = self.submit(read_body(body, MAX_UPLOAD_BYTES, BODY_TIMEOUT).await?)?;
+    async fn upload(&self, upload: Bytes) -> Result<Response, Problem> {
+        let delivery = self.submit(upload)?;
         match delivery.await.unwrap_or(Some(Outcome::Retry)) {
             Some(Outcome::Receipt(receipt)) => Ok(Response::new(Bytes::from_owner(receipt))),
             Some(Outcome::Invalid) => Err(Problem::bad_request(

@@ -21,7 +21,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let status_listener = listen(&config.listen_status).await?;
 
     // Here and not on the serving threads, where each step of a bundle would wait for a round of handshakes.
-    let fronts = Fronts::start(config.fronts, &to_fronts, config.token);
+    let fronts = Fronts::start(config.fronts, &to_fronts);
     let simulation = config.clock_plan.map(platform::Clock::follow).transpose()?;
     let mirror = Mirror::follow(fronts.clone(), config.trust.into(), simulation);
     let phones = Arc::new(Phones::new(fronts, mirror));

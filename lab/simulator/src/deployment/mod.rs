@@ -170,7 +170,6 @@ impl Cluster {
             no_noise_jobs: true,
             clock_plan: Some(CLOCK.into()),
             checkpoint_every_bytes: setting.checkpoint_every_bytes,
-            outage_after_ms: Options::SHORT_OUTAGE_MS,
             ..Options::default()
         };
         let deployment = init(&Topology::local(setting.shape, "127.0.0.1"), FOLDER, options)?;

@@ -14,12 +14,14 @@ use tokio::{
 };
 
 use crate::{
-    stage::{PATIENCE, Stage, Upload, cut_power, eventually, hours, job, slot},
+    stage::{GRACE, PATIENCE, Stage, Upload, cut_power, eventually, hours, job, slot},
     tap::{Link, delaying, losing_batches},
 };
 
 /// Twice what a group waits before it closes a slot that is due.
 const OUTAGE: Duration = Duration::from_secs(4);
+/// How long an outage goes on after the clock has moved. If probes were answered meanwhile, the slot would close.
+const BEYOND_GRACE: Duration = GRACE.saturating_add(OUTAGE);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f4_uploads_that_race_a_close_are_counted_or_refused() {
@@ -58,7 +60,7 @@ async fn f5_an_upload_for_an_offer_that_the_group_has_not_seen_waits_and_then_co
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_that_it_has_not_seen() {
-    let stage = Stage::with_short_outages().await;
+    let stage = Stage::with_grace().await;
     let under_the_old_offer = stage.save_some().await.remove(0);
     stage.tap.set(Link::Cut);
     stage.publish(&job(2, 8, 2)).await;
@@ -71,9 +73,10 @@ async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_
         assert_eq!(stage.deliver(&under_the_old_offer).await, Verdict::Saved);
     }
 
-    eventually("the group to notice its outage", async || {
+    sleep(BEYOND_GRACE).await;
+    eventually("the outage to be noticed", async || {
         let log = |process: &&Process| fs::read_to_string(process.log_path()).unwrap();
-        ensure!(stage.all(Role::Aggregator).iter().any(|it| log(it).contains("open slots will stay open")));
+        ensure!(stage.all(Role::Ledger).iter().any(|it| log(it).contains("open slots will stay open")));
         Ok(())
     })
     .await;
@@ -88,7 +91,7 @@ async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_
 /// The ledger reaches every witness, so time passes. The group reaches only two.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_after_a_cold_start() {
-    let stage = Stage::start().await;
+    let stage = Stage::with_grace().await;
     let (upload, aggregators) = (stage.seal().await, stage.all(Role::Aggregator));
     cut_power(aggregators.clone());
     stage
@@ -109,6 +112,8 @@ async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_af
         if first.contains("TallyTooFewWitnesses") && first.contains("witness-2") { Ok(()) } else { Err(said) }
     })
     .await;
+
+    sleep(BEYOND_GRACE).await;
 
     // The phone tries again only some time after the group has taken over its register.
     stage.block(&aggregators, []);
@@ -144,7 +149,7 @@ async fn f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_retu
     release_across_an_outage_of_two_witnesses(&Stage::start().await, 1).await;
 }
 
-/// The outage is too short to lengthen any grace, so the clock need not move again.
+/// The stage's grace lasts only a second, so the clock need not move again.
 async fn release_across_an_outage_of_two_witnesses(stage: &Stage, hour: u32) {
     let saved = stage.save_some().await;
     cut_power(stage.all(Role::Witness)[..2].to_vec());
@@ -163,10 +168,8 @@ async fn release_across_an_outage_of_two_witnesses(stage: &Stage, hour: u32) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them() {
-    // The last two hours pass in an instant each, and count only if the group is in service then. So a mere stall of this
-    // machine must not be an outage.
     let is_an_outage = Duration::from_secs(20);
-    let stage = Stage::with_outages_after(is_an_outage).await;
+    let stage = Stage::with_grace().await;
     stage.save_some().await;
     let uploads = join_all((0..10).map(|_| stage.seal())).await;
     cut_power(stage.all(Role::Witness)[..2].to_vec());
@@ -178,7 +181,6 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
             assert_not_out(&stage, 1).await;
         }
     };
-    // Neither the refusals before this stall nor those after it last long enough by themselves.
     let stall = async {
         let front = stage.all(Role::Front)[0];
         sleep(is_an_outage / 2).await;
@@ -196,12 +198,6 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
         assert_eq!(stage.deliver(upload).await, Verdict::Saved);
     }
     stage.save_some().await;
-    eventually("the group to be back in service", async || {
-        let status = stage.cluster.status(stage.aggregators().await[0]).await?;
-        ensure!(status.in_service == Some(true), "it is not");
-        Ok(())
-    })
-    .await;
 
     // Each hour is due after one hour in service, and no later.
     stage.set_time(stage.log().await.unwrap().position().time() + GRACE_SECONDS);
@@ -212,9 +208,8 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_keeps_its_grace_although_its_group_restarts_in_the_middle_of_an_outage() {
-    // The front is silent before the restart and after it, and neither silence is long enough by itself.
-    let (is_an_outage, silence) = (Duration::from_secs(20), Duration::from_secs(14));
-    let stage = Stage::with_outages_after(is_an_outage).await;
+    let silence = Duration::from_secs(14);
+    let stage = Stage::with_grace().await;
     stage.save_some().await;
     let (upload, front) = (stage.seal().await, stage.all(Role::Front)[0]);
     front.pause();
@@ -231,7 +226,7 @@ async fn a_slot_keeps_its_grace_although_its_group_restarts_in_the_middle_of_an_
     let_three_hours_pass(&stage).await;
 
     // A slot that was due would have closed by then.
-    sleep(OUTAGE).await;
+    sleep(BEYOND_GRACE).await;
     front.resume();
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
 }
@@ -240,7 +235,7 @@ async fn a_slot_keeps_its_grace_although_its_group_restarts_in_the_middle_of_an_
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_receipt() {
     let (is_an_outage, delay) = (Duration::from_secs(10), Duration::from_millis(4300));
-    let stage = Stage::with_outages_after(is_an_outage).await;
+    let stage = Stage::with_grace().await;
     stage.save_some().await;
     let (upload, late, aggregators) = (stage.seal().await, stage.seal().await, stage.all(Role::Aggregator));
     let (witnesses, delays) = (stage.all(Role::Witness)[..2].to_vec(), watch::Sender::new(delay));
@@ -257,17 +252,19 @@ async fn a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_re
     })
     .await;
 
+    sleep(BEYOND_GRACE).await;
+
     // A slot that was due would have closed by then.
     delays.send_replace(Duration::ZERO);
     sleep(OUTAGE).await;
     assert_eq!(stage.deliver(&late).await, Verdict::Saved);
 }
 
-/// Without a quorum nobody can record the outage. Heartbeats show that it is over some seconds before the new leader can commit.
+/// Heartbeats show that the outage is over some seconds before the new leader can commit.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_keeps_its_grace_although_the_leader_after_an_outage_is_slow_to_begin() {
     let is_an_outage = Duration::from_secs(10);
-    let stage = Stage::on_volatile_disks_with_outages_after(is_an_outage).await;
+    let stage = Stage::on_volatile_disks_with_grace().await;
     stage.save_some().await;
     stage.recover().await;
     let (upload, all @ [_, b, c]) = (stage.seal().await, stage.aggregators().await);
@@ -296,19 +293,10 @@ async fn a_slot_keeps_its_grace_although_the_leader_after_an_outage_is_slow_to_b
 /// Phones seal for the hour in which witnessed time stopped, so for them that hour ends only when the ledger returns.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_has_its_grace_after_a_long_outage_of_the_ledger() {
-    let (is_a_standstill, is_an_outage) = (Duration::from_secs(5), Duration::from_secs(10));
-    let stage = Stage::with_outages_after(is_an_outage).await;
-    for replica in stage.all(Role::Aggregator) {
-        let folder = stage.cluster.deployment().machine(&replica.node().machine);
-        let path = folder.path().join("aggregator-host.json");
-        let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        config["standstill_after_ms"] = (is_a_standstill.as_millis() as u64).into();
-        fs::write(path, config.to_string()).unwrap();
-        replica.restart().unwrap();
-    }
+    let stage = Stage::with_grace().await;
     stage.save_some().await;
     cut_power(stage.all(Role::Ledger));
-    sleep(is_a_standstill + is_an_outage + Duration::from_secs(5)).await;
+    sleep(GRACE).await;
     stage.save_some().await;
     let upload = stage.seal().await;
     stage.set_clock(4);
@@ -320,11 +308,36 @@ async fn a_slot_has_its_grace_after_a_long_outage_of_the_ledger() {
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
 }
 
+/// No replica of the group runs for long enough to see that time stands still.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_has_its_grace_after_an_outage_of_the_ledger_although_its_replicas_keep_restarting() {
+    let stage = Stage::with_grace().await;
+    stage.save_some().await;
+    cut_power(stage.all(Role::Ledger));
+    stage.set_clock(4);
+    for replica in stage.all(Role::Aggregator).repeat(2) {
+        replica.restart().unwrap();
+        eventually("the replica to vote again", async || {
+            ensure!(stage.cluster.status(replica).await?.replica.is_some_and(|it| it.is_serving()));
+            Ok(())
+        })
+        .await;
+    }
+    let upload = stage.seal().await;
+    stage.cluster.start_all().unwrap();
+    let_three_hours_pass(&stage).await;
+
+    // A slot that was due would have closed by then.
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved, "the restarts hid the standstill");
+    stage.assert_whole(1).await;
+}
+
 /// Reminders are answered throughout, as they are when disks are slow, or when a link loses only large packets.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer() {
     let is_an_outage = Duration::from_secs(10);
-    let stage = Stage::with_outages_after(is_an_outage).await;
+    let stage = Stage::with_grace().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
     stage.divert(&fronts, addresses.map(|it| (it.clone(), losing_batches(it, loses.subscribe()))));
@@ -344,6 +357,7 @@ async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer()
     let outage = async {
         sleep(3 * is_an_outage).await;
         let_three_hours_pass(&stage).await;
+        sleep(BEYOND_GRACE).await;
     };
     tokio::select! { () = outage => {}, _ = join_all([0, 2, 4].map(keep_trying)) => {} }
 
@@ -355,11 +369,9 @@ async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer()
 
 /// The group hears every reminder, and the front hears no answer in time.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue V6k"]
-#[should_panic(expected = "the outage counted as grace")]
-async fn known_issue_v6k_a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late() {
+async fn a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late() {
     let is_an_outage = Duration::from_secs(10);
-    let stage = Stage::with_outages_after(is_an_outage).await;
+    let stage = Stage::with_grace().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let delay = watch::Sender::new(Duration::ZERO);
     let link = |to: String| (to.clone(), losing_batches(delaying(to, delay.subscribe()), loses.subscribe()));
@@ -374,6 +386,7 @@ async fn known_issue_v6k_a_slot_keeps_its_grace_while_every_answer_to_a_front_is
     let outage = async {
         sleep(3 * is_an_outage).await;
         let_three_hours_pass(&stage).await;
+        sleep(BEYOND_GRACE).await;
     };
     tokio::select! { () = outage => {}, () = keep_sending_in_vain(&stage, &upload) => {} }
 
@@ -383,11 +396,8 @@ async fn known_issue_v6k_a_slot_keeps_its_grace_while_every_answer_to_a_front_is
     assert_eq!(stage.deliver(&late).await, Verdict::Saved, "the outage counted as grace");
 }
 
-/// For as long as it draws phones, it tells the group that there is no service, and so no slot closes.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue V6l"]
-#[should_panic(expected = "the front stayed ready")]
-async fn known_issue_v6l_a_front_whose_batches_get_no_answer_stops_drawing_phones() {
+async fn a_front_whose_batches_get_no_answer_stops_drawing_phones() {
     let stage = Stage::start().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
@@ -407,6 +417,10 @@ async fn known_issue_v6l_a_front_whose_batches_get_no_answer_stops_drawing_phone
         outcome = timeout(Duration::from_secs(60), until_unready) => outcome.expect("the front stayed ready"),
         () = keep_sending_in_vain(&stage, &upload) => {}
     }
+
+    // No phone comes now, so it must find out by itself.
+    loses.send_replace(false);
+    eventually("the front to be ready again", async || probe().await.unwrap().ok()).await;
 }
 
 async fn keep_sending_in_vain(stage: &Stage, upload: &Upload) {

@@ -29,6 +29,8 @@ use transport::{Bytes, Client, Method, StatusCode};
 use crate::tap::Tap;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
+/// How long an hour of probes takes, on a stage [with grace](Stage::with_grace).
+pub const GRACE: Duration = Duration::from_secs(20);
 const TALLY: &str = env!("CARGO_BIN_EXE_tally");
 const DAY: Day = Day(21915);
 /// So that every test's aggregators take checkpoints, and restart from them.
@@ -72,14 +74,9 @@ impl Stage {
         Self::new(Options { checkpoint_every_bytes, ..Options::default() }, false).await
     }
 
-    /// The same, with groups to which a few seconds out of service are an outage.
-    pub async fn with_short_outages() -> Self {
-        Self::with_outages_after(Duration::from_millis(Options::SHORT_OUTAGE_MS)).await
-    }
-
-    pub async fn with_outages_after(silence: Duration) -> Self {
-        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, silence.as_millis() as u64);
-        Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, false).await
+    /// The same, but a slot stays open until probes have been answered for most of [`GRACE`]. It is otherwise a second.
+    pub async fn with_grace() -> Self {
+        Self::new(options_with_grace(), false).await
     }
 
     /// The same, with disks that can lose what was not synced.
@@ -88,9 +85,8 @@ impl Stage {
             .await
     }
 
-    pub async fn on_volatile_disks_with_outages_after(silence: Duration) -> Self {
-        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, silence.as_millis() as u64);
-        Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, true).await
+    pub async fn on_volatile_disks_with_grace() -> Self {
+        Self::new(options_with_grace(), true).await
     }
 
     /// The same as [`Stage::start`], with keepers that run alone.
@@ -115,7 +111,7 @@ impl Stage {
             no_noise_jobs: true,
             clock_plan: Some(clock),
             checkpoint_every_bytes: chosen.checkpoint_every_bytes,
-            outage_after_ms: chosen.outage_after_ms,
+            probe_hour_ms: chosen.probe_hour_ms,
             dial: Some(&mut dial),
             ..Options::default()
         };
@@ -368,6 +364,11 @@ impl Drop for Stage {
             eprintln!("{}:{}", process.node().name, process.log_tail());
         }
     }
+}
+
+fn options_with_grace() -> Options<'static> {
+    let probe_hour_ms = Some(GRACE.as_millis() as u64);
+    Options { checkpoint_every_bytes: CHECKPOINT_EVERY_BYTES, probe_hour_ms, ..Options::default() }
 }
 
 /// Kills them all at the same instant. What they had written stays: the tests of `power` lose it.

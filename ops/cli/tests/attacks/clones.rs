@@ -212,6 +212,16 @@ fn p1_a_disk_of_a_clone_that_took_no_upload_costs_nothing() {
 /// The copy's disk is the most advanced, and of the two good disks only one has a commit that it lacks.
 #[test]
 fn p1_a_disk_of_an_idle_copy_costs_nothing_although_a_good_disk_is_behind() {
+    put_in_a_disk_of_an_idle_copy(0..3);
+}
+
+/// The copy's other disks are empty, as in a trial of a restore. So its own cold start reports that anything may be lost.
+#[test]
+fn p1_nor_does_a_disk_of_a_copy_that_was_started_from_one_backup() {
+    put_in_a_disk_of_an_idle_copy(0..1);
+}
+
+fn put_in_a_disk_of_an_idle_copy(backed_up: std::ops::Range<usize>) {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
     group.kill();
@@ -223,8 +233,8 @@ fn p1_a_disk_of_an_idle_copy_costs_nothing_although_a_good_disk_is_behind() {
 
     group.replicas[2].process.kill();
     group.replicas[..2].iter().for_each(|replica| replica.process.pause());
-    for (to, from) in copy.replicas.iter().zip(&group.replicas) {
-        to.set_disk(&from.disk());
+    for (place, (to, from)) in copy.replicas.iter().zip(&group.replicas).enumerate() {
+        to.set_disk(&if backed_up.contains(&place) { from.disk() } else { Default::default() });
         to.edit_host(|host| host.witnesses.values_mut().for_each(|to| *to = broken.address.clone()));
     }
     group.replicas[..2].iter().for_each(|replica| replica.process.resume());
@@ -251,7 +261,8 @@ fn a22_a_release_that_only_a_clones_disk_holds_is_not_drawn_again() {
     let clone = split(group, Later::Group);
     let mut spliced = group.back_up();
     clone.gateway.hold(Held::Nothing);
-    operator.end_first_hour();
+    // No front reaches the clone, so it answers no probe, and closes the hour only a day later.
+    operator.advance_to(26);
     let first = operator.census().unwrap();
     assert_eq!(uploads(&first), once_each([1]));
 

@@ -321,11 +321,10 @@ fn a_stranger_cannot_raise_the_count_of_timely_uploads_at_will() {
 #[test]
 fn a_stranger_cannot_make_an_outage_of_the_relay_count_as_service() {
     let operator = with_relay(1).prepare();
-    for machine in operator.cluster.with_role(Role::Aggregator).map(|it| &it.node().machine) {
-        let path = operator.cluster.deployment().machine(machine).path().join("aggregator-host.json");
-        let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        config["outage_after_ms"] = 3000.into();
-        fs::write(path, config.to_string()).unwrap();
+    for machine in operator.cluster.with_role(Role::Ledger).map(|it| &it.node().machine) {
+        let path = operator.cluster.deployment().machine(machine).config(Role::Ledger);
+        let config = ledger::Config { probe_hour_ms: Some(3000), ..deployment::read_toml(&path).unwrap() };
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
     }
     operator.open();
     let mut uploads = operator.uploads(0..41).into_iter().map(|body| Request {

@@ -405,7 +405,7 @@ async fn a_quorum_that_was_raised_stays_until_the_operator_lowers_it() {
 fn settings_that_are_old_or_unusable_are_refused_and_change_nothing() {
     let stage = Stage::serving(1);
     let (site, old) = (&stage.site, stage.site.ok("config show"));
-    site.configure(|config| config["fronts"]["relay_tokens"].as_array_mut().unwrap().clear());
+    site.configure(|config| _ = config["fronts"]["grants"].as_array_mut().unwrap().pop());
     let current = site.ok("config show");
     // It may be repeated, as after it was interrupted.
     site.ok("config apply config.toml");
@@ -413,7 +413,7 @@ fn settings_that_are_old_or_unusable_are_refused_and_change_nothing() {
     for (text, refusal) in [
         (&*old, "has changed since"),
         (&current.replace("quorum = 2", "quorum = 1"), "at least 2"),
-        (&current.replace("relay_tokens", "relays"), "unknown field"),
+        (&current.replace("grants", "granted"), "unknown field"),
         (without_fronts, "leaves a front with no settings"),
     ] {
         fs::write(site.path("config.toml"), text).unwrap();
@@ -491,7 +491,7 @@ fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other()
     let path = site.path(name).join("aggregator-host.json");
     let read = || serde_json::from_slice::<serde_json::Value>(&fs::read(&path).unwrap()).unwrap();
     let mut expected = read();
-    expected["outage_after_ms"] = 12_345.into();
+    expected["checkpoint_every_bytes"] = 12_345.into();
     let mut before_admission = expected.clone();
     before_admission["chip_endorsements"] = serde_json::json!([]);
     fs::write(&path, before_admission.to_string()).unwrap();

@@ -46,7 +46,7 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
     ));
     relay.wait_for("started");
 
-    let dialer = Dialer::new(&front::api::tls_client(&party.path("chain.pem")).unwrap());
+    let dialer = Dialer::new(&platform::tls_client(&party.path("chain.pem")).unwrap());
     let config = Config::new(
         site.deployment().trust().unwrap(),
         site.deployment().endorsers().unwrap(),

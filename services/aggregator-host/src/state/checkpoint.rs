@@ -8,8 +8,9 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Context, Doubt, EnclaveState, Grace, History, Kept, State,
+    Context, Doubt, EnclaveState, History, Kept, State,
     keys::{HeldKey, SealingKeys},
+    outages::StoredOutages,
     releases::HeldDraft,
 };
 use crate::keyring::KeyName;
@@ -29,7 +30,7 @@ struct Outline {
     kept: Kept,
     doubt: Doubt,
     history: History,
-    grace: Grace,
+    outages: StoredOutages,
 }
 
 pub(super) fn write(state: &State) -> Vec<Part> {
@@ -49,7 +50,7 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         kept: state.kept.clone(),
         doubt: state.doubt,
         history: state.history.clone(),
-        grace: state.grace.clone(),
+        outages: StoredOutages::new(state.is_in_outage),
     };
     parts.insert(0, part(format!("{OUTLINE}{}", hex::encode(encode(&state.needed_keys()))), false, outline));
     parts.extend(state.kept.parts());
@@ -82,7 +83,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result
     state.kept = outline.kept;
     state.doubt = outline.doubt;
     state.history = outline.history;
-    state.grace = outline.grace;
+    state.is_in_outage = outline.outages.is_in_outage();
     state.day_in_use.set(state.sealing_key());
     Ok(state)
 }

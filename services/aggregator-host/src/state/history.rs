@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use protocol::{Entry, Generation, Watermark, WatermarkEntry, decode};
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Service, State};
+use super::{Doubt, State};
 
 /// No generation is ever forgotten, since its watermark may turn up at any time. The lists begin with this many blanks.
 const BLANKS: usize = 256;
@@ -102,11 +102,6 @@ impl State {
         Some(self.history.judged).filter(|judged| !self.history.cleared.covers(*judged))
     }
 
-    /// How many times the watermark has moved in this generation. The count wraps around.
-    pub fn steps(&self) -> u32 {
-        (self.history.now.batches % LEAP) as u32
-    }
-
     /// Whether the state has yet to be compared with a view of the ledger that is newer than the last cold start.
     /// Until then its slots may be closed and released without its knowing, so it counts nothing.
     pub fn awaits_ledger(&self) -> bool {
@@ -117,9 +112,9 @@ impl State {
     pub fn watermark_to_log(&self) -> Option<WatermarkEntry> {
         let (logged, logged_at) = self.history.logged;
         let is_time = self.catalog.position().time() >= logged_at.saturating_add(LOG_EVERY_SECONDS);
-        let watermark = match (self.service(), self.history.overlap) {
+        let watermark = match self.history.overlap {
             _ if self.awaits_ledger() => self.history.first(),
-            (Service::Resuming(awaited), _) | (_, Overlap::EndedBefore(awaited)) => awaited,
+            Overlap::EndedBefore(awaited) => awaited,
             _ if is_time && logged != self.history.now => self.history.now,
             _ => return None,
         };
@@ -246,10 +241,6 @@ impl State {
         {
             self.history.overlap = Overlap::None;
             self.history.latest_start().time = time;
-        }
-        if matches!(self.service(), Service::Resuming(awaited) if self.index_of_watermark(awaited).is_some())
-        {
-            self.grace.service = Service::Running;
         }
     }
 

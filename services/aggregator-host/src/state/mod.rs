@@ -6,10 +6,10 @@
 mod checkpoint;
 mod closing;
 mod enclave_state;
-mod grace;
 mod history;
 mod kept;
 mod keys;
+mod outages;
 mod releases;
 #[cfg(test)]
 mod tests;
@@ -33,14 +33,12 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{
     closing::CloseStatus,
     enclave_state::role_of_cells,
-    grace::Service,
     keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
     releases::{Due, HeldDraft, Piece},
 };
 use self::{
     closing::Doubt,
     enclave_state::EnclaveState,
-    grace::Grace,
     history::History,
     kept::Kept,
     keys::{HeldKey, SealingKeys},
@@ -65,7 +63,8 @@ pub(crate) struct State {
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
     doubt: Doubt,
     history: History,
-    grace: Grace,
+    /// See [`outages`].
+    is_in_outage: bool,
     /// Something has been dropped whose files only a checkpoint will delete. This is not replicated.
     has_stale_files: bool,
     /// How many uploads this replica has counted since it started or was restored. This is not replicated either.
@@ -99,10 +98,10 @@ pub(crate) enum Command {
     CheckWatermark(Watermark),
     /// Says that this generation has judged and replaced what a quorum of the witnesses held.
     TookOverRegister(Generation),
-    /// Says that fronts cannot commit, so that the time which passes does not count towards slots' grace.
-    InterruptService,
-    /// Says that they can again.
-    ResumeService,
+    /// Only version 0.1 proposes this: see [`outages`].
+    BeginOutage,
+    /// The same.
+    EndOutage,
     /// Ends a doubt, by marking every slot that it touches as lost.
     GiveUpDoubtfulSlots,
     /// Stores part of a release that has not been charged.
@@ -113,8 +112,13 @@ pub(crate) enum Command {
     Published(ReleaseEntry),
     /// Says that a quorum of the witnesses held no later generation after this watermark was committed, so they may be told of it.
     ClearWatermark(Watermark),
-    /// Says how far the breaks in service have got towards an outage, so that no restart forgets them.
-    RecordDeficit { seconds: u64 },
+    /// Changes nothing. Version 0.1 noted with it how long service had been broken.
+    Nothing(u64),
+}
+
+impl Command {
+    /// What a probe has committed.
+    pub const PROBE: Self = Self::Nothing(0);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,7 +146,7 @@ impl State {
 
     fn follow(&mut self, advance: Advance, checkpoint: Option<String>) -> io::Result<()> {
         let entries = advance.entries().to_vec();
-        let (time_before, day_before) = (self.catalog.position().time(), self.today());
+        let day_before = self.today();
         if !self.catalog.advance(advance) {
             return Ok(());
         }
@@ -159,9 +163,6 @@ impl State {
         let entries = self.catalog.entries()[inside.summary.log_size as usize..].to_vec();
         let update = LogUpdate { checkpoint, size: self.catalog.position().size(), entries };
         self.tell_enclave(|state| Request::Follow(state, update))?;
-        // Until it has taken over the register, the group refuses every upload.
-        let time = self.catalog.position().time();
-        self.grace.pass(if self.history.has_ended_earlier_generations() { time_before } else { time }, time);
         self.note_fresh_checkpoint();
         Ok(())
     }
@@ -220,7 +221,7 @@ impl StateMachine for State {
             kept: Kept::default(),
             doubt: Doubt::None,
             history: History::default(),
-            grace: Grace::default(),
+            is_in_outage: false,
             has_stale_files: false,
             counted_uploads: 0,
         }
@@ -249,9 +250,9 @@ impl StateMachine for State {
             Command::CheckWatermark(held) => self.check_watermark(held),
             Command::TookOverRegister(generation) => self.history.note_take_over(generation),
             Command::ClearWatermark(watermark) => self.history.clear(watermark),
-            Command::InterruptService => self.grace.service = Service::Interrupted,
-            Command::ResumeService => self.resume_service(),
-            Command::RecordDeficit { seconds } => self.record_deficit(seconds),
+            Command::BeginOutage => self.is_in_outage = true,
+            Command::EndOutage => self.end_outage(),
+            Command::Nothing(_) => {}
             Command::GiveUpDoubtfulSlots => {
                 self.give_up_doubtful_slots();
                 self.close_in_enclave(None, false)?;
@@ -295,7 +296,7 @@ impl StateMachine for State {
         if !self.keys.is_empty() {
             self.history.note_inherited_keys();
         }
-        self.grace.service = Service::Resuming(self.watermark());
+        self.is_in_outage = false;
         match loss {
             Some(Loss::Of(lost)) => self.history.suspect(lost.into_iter().map(name)),
             Some(Loss::Anything) => self.doubt_generations_up_to(u64::MAX),

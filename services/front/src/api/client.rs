@@ -1,12 +1,12 @@
 //! Calling the engineers' API.
 
-use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, decode, encode};
 use query::Schema;
-use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
+use rustls::ClientConfig;
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode};
 
@@ -64,23 +64,8 @@ impl Error {
     }
 }
 
-/// TLS that trusts the certificate authorities in a PEM file, and no others.
-pub fn tls_client(authorities: &Path) -> anyhow::Result<Arc<ClientConfig>> {
-    let roots = platform::read_authorities(authorities)?;
-    // The operator is at the other end, so a post-quantum exchange would hide nothing from him. Uploads carry their own.
-    let mut provider = default_provider();
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
-    let builder = ClientConfig::builder_with_provider(Arc::new(provider));
-    Ok(Arc::new(
-        builder
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_no_client_auth(),
-    ))
-}
-
 impl Client {
-    /// A client of the fronts at these `host:port` addresses. See [`tls_client`].
+    /// A client of the fronts at these `host:port` addresses. See [`platform::tls_client`].
     pub fn new(fronts: Vec<String>, tls: Arc<ClientConfig>, token: BearerToken) -> Self {
         let client = transport::Client::tls(tls).with_token(token).with_response_limit(MAX_ANSWER_BYTES);
         Self { fronts: Replicas::new(client, fronts), timeout: TIMEOUT }

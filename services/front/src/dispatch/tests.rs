@@ -125,7 +125,7 @@ async fn a_slow_replica_is_waited_for_and_not_hedged_for_as_long_as_it_has_a_quo
     let fakes = Fake::group([Mood::Crawling; 3]).await;
     let copies = || fakes.iter().map(Fake::batches).sum::<usize>();
     eventually(async || {
-        let dispatcher = dispatcher(&fakes).with_reminders(&Entrance::default());
+        let dispatcher = dispatcher(&fakes).with_reminders();
         eventually(async || dispatcher.replicas.iter().all(|replica| replica.is_live()).then_some(())).await;
         let before = copies();
         dispatcher.send(vec![upload(1)]).await.filter(|_| copies() == before + 1)
@@ -138,7 +138,7 @@ async fn a_batch_is_hedged_once_its_replica_has_lost_its_quorum() {
     let fakes = Fake::group([Mood::Losing, Mood::Well]).await;
     let outcomes = eventually(async || {
         fakes[0].mood.send_replace(Mood::Losing);
-        let dispatcher = dispatcher(&fakes).with_reminders(&Entrance::default());
+        let dispatcher = dispatcher(&fakes).with_reminders();
         eventually(async || dispatcher.replicas[0].is_live().then_some(())).await;
         fakes[0].mood.send_replace(Mood::Frozen);
         dispatcher.send(vec![upload(0)]).await

@@ -161,6 +161,7 @@ impl Cluster {
             listen: self.ports[n].address.clone(),
             listen_peers: self.peer_ports[n].address.clone(),
             clock_plan: Some(self.path("clock")),
+            probe_hour_ms: None,
             checkpoint_every_bytes: 8 << 20,
             token: self.token.for_role(Party::Ledger),
             callers: self.token.callers_of(Party::Ledger),

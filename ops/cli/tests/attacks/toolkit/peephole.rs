@@ -57,6 +57,11 @@ impl Peephole {
         let mut relay: relay::Config = read_toml(&path).unwrap();
         relay.fronts[place] = address.clone();
         std::fs::write(path, toml::to_string(&relay).unwrap()).unwrap();
+        // The ledger's probes go straight to the fronts, so that all which comes here is of the test's making.
+        for node in deployment.topology().unwrap().nodes().iter().filter(|node| node.role == Role::Ledger) {
+            let path = deployment.machine(&node.machine).path().join(ledger::PROBES_FILE);
+            std::fs::write(path, deployment.fronts().unwrap().join("\n")).unwrap();
+        }
 
         let (seen, client) = (Notes::default(), deployment.tls().unwrap());
         let lie = Arc::new(Mutex::new(Box::new(|_: &Parts| None) as Lie));

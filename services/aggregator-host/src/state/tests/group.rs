@@ -16,7 +16,8 @@ use aggregator::{
 };
 use bytes::Bytes;
 use protocol::{
-    Entry, GroupId, Hash, KeyTerms, Receipt, Slots, Verdict, Watermark, decode, encode, service::Outcome,
+    Entry, GroupId, Hash, KeyTerms, Receipt, Slot, Slots, Verdict, Watermark, decode, encode,
+    service::Outcome,
 };
 use replica::{Generation, Loss, Part, StateMachine};
 use serde::de::DeserializeOwned;
@@ -227,9 +228,12 @@ impl Group {
         self.apply(world.news(self.state.catalog().position(), 3).unwrap());
     }
 
-    /// The command that closes what is due by the group's witnessed time.
+    /// The command that closes what is due by the group's witnessed time, if every probe was answered.
     pub fn closing(&self) -> Command {
-        Command::Close { before: self.state.first_not_due(), mark: Hash(random()) }
+        Command::Close {
+            before: Slot::first_not_due(self.state.catalog().position().time()),
+            mark: Hash(random()),
+        }
     }
 
     /// Judges the watermarks that witnesses hold.

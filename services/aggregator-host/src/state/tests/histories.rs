@@ -477,7 +477,8 @@ impl Run {
     fn close(&mut self, at: usize) {
         let commits = self.commits(at);
         let state = &self.copies[at].log(commits).state;
-        let (before, mark) = (state.first_not_due(), Hash(self.rng.random()));
+        let (before, mark) =
+            (protocol::Slot::first_not_due(state.catalog().position().time()), Hash(self.rng.random()));
         if state.has_taken_over() && state.is_in_doubt() {
             self.propose(at, commits, Proposal::Other(Command::GiveUpDoubtfulSlots));
         } else if state.has_taken_over() && state.has_open_slot_before(before) {
@@ -657,7 +658,7 @@ impl Log {
     fn copy(&self, context: &Context) -> Self {
         let mut state = State::new(context);
         (state.catalog, state.keys) = (self.state.catalog.clone(), self.state.keys.clone());
-        (state.history, state.grace) = (self.state.history.clone(), self.state.grace.clone());
+        state.history = self.state.history.clone();
         state.doubt = self.state.doubt;
         Self { state, counted: self.counted.clone(), lineage: self.lineage.clone(), met: self.met.clone() }
     }
@@ -684,10 +685,6 @@ impl Log {
                     state.compare_closes_with_ledger();
                 }
                 entries.iter().for_each(|entry| state.read_entry(entry));
-                let time = state.catalog.position().time();
-                state
-                    .grace
-                    .pass(if state.history.has_ended_earlier_generations() { before } else { time }, time);
                 state.note_fresh_checkpoint();
             }
             Proposal::Other(Command::AddKey(NewKey::Upload(terms, drawn_for))) => {

@@ -1,0 +1,188 @@
+//! Every replica plays a phone, to learn when each group's slots have had their grace. The rules are in [`probe`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    fs,
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use axum::{Router, extract, routing::get};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use platform::Clock;
+use probe::{ANSWER, Answers, FLOOR_PATH, Pace, Target, groups_to_probe};
+use protocol::{Catalog, GroupId, Slot, View, decode, encode};
+use tlog::{Ed25519, Policy};
+use transport::{Client, Method, Problem};
+
+use crate::{Config, node::Node};
+
+/// In a replica's working folder: the relays that phones call, or else the fronts, as one `host:port` on each line.
+pub const PROBES_FILE: &str = "probes.txt";
+/// Beside it: the certificate authorities that may vouch for them.
+pub const PROBES_CA_FILE: &str = "probes-ca.pem";
+
+const VIEW_PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than a front waits for a group.
+const PROBE_PATIENCE: Duration = Duration::from_secs(10);
+/// The most that an hour is taken to last under a clock that runs fast, since its test may move it by hand as well.
+const LONGEST_FAST_HOUR: Duration = Duration::from_secs(15);
+/// What it is taken to last under a test's clock that is only moved by hand.
+const SKIPPED_HOUR: Duration = Duration::from_secs(1);
+
+pub(crate) struct Prober {
+    /// Or why the files that name them cannot be used.
+    entrances: Result<Entrances>,
+    policy: Policy,
+    test_clock: Option<Clock>,
+    test_hour: Option<Duration>,
+    answers: Mutex<BTreeMap<GroupId, Answers>>,
+}
+
+struct Entrances {
+    client: Client,
+    addresses: Vec<String>,
+}
+
+impl Prober {
+    pub fn new(config: &Config, clock: &Clock) -> Self {
+        Self {
+            entrances: Entrances::read(),
+            policy: config.trust.ledger.clone(),
+            test_clock: config.clock_plan.is_some().then(|| clock.clone()),
+            test_hour: config.probe_hour_ms.map(Duration::from_millis),
+            answers: Mutex::default(),
+        }
+    }
+
+    /// For `tally status`.
+    pub fn problem(&self) -> Option<String> {
+        let why = self.entrances.as_ref().err()?;
+        Some(format!(
+            "it cannot probe the groups, so releases may come a day late ({why:#}); copy public/relays.txt, or public/fronts.txt \
+             if that is empty, to {PROBES_FILE} in its folder, and public/ca.pem to {PROBES_CA_FILE}, and restart it"
+        ))
+    }
+
+    fn pace(&self) -> Pace {
+        let hour = Duration::from_secs(Slot(1).time());
+        Pace::for_hour_of(self.test_hour.unwrap_or_else(|| match &self.test_clock {
+            None => hour,
+            Some(clock) if clock.speed() > 1.0 => clock.real(hour).min(LONGEST_FAST_HOUR),
+            Some(_) => SKIPPED_HOUR,
+        }))
+    }
+
+    fn floor(&self, group: GroupId) -> Slot {
+        self.answers().get(&group).map_or(Slot(0), |answers| answers.floor(self.pace()))
+    }
+
+    /// Like a phone, it goes on to another entrance if one gives no view.
+    async fn check_in(&self, node: &Node, entrances: &Entrances, turn: usize, group: GroupId) -> Result<()> {
+        let (earlier, later) = entrances.addresses.split_at(turn % entrances.addresses.len());
+        let mut failure = anyhow!("it knows of no relay or front");
+        for address in later.iter().chain(earlier) {
+            let shown = match self.slot_shown(node, &entrances.client, address).await {
+                Ok(shown) => shown,
+                Err(why) => {
+                    failure = why.context(format!("{address} gives no view"));
+                    continue;
+                }
+            };
+            let target = look(node, |catalog, _| Target::of(group, catalog, shown))?;
+            let probe = target.with_context(|| format!("{address} shows an old view"))?.probe().into();
+            let answer = entrances.client.call(Method::POST, address, "/v1/upload", probe, PROBE_PATIENCE);
+            ensure!(answer.await?.ok()?.body == ANSWER[..], "{address} gives a wrong answer");
+            self.answers().entry(group).or_default().note(shown);
+            return Ok(());
+        }
+        Err(failure)
+    }
+
+    async fn slot_shown(&self, node: &Node, client: &Client, address: &str) -> Result<Slot> {
+        // While nothing is on offer there are no views, and phones send only retries.
+        if let Some(now) = look(node, |catalog, now| catalog.current_offer(now).is_none().then_some(now))? {
+            return Ok(now);
+        }
+        let answer = client.call(Method::GET, address, "/v1/view/0", Bytes::new(), VIEW_PATIENCE).await?;
+        let view: View = decode(&answer.ok()?.body)?;
+        Ok(Slot::at(self.policy.verify(&view.checkpoint, &Ed25519)?.time()))
+    }
+
+    fn answers(&self) -> MutexGuard<'_, BTreeMap<GroupId, Answers>> {
+        self.answers.lock().expect("no holder panics")
+    }
+}
+
+impl Entrances {
+    fn read() -> Result<Self> {
+        let list = fs::read_to_string(PROBES_FILE).with_context(|| format!("cannot read {PROBES_FILE}"))?;
+        let addresses: Vec<_> = list.split_whitespace().map(String::from).collect();
+        ensure!(!addresses.is_empty(), "{PROBES_FILE} is empty");
+        Ok(Self { client: Client::tls(platform::tls_client(Path::new(PROBES_CA_FILE))?), addresses })
+    }
+}
+
+/// Each group has at most one probe on its way, so one that hangs delays no other, and answers cannot come in a burst.
+pub(crate) async fn keep_probing(node: &Node) -> Infallible {
+    let prober = &node.prober;
+    let Ok(entrances) = &prober.entrances else { return std::future::pending().await };
+    let (mut probes, mut under_way, mut failing) =
+        (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
+    let mut turns = BTreeMap::<GroupId, usize>::new();
+    loop {
+        // Once the floor has reached the present slot, more answers would show nothing.
+        let wanted = look(node, |catalog, now| {
+            Vec::from_iter(
+                groups_to_probe(catalog, now).into_iter().filter(|group| prober.floor(*group) < now),
+            )
+        });
+        for group in wanted.unwrap_or_default().into_iter().filter(|group| under_way.insert(*group)) {
+            let turn = *turns.entry(group).and_modify(|turn| *turn += 1).or_default();
+            probes.push(async move { (group, prober.check_in(node, entrances, turn, group).await) });
+        }
+        let mut pause = std::pin::pin!(tokio::time::sleep(prober.pace().every));
+        loop {
+            let (group, outcome) = tokio::select! {
+                () = &mut pause => break,
+                Some(ended) = probes.next() => ended,
+            };
+            under_way.remove(&group);
+            match outcome {
+                Ok(()) if failing.remove(&group) => tracing::info!("group {group} answers probes again"),
+                Err(why) if failing.insert(group) => {
+                    tracing::warn!(
+                        "group {group}'s open slots will stay open until it answers probes: {why:#}"
+                    )
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+pub(crate) fn router(node: Arc<Node>) -> Router {
+    Router::new().route(&format!("{FLOOR_PATH}/{{group}}"), get(floor)).with_state(node)
+}
+
+async fn floor(
+    extract::State(node): extract::State<Arc<Node>>,
+    extract::Path(group): extract::Path<u32>,
+) -> Result<Vec<u8>, Problem> {
+    let floor = look(&node, |catalog, now| match Target::of(GroupId(group), catalog, now) {
+        Some(_) => node.prober.floor(GroupId(group)),
+        None => now,
+    });
+    Ok(encode(&floor.map_err(|why| Problem::unavailable("behind", why))?))
+}
+
+/// Looks at the log, and at the slot of its witnessed time.
+fn look<T>(node: &Node, look: impl FnOnce(&Catalog, Slot) -> T) -> Result<T> {
+    let seen =
+        node.replica.read(|state| Some(look(&state.catalog, Slot::at(state.published.as_ref()?.time))));
+    seen?.context("this replica has no witnessed checkpoint yet")
+}
