@@ -19,6 +19,7 @@ Until the ledger has a close, the upload is told to retry: another copy of the g
 The host finds late uploads by the first byte of their receipts, after the commit. Sorting them out before opening would spare them the commit, but would miss a batch that is ordered just behind the close, and so need both paths.
 
 **For how long.** A day's ids used to go when its last slot closed, which would have left an upload of 23:30 with no verdict at all. They now stay as long as the key that opens the upload, to the end of the next day. That is 24 to 47 hours after the slot.
+At first an upload that was opened just before that moment, and looked up just after, was told `closed`: the check of the promises saw six, one of which had been told `saved`. It is now treated as if its key had gone.
 The key is not kept longer: its expiry is what stops a later intruder, with old disks and recorded uploads.
 
 **Cost.** The table holds two days at its peak and not 25 hours: 1.2 GB over all groups for 40 million phones a day, in place of 0.6 (reckoned, at 15 bytes each). A restart reads as much more back from the disk.

@@ -20,7 +20,7 @@ use crate::{
     register::Register,
     rounds::Answer,
     state::{Command, State},
-    verdicts::{LateUploads, says_closed},
+    verdicts::{LateUploads, says_closed, withhold_expired},
 };
 
 #[derive(Clone)]
@@ -101,6 +101,7 @@ impl Intake {
                 self.replica.read(|state| LateUploads::find(state, uploads, &mut batch.outcomes))?
         {
             late.answer(&self.enclave, batch).await;
+            self.replica.read(|state| withhold_expired(state, uploads, &mut batch.outcomes))?;
         }
         Ok(())
     }

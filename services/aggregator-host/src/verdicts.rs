@@ -11,7 +11,7 @@ use aggregator::{
     api::{Opened, Sealed, StateId},
 };
 use bytes::Bytes;
-use protocol::{Receipt, Upload, Verdict, service::Outcome};
+use protocol::{Header, Receipt, Slot, Upload, Verdict, service::Outcome};
 
 use crate::{
     enclave::{Enclave, is_unknown_request},
@@ -29,7 +29,7 @@ impl LateUploads {
     pub fn find(state: &State, uploads: &[Bytes], outcomes: &mut [Outcome]) -> Option<Self> {
         let mut places = BTreeSet::new();
         for (place, outcome) in outcomes.iter_mut().enumerate().filter(|(_, it)| says_closed(it)) {
-            let header = Upload::parse(&uploads[place]).expect("it has been opened").header;
+            let header = header_of(&uploads[place]);
             match state.close_status(&header.key, header.slot) {
                 CloseStatus::Unconfirmed => *outcome = Outcome::Retry,
                 CloseStatus::Confirmed => _ = places.insert(place),
@@ -63,6 +63,21 @@ impl LateUploads {
         }
         enclave.call(Request::WriteReceipts { receipt_keys: batch.receipt_keys.clone(), verdicts }).await
     }
+}
+
+/// To be called after the look-up. An upload may be opened just before its key expires, and looked up just after its day's ids have
+/// gone with that key. It gets the answer that it would get a moment later, and no `closed` that contradicts an earlier receipt.
+pub(crate) fn withhold_expired(state: &State, uploads: &[Bytes], outcomes: &mut [Outcome]) {
+    let first_day = Slot::first_not_overdue(state.catalog().position().time()).day();
+    for (upload, outcome) in uploads.iter().zip(outcomes).filter(|(_, it)| says_closed(it)) {
+        if header_of(upload).slot.day() < first_day {
+            *outcome = Outcome::Unknown;
+        }
+    }
+}
+
+fn header_of(upload: &[u8]) -> Header {
+    Upload::parse(upload).expect("it has been opened").header
 }
 
 pub(crate) fn says_closed(outcome: &Outcome) -> bool {

@@ -31,7 +31,7 @@ use crate::{
     enclave::Enclave,
     keyring::Keyring,
     state::{Command, Context, Due, HeldDraft, NewKey, State},
-    verdicts::LateUploads,
+    verdicts::{LateUploads, withhold_expired},
 };
 
 pub(crate) struct Group {
@@ -198,6 +198,7 @@ impl Group {
         if let Some(late) = LateUploads::find(&self.state, &bytes, &mut batch.outcomes) {
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
             runtime.block_on(late.answer(&self.context.enclave, &mut batch));
+            withhold_expired(&self.state, &bytes, &mut batch.outcomes);
         }
         batch
             .outcomes

@@ -76,6 +76,19 @@ fn a_day_whose_ids_were_forgotten_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
+fn an_upload_that_is_opened_just_before_its_key_expires_is_not_told_closed() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    let batch = [group.save(&world, 0, &[(0, 1)])];
+    world.pass(23);
+    group.close(&mut world);
+    let (commands, opened) = group.open(&batch);
+    world.catalog.witness(slot(48).time());
+    group.close(&mut world);
+    let verdicts = group.apply_all(commands);
+    assert_eq!((group.state.remembered_ids(), group.answer(&batch, &opened, verdicts)), (0, vec![Retry]));
+}
+
+#[test]
 fn an_enclave_that_cannot_look_up_says_closed() {
     let mut world = World::new();
     let mut groups = [Group::start_over(sockets_without_look_ups(), GroupId(0), &world)];
