@@ -314,3 +314,14 @@ fn a_null_in_a_file_of_one_column_is_not_dropped() {
         refuses(&site, "confidence\n700\n\n500\n".replace('\n', end), "in row 2: a blank line is above it");
     }
 }
+
+#[test]
+fn damage_over_which_the_parquet_library_panics_is_an_error() {
+    let site = by_sender();
+    // The clean events, with byte 454 set to zero.
+    fs::write(site.path("damaged.parquet"), include_bytes!("damaged.parquet")).unwrap();
+    let Output { status, stderr, .. } =
+        site.command("job try job.sql --events damaged.parquet").output().unwrap();
+    let said = String::from_utf8_lossy(&stderr);
+    assert!(status.code() == Some(1) && said.contains("is damaged") && !said.contains("panicked"), "{said}");
+}

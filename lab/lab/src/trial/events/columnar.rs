@@ -1,6 +1,6 @@
 //! Parquet, a column at a time, so that the columns which a job does not read are never decoded.
 
-use std::{fmt::Display, fs::File, io::Write};
+use std::{cell::Cell, fmt::Display, fs::File, io::Write, panic, process, sync::Once};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
@@ -31,7 +31,7 @@ pub struct Columnar {
 
 impl Columnar {
     pub fn open(file: File, bar: ProgressBar) -> Result<Self> {
-        let file = SerializedFileReader::new(file).context(DAMAGED)?;
+        let file = guarded(|| SerializedFileReader::new(file)).context(DAMAGED)?;
         let about = file.metadata().file_metadata();
         check_rows(about.num_rows().try_into().context(DAMAGED)?)?;
         let heading =
@@ -41,10 +41,8 @@ impl Columnar {
 
     fn column(&self, group: usize, place: usize) -> Result<(ColumnReader, &ColumnDescriptor)> {
         let about = self.file.metadata().row_group(group).column(place);
-        // The library asserts this.
-        let start = about.dictionary_page_offset().unwrap_or(about.data_page_offset());
-        ensure!(start >= 0 && about.compressed_size() >= 0, DAMAGED);
-        Ok((self.file.get_row_group(group)?.get_column_reader(place).context(DAMAGED)?, about.column_descr()))
+        let reader = guarded(|| self.file.get_row_group(group)?.get_column_reader(place));
+        Ok((reader.context(DAMAGED)?, about.column_descr()))
     }
 }
 
@@ -90,6 +88,29 @@ impl Table for Columnar {
         ensure!(done == self.file.metadata().file_metadata().num_rows() as u64, DAMAGED);
         Ok(0)
     }
+}
+
+/// Calls the library, which panics over some damage. A release build cannot unwind, so the error is given from the hook.
+fn guarded<T>(call: impl FnOnce() -> T) -> T {
+    thread_local!(static IS_IN_LIBRARY: Cell<bool> = const { Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if IS_IN_LIBRARY.get() {
+                eprintln!(
+                    "error: cannot use the events: {DAMAGED}: {}",
+                    panic.payload_as_str().unwrap_or("")
+                );
+                process::exit(1);
+            }
+            usual(panic);
+        }));
+    });
+    IS_IN_LIBRARY.set(true);
+    let result = call();
+    IS_IN_LIBRARY.set(false);
+    result
 }
 
 /// The next `rows` cells of a column, as a CSV file would have them.
@@ -155,7 +176,8 @@ fn each<T: DataType>(
     write: impl Fn(T::T, &mut Vec<u8>) -> Result<()>,
 ) -> Result<ByteRecord> {
     let (mut levels, mut values) = (Vec::new(), Vec::new());
-    let (read, ..) = reader.read_records(rows, Some(&mut levels), None, &mut values).context(DAMAGED)?;
+    let (read, ..) =
+        guarded(|| reader.read_records(rows, Some(&mut levels), None, &mut values)).context(DAMAGED)?;
     ensure!(read == rows, DAMAGED);
     let (mut values, mut cells, mut cell) = (values.into_iter(), ByteRecord::new(), Vec::new());
     for row in 0..rows {
