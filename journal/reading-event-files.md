@@ -30,6 +30,32 @@ A release builds `tally` apart from `tally-lab`, so none of this is in the produ
 - **A stray date.** Starting the job so that its life covers the fullest day would still let a stray date split a week in two. So each day with events is tried as the start, and the earliest that gives the fullest release wins.
 - **`Ann` and `ann`** stay two phones, since identifiers in base 64 differ by case.
 
+## Time and memory
+
+An event is 16 bytes: a 64-bit hash of its phone, its hour and its number. Each column that the job reads adds 4, as a place in a list of that column's values. A table of the phones' names would have been the largest thing in memory,
+and the chance that any two of 36 million phones share a hash is 1 in 28,000. Events are sorted by phone and counted on every core, and a phone that has no upload in the release is passed over.
+
+The file had 5 million rows of one day, with seven columns and phones drawn from 3.3 million. The job had four bounded counts by `sender`. DuckDB 2.0.1, started from Python, grouped by phone, day and sender, capped each count at 3, and summed.
+All ran on the same four cores of an AMD EPYC, on a machine whose load was 75 to 160 on 32 cores, so the times are rough. **Tally was the `dev` build**, with its own code at `opt-level = 1` and `parquet` at 0. No release build was timed.
+
+| | CSV: time | processor | memory | Parquet: time | processor | memory |
+|---|---|---|---|---|---|---|
+| 0.1, one run | 37.5 s | 37.4 s | 1,756 MB | 48.7 s | 48.8 s | 1,763 MB |
+| Now, two runs | 11.4, 12.7 s | 27.5, 29.3 s | 201 MB | 11.9, 12.9 s | 27.8, 31.7 s | 195 MB |
+| DuckDB, two runs | 1.6, 1.9 s | 3.8, 4.5 s | 900 MB | 0.8, 1.0 s | 2.2, 2.5 s | 746 MB |
+
+36 million rows of 30 days, 1.9 GB of CSV, took 45.6 s and 1,138 MB, with the address space limited to 4 GiB.
+
+**The aim of twice DuckDB's time is missed**: it is 7 times for CSV, and 14 for Parquet. The changes were not timed one by one, but most of the gain is from using four cores, since processor time fell by only a quarter for CSV.
+What is left to try:
+
+- `Row::get` is 19% of the processor time, and nothing else is over 5%. The likely cause is that events in the order of their hashes read their columns at random. Gather the columns after the sort.
+- Each row is evaluated twice, for the upload and for the truth, and each phone allocates. Most phones of a day have the same few rows, and could be counted together.
+- One thread turns all text into events, and Parquet's times go through text on the way.
+
 ## The check
 
 Mechanical variants of three samples, 166 in all, gave the same result or an error that named the row, except where the variant had changed a phone's name or a value.
+
+Of 1,500 Parquet files with one byte changed, one made the library panic. A release build aborts on a panic, so it cannot be caught, and a hook gives the error. The same 1,500 then gave 660 errors and 840 answers.
+Those answers were not compared with the clean file's: these files have no checksums, so a changed value is just another value.
