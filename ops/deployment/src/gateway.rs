@@ -19,9 +19,7 @@ const KEPT_SLOTS: u32 = 24;
 /// Gives every front's folder a new key, beside those that it has. A key that was added before, and not offered, is abandoned.
 pub async fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
     let mut editing = Editing::when_free(deployment).await?;
-    // So that no key is made while the ledger cannot be told of it.
-    deployment.configuration().await?;
-    let mut seeds = seeds(deployment)?;
+    let mut seeds = current_seeds(deployment).await?;
     let id = |seed: &Seed| KeyConfig::of(public(seed)).id();
     ensure!(seeds.len() < MAX_KEYS, "the fronts have {} keys already; retire some first", seeds.len());
     let new = std::iter::repeat_with(Seed::generate).find(|new| seeds.iter().all(|old| id(old) != id(new)));
@@ -35,7 +33,7 @@ pub async fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
 
 /// Has offers name the key that was last added, once every front is running with it.
 pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
-    let editing = Editing::when_free(deployment).await?;
+    let _editing = Editing::when_free(deployment).await?;
     let key = public(seeds(deployment)?.last().context("the fronts have no key; run `tally gateway add`")?);
     let offer = |config: &mut Configuration| {
         let Gateway { offered, next } = config.document.gateway;
@@ -47,14 +45,10 @@ pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
         Ok(key)
     };
     offer(&mut deployment.configuration().await?)?;
-    let operator = Operator::new(deployment)?;
-    for front in editing.topology.nodes().iter().filter(|node| node.role == Role::Front) {
-        let status =
-            operator.status(front).await.with_context(|| format!("{} does not answer", front.name))?;
+    for (front, keys) in running_keys(deployment).await? {
         ensure!(
-            status.gateway_keys.contains(&key),
-            "{} lacks the new key; run `tally machine update` there, and restart it",
-            front.name
+            keys.contains(&key),
+            "{front} lacks the new key; run `tally machine update` there, and restart it"
         );
     }
     deployment.configure(offer).await
@@ -69,7 +63,7 @@ pub async fn retire_gateway_keys(deployment: &Deployment) -> Result<usize> {
     let recent = Slots { start: Slot(now.0.saturating_sub(KEPT_SLOTS)), end: now.plus(2 * 24) };
     let mut needed: BTreeSet<_> =
         catalog.offers_during(recent).filter_map(|offer| offer.offer().gateway).collect();
-    let mut seeds = seeds(deployment)?;
+    let mut seeds = current_seeds(deployment).await?;
     let Gateway { offered, next } = deployment.configuration().await?.document.gateway;
     needed.extend(offered.into_iter().chain(next).chain(seeds.last().map(public)));
     seeds.retain(|seed| needed.contains(&public(seed)));
@@ -84,6 +78,32 @@ pub(crate) fn public(seed: &Seed) -> PublicKey {
 fn seeds(deployment: &Deployment) -> Result<Vec<Seed>> {
     let first = configs(deployment, Role::Front)?.into_iter().next().context("there is no front")?;
     Ok(read_toml::<front::Config>(&first)?.gateway_seeds)
+}
+
+/// The folder's, unless they would take the offered key from a front that has it. Once none has it, it is lost, and must be replaced.
+async fn current_seeds(deployment: &Deployment) -> Result<Vec<Seed>> {
+    let (seeds, offered) = (seeds(deployment)?, deployment.configuration().await?.document.gateway.offered);
+    if let Some(missing) = offered.filter(|key| seeds.iter().all(|seed| public(seed) != *key)) {
+        let context = "this folder lacks the key that is on offer, so it is an old copy";
+        for (front, keys) in running_keys(deployment).await.context(context)? {
+            ensure!(
+                !keys.contains(&missing),
+                "{context}; use the newer one, or copy `gateway_seeds` from the front.toml that {front} runs with into each one here"
+            );
+        }
+    }
+    Ok(seeds)
+}
+
+/// Each front's name, and the keys that it can open now.
+async fn running_keys(deployment: &Deployment) -> Result<Vec<(String, Vec<PublicKey>)>> {
+    let (operator, mut keys) = (Operator::new(deployment)?, Vec::new());
+    for front in deployment.topology()?.nodes().into_iter().filter(|node| node.role == Role::Front) {
+        let status =
+            operator.status(&front).await.with_context(|| format!("{} does not answer", front.name))?;
+        keys.push((front.name, status.gateway_keys));
+    }
+    Ok(keys)
 }
 
 fn give_to_fronts(deployment: &Deployment, seeds: &[Seed]) -> Result<()> {

@@ -668,6 +668,30 @@ async fn a_copy_of_the_folder_cannot_offer_a_gateway_key_that_was_abandoned() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_folder_cannot_take_the_offered_gateway_key_from_the_fronts() {
+    let stage = Stage::serving(1);
+    let site = &stage.site;
+    let restart = || stage.cluster.with_role(Role::Front).for_each(|front| front.restart().unwrap());
+    drop(stage.survey_from_a_copy().await);
+    site.ok("gateway add");
+    restart();
+    eventually(|| site.run("gateway offer"));
+    let copy = deployment::Deployment::open(site.path("copy/tally-local")).unwrap();
+    let old_file = copy.machine("front-1").config(Role::Front);
+    let before = fs::read(&old_file).unwrap();
+    for step in ["add", "retire"] {
+        let said = site.run(&format!("gateway {step} --dir copy/tally-local")).unwrap_err();
+        assert!(said.contains("it is an old copy"), "{said}");
+    }
+    assert_eq!(fs::read(&old_file).unwrap(), before);
+
+    // Once the key is lost everywhere, a new one is the only way on.
+    fs::copy(&old_file, site.deployment().machine("front-1").config(Role::Front)).unwrap();
+    restart();
+    eventually(|| site.run("gateway add --dir copy/tally-local"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_is_acknowledged_only_once_it_would_outlive_the_ledgers_disks() {
     let stage = Stage::serving(1);
     let (ledger, trust) =
