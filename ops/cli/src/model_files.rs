@@ -26,7 +26,7 @@ pub struct ModelFile {
     /// Where it is, once links are followed.
     pub path: PathBuf,
     pub bytes: u64,
-    /// Whether a link leads to it from the model's folder, outside which it lies.
+    /// Whether a link leads to it, so that it is not where its name says.
     pub is_elsewhere: bool,
 }
 
@@ -55,7 +55,8 @@ impl ModelFiles {
             ensure!(entry.file_type().is_file(), "{name} is neither a file nor a folder");
             let (path, bytes) = (entry.path().canonicalize()?, entry.metadata()?.len());
             ensure!(bytes <= MAX_BLOB_BYTES as u64, "{name} is over {} MiB; split it", MAX_BLOB_BYTES >> 20);
-            files.shown.push(ModelFile { name, is_elsewhere: !path.starts_with(&home), path, bytes });
+            let is_elsewhere = path != home && path != home.join(&name);
+            files.shown.push(ModelFile { name, is_elsewhere, path, bytes });
         }
         ensure!(!files.shown.is_empty(), "a model needs at least one file that is not hidden");
         Ok(files)
@@ -102,6 +103,17 @@ mod tests {
         assert_eq!(names(&folder.path().join(".cache/model.tflite")).0, ["model.tflite"]);
         assert_eq!(names(&folder.path().join(".cache")).0, ["model.tflite", "other"]);
         assert!(ModelFiles::at(&folder.path().join(".env")).is_err());
+    }
+
+    #[test]
+    fn a_link_to_a_hidden_file_of_the_same_folder_shows_where_it_leads() {
+        let folder = folder_of(&[".env", "weights"]);
+        symlink(".env", folder.path().join("settings")).unwrap();
+        let files = ModelFiles::at(folder.path()).unwrap().shown;
+        assert!(
+            files.iter().map(|it| (&*it.name, it.is_elsewhere)).eq([("settings", true), ("weights", false)])
+        );
+        assert!(!ModelFiles::at(&folder.path().join("weights")).unwrap().shown[0].is_elsewhere);
     }
 
     #[test]
