@@ -23,3 +23,7 @@ In the first run all 9,660 uploads were counted once, no stall passed 0.53 s, an
 
 That run failed all the same, because it demanded `saved` for every phone. Long after the upgrade, the workload had thrown away one phone's receipt twice. Each wait took two seconds, which is a simulated hour,
 so the third attempt found its slot closed. The test now allows `closed`, and nothing else, for one phone in 200. The judge checks that each such slot was closed. Two later runs passed, the second with the move to one configuration.
+
+That allowance was wider than its reason. It also passed 48 uploads that were never counted, which is over a second of the load, and a new build that still said `closed`.
+So the test now also demands that every sealed upload is in a release, and that only 0.1's build says `closed`. The allowance itself must stay, since that build serves for the first two days.
+In a fourth run no phone ended on `closed`. Sixteen late copies heard it, all from 0.1's build.

@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from local_deployment import OLD_TALLY, REPOSITORY, LocalDeployment, demand
 
@@ -67,9 +68,22 @@ def check_the_run(folder: Path) -> None:
 
     events = [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
     builds = {it["key"]["key"]: it["key"]["build"] for it in events if "key" in it}
-    used = {builds[it["sealed"]["key"]] for it in events if "sealed" in it}
-    demand(len(used) == 2, "the new build took no uploads before the load ended")
-    print(f"All {saved} uploads were counted once, by two builds, and all {releases['released']} releases came out.")
+    sealed_to = {it["sealed"]["serial"]: builds[it["sealed"]["key"]] for it in events if "sealed" in it}
+    demand(len(set(sealed_to.values())) == 2, "the new build took no uploads before the load ended")
+    # So `closed` may hide a receipt, and never a loss.
+    uncounted = sealed_to.keys() - counted_serials(events)
+    demand(not uncounted, f"these uploads were never counted: {sorted(uncounted)}")
+    attempts = (it["attempt"] for it in events if "attempt" in it)
+    said_closed = {sealed_to[it["serial"]] for it in attempts if it["answer"] == "closed"}
+    demand(said_closed <= {sealed_to[min(sealed_to)]}, "the new build said `closed`, where it owes a verdict")
+    print(f"All {len(sealed_to)} uploads were counted once, by two builds, and all releases came out.")
+
+
+def counted_serials(events: list[dict[str, Any]]) -> set[int]:
+    """The fleet's first job has a cohort for each upload."""
+    rows = {it["numbers"]["numbers"]: it["numbers"]["rows"] for it in events if "numbers" in it}
+    replies = (it["asked"]["reply"] for it in events if "asked" in it and it["asked"]["job"] == 0)
+    return {serial for it in replies if isinstance(it, dict) and "released" in it for serial, _ in rows[it["released"]]}
 
 
 def check_in_with_the_old_sdk(site: LocalDeployment) -> None:
