@@ -409,7 +409,7 @@ fn settings_that_are_old_or_unusable_are_refused_and_change_nothing() {
     let current = site.ok("config show");
     // It may be repeated, as after it was interrupted.
     site.ok("config apply config.toml");
-    let without_fronts = current.split("[fronts]").next().unwrap();
+    let without_fronts = current.split("[[fronts.").next().unwrap();
     for (text, refusal) in [
         (&*old, "has changed since"),
         (&current.replace("quorum = 2", "quorum = 1"), "at least 2"),
