@@ -15,10 +15,12 @@ Only the chosen one was built.
 | **A random secret that stays on the device** | Chosen. The issuer needs no change. A new handset still waits |
 
 ## One token, one upload a day
-A first design had the app pass the secret in once, and had the phone wait out that day. It failed on paper in three ways.
+A first design had the app pass the secret in once, and had the phone wait out that day. It failed in four ways.
 
 - An app that fetched before it restored had already made another request. So the vault is an argument of opening, and is asked before every fetch.
 - An old installation can still be alive, in another folder. So the vault names its holder, and a phone checks that before it seals. Two that take turns each wait a day, and so stop each other.
+- **To name the holder was not enough**, though we built that first. The next holder guessed the last day from its clock and its view. One that slept over midnight with yesterday's view, or had a slow clock and a stale view, guessed a day too early and spent the token again.
+  So the holder writes the day into the vault before it seals, which costs one small write a day. The guess stays, since a vault cannot compare and swap: it covers two folders that read the vault at the same moment.
 - **A copy of the folder had the tokens, in 0.1 too**, and could spend them on another device. A copy now drops its secret and its tokens, and gets them back only from the same device's vault. Without a vault it waits, but its uploads would have been empty for 28 days.
 
 A test has installations appear, be copied, opt out and take turns at random on two devices, and finds no token in two uploads of a day. It cannot cover a vault that an app syncs against the manual, or a snapshot of the whole disk (K4c).

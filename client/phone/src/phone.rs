@@ -252,7 +252,7 @@ impl<S: Storage> Phone<S> {
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
         let (last_day, meter) = (self.state.last_day, self.state.meter.wiped(self.state.last_day));
         let recovery = self.state.recovery.take();
-        let State { installed, is_meter_in_doubt, follows_another, .. } = self.state;
+        let State { installed, is_meter_in_doubt, follows_another, used_by_another, .. } = self.state;
         self.state = State {
             opted_out: true,
             last_day,
@@ -261,6 +261,7 @@ impl<S: Storage> Phone<S> {
             is_meter_in_doubt,
             recovery,
             follows_another,
+            used_by_another,
             ..State::default()
         };
         (self.known, self.waiting) = (Arc::default(), None);

@@ -50,6 +50,8 @@ pub(crate) struct State {
     /// Whether another installation held that secret, and so may have used its tokens up to the present. The next timely view
     /// says when that is.
     pub follows_another: bool,
+    /// The last day that another had used by then. That view makes it `last_day`, which needs a checkpoint beside it.
+    pub used_by_another: Option<Day>,
 }
 
 impl State {
@@ -132,6 +134,7 @@ impl State {
             self.tokens.clear();
         }
         if mem::take(&mut self.follows_another) {
+            self.last_day = self.last_day.max(self.used_by_another.take());
             // The other may be sealing even now.
             let last = Slot::at(present.saturating_add(MAX_TIME_TO_SEAL.as_secs()));
             (self.last_day, self.installed) =

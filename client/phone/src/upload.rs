@@ -128,6 +128,9 @@ impl<S: Storage> Phone<S> {
         };
         let first_try = relayed::wrap(&self.config, &pending)?;
         let length = self.run_length();
+        if !token.is_empty() {
+            self.claim_day(slot.day())?;
+        }
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
         // Crash later: the cursors have moved, the day is used, the meter is charged, and only these bytes can be sent.
         self.commit_if(

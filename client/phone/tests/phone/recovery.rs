@@ -3,8 +3,8 @@
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
 use bytes::Bytes;
-use phone::{Blinding, File, MemoryStorage, Phone, Storage};
-use protocol::{Day, Hash, IssuerKey, RunLength, TOKEN_BYTES, Upload};
+use phone::{Blinding, File, MemoryStorage, Phone, Step, Storage};
+use protocol::{Day, Hash, IssuerKey, RunLength, Slot, TOKEN_BYTES, Upload};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
@@ -140,6 +140,60 @@ fn no_token_is_in_two_uploads_of_one_day_however_installations_come_and_take_tur
         uploads += spent.len();
     }
     assert!(uploads > 100, "only {uploads} uploads");
+}
+
+/// Two installations on one device, of which the second holds the secret, half an hour before a midnight within a run.
+fn before_midnight() -> (World, [App; 2]) {
+    let (mut world, vault) = (with_long_runs([job("a")]), Vault::default());
+    let mut apps = [install(&world, &vault), install(&world, &vault)];
+    for _ in 0..2 {
+        apps.iter_mut().for_each(|app| fetch(&mut world, app).unwrap());
+        world.pass(24);
+    }
+    world.time = Slot::at(world.time).day().slots().start.plus(23).time() + 1800;
+    (world, apps)
+}
+
+#[test]
+fn an_installation_that_wakes_with_yesterdays_view_does_not_spend_a_token_that_has_been_spent_today() {
+    let (mut world, [mut sleeper, mut holder]) = before_midnight();
+    let Ok(Step::Send(requests)) = sleeper.check_in(world.time) else { panic!("it asks for a view") };
+    let view = world.serve(&requests[0]);
+    world.pass(1);
+    world.collect(&mut holder);
+    drop(sleeper.resume(vec![view]));
+    assert_eq!(world.refusal(&mut sleeper), "day-used");
+    world.pass(24);
+    world.collect(&mut sleeper);
+}
+
+#[test]
+fn a_slow_clock_and_a_stale_view_do_not_hide_the_day_on_which_a_token_was_spent() {
+    let (mut world, [_, mut holder]) = before_midnight();
+    let mut yesterday = world.clone();
+    world.pass(1);
+    world.collect(&mut holder);
+    let mut reinstalled = install(&world, &holder.into_storage().1);
+    fetch(&mut yesterday, &mut reinstalled).unwrap();
+    assert_eq!(world.refusal(&mut reinstalled), "day-used");
+}
+
+#[test]
+fn an_installation_that_loses_the_secret_during_a_check_in_seals_nothing() {
+    let (mut world, [mut other, mut holder]) = before_midnight();
+    world.pass(1);
+    // The phone must fetch it after its view.
+    world.offer.jobs = vec![world.log(protocol::Entry::Job(job("b")))];
+    world.publish();
+    let (mut elsewhere, mut requests) = (world.clone(), 0);
+    let code = world.refusal_via(&mut holder, |_, response| {
+        requests += 1;
+        if requests == 2 {
+            fetch(&mut elsewhere, &mut other).unwrap();
+        }
+        response
+    });
+    assert_eq!(code, "out-of-date");
 }
 
 /// A later version must make the same request, or an update and a reinstall together would lose the token.
