@@ -56,6 +56,17 @@ Of 1,500 rows, 500 went with no error. The bound is what the fixed time for coun
 Sending the surplus a day later fails for a phone that has as many every day. So equal events share a row, and are counted in one step. We first meant to fold all that were equal, but that would have left the stopwatch's
 phones with almost no rows to count, and it changes their order. The phone folds only as many as it must. Different rows beyond the bound are still dropped, as `STORE_FULL`.
 
+Folding first broke the margin of the 200 ms in which a full queue of 10,000 changes is written (P7). It encoded each row three times where 0.1 had once, and each action searched the shared rows and shifted the rest.
+Now a row is encoded once, and all actions are one pass. These are for a full store and a full queue of small rows, in a debug build on a busy machine, as the best of five:
+
+| The queue | At first | Now |
+|---|---|---|
+| Different rows | 21 ms | 12 ms |
+| Equal rows | 13 ms | 12 ms |
+| Actions on 25,000 warnings that share rows | 148 ms | 18 ms |
+
+The timing test's clock counts allocations, so it passed all three at first. It now also counts them against one copy and one encoding of each row, and reads the processor's time for the actions.
+
 A forked child wrote to the block of the change log that its parent then overwrote. To pass its rows to the parent would need a channel that no phone has a use for, so it gets an error.
 
 ## Domains

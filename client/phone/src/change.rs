@@ -1,5 +1,7 @@
 //! One thing that the app recorded, as a value, so that many can wait in a queue and then be written together.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Columns, Config, Event, WarningId, state::State};
@@ -22,11 +24,15 @@ impl Change {
         }
     }
 
-    pub(crate) fn apply_to(self, state: &mut State) {
-        match self {
-            Self::Describe(columns) => state.columns = columns,
-            Self::Record(id, event) => state.rows.push(id, event),
-            Self::Act(warning, action) => state.rows.act(warning, action),
+    pub(crate) fn apply_all(changes: Vec<Self>, state: &mut State) {
+        let mut actions = BTreeMap::<_, Vec<_>>::new();
+        for change in changes {
+            match change {
+                Self::Describe(columns) => state.columns = columns,
+                Self::Record(id, event) => state.rows.push(id, event),
+                Self::Act(warning, action) => actions.entry(warning).or_default().push(action),
+            }
         }
+        state.rows.act(actions);
     }
 }

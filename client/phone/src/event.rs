@@ -61,11 +61,11 @@ pub enum Action {
 }
 
 /// Every [`Action`] that the user has taken on one warning, a bit each.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Actions(u8);
 
 /// Names a recorded event, so that a warning's action can follow later. It never leaves the phone.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WarningId(pub u64);
 
 impl Columns {

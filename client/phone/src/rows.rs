@@ -6,7 +6,7 @@
 
 mod bounds;
 
-use std::iter;
+use std::{collections::BTreeMap, iter, mem};
 
 use protocol::{Job, Slot};
 use question::{Question, WARNINGS};
@@ -82,6 +82,17 @@ impl Row {
         (self.id == warning || self.twins.contains(&warning)) && self.event.table == WARNINGS
     }
 
+    /// A row of its own for one of the events that this stood for.
+    fn split_off(&mut self, id: WarningId) -> Self {
+        self.times -= 1;
+        Self { id, times: 1, twins: Vec::new(), event: self.event.clone(), ..*self }
+    }
+
+    fn after(mut self, actions: Option<Vec<Action>>) -> Self {
+        actions.into_iter().flatten().for_each(|action| self.actions.add(action, &mut self.event));
+        self
+    }
+
     fn events(&self) -> impl Iterator<Item = &Event> {
         iter::repeat_n(&self.event, self.times as usize)
     }
@@ -111,22 +122,32 @@ impl Rows {
         });
     }
 
-    /// Notes what the user did about a warning, if that is still held.
-    pub fn act(&mut self, warning: WarningId, action: Action) {
-        let Some(mut place) = self.rows.iter().rposition(|row| row.is_warning(warning)) else { return };
-        let shared = &mut self.rows[place];
-        if let Some(last) = shared.twins.pop() {
-            // It leaves the row that it shared, and the last twin takes its place there.
-            let mut names = iter::once(&mut shared.id).chain(&mut shared.twins);
-            names.find(|id| **id == warning).into_iter().for_each(|id| *id = last);
-            shared.times -= 1;
-            let own =
-                Row { id: warning, times: 1, twins: Vec::new(), event: shared.event.clone(), ..*shared };
-            place += 1;
-            self.rows.insert(place, own);
+    /// Notes what the user did, in order, about each warning that is still held. It is one pass for all of them, since a search
+    /// for each would not fit the fixed time.
+    pub fn act(&mut self, mut actions: BTreeMap<WarningId, Vec<Action>>) {
+        if actions.is_empty() {
+            return;
         }
-        let row = &mut self.rows[place];
-        row.actions.add(action, &mut row.event);
+        let mut newest_first = Vec::with_capacity(self.rows.len());
+        for mut row in self.rows.drain(..).rev() {
+            if row.event.table == WARNINGS {
+                // One that is acted on leaves the row that it shared.
+                let leaving: Vec<_> = row.twins.extract_if(.., |id| actions.contains_key(id)).collect();
+                for id in leaving.into_iter().rev() {
+                    newest_first.push(row.split_off(id).after(actions.remove(&id)));
+                }
+                if let Some(own) = actions.remove(&row.id) {
+                    if let Some(heir) = row.twins.pop() {
+                        let id = mem::replace(&mut row.id, heir);
+                        newest_first.push(row.split_off(id).after(Some(own)));
+                    } else {
+                        row = row.after(Some(own));
+                    }
+                }
+            }
+            newest_first.push(row);
+        }
+        self.rows.extend(newest_first.into_iter().rev());
     }
 
     /// Whether some later upload has yet to count what the user did about `warning`.

@@ -121,7 +121,7 @@ impl State {
 
     /// Takes in what the app recorded, in order.
     pub fn apply(&mut self, changes: Vec<Change>, config: &Config) {
-        changes.into_iter().for_each(|change| change.apply_to(self));
+        Change::apply_all(changes, self);
         self.keep_to_consent(config);
         self.rows.make_way();
     }

@@ -15,6 +15,7 @@ mod world;
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     cell::{Cell, RefCell},
+    hint::black_box,
     io,
     ops::Range,
     sync::{Arc, Mutex},
@@ -23,8 +24,8 @@ use std::{
 
 use bytes::Bytes;
 use phone::{
-    Clock, Columns, Config, Excess, Expr, File, Limits, MAX_WARNINGS, MemoryStorage, Phone, Question,
-    Request, Storage, WARNINGS, Warning,
+    Action, Change, Clock, Columns, Config, Excess, Expr, File, Limits, MAX_WARNINGS, MemoryStorage, Phone,
+    Question, Request, Storage, WARNINGS, Warning, WarningId,
 };
 use privacy::Budget;
 use protocol::{Dimension, Domain, Job, Verdict};
@@ -270,7 +271,7 @@ fn a_slow_processor_does_not_overrun_only_when_it_has_many_warnings() {
 fn the_last_warnings_are_written_at_the_same_time_and_in_the_same_size_as_none() {
     let config = World::new([]).config().with_clock(Arc::new(Ticking));
     let [_, none, most] = [Vec::new(), Vec::new(), many(0)].map(|warnings| {
-        let record = |warning: Warning| phone::Change::Record(phone::WarningId(0), warning.into());
+        let record = |warning: Warning| Change::Record(WarningId(0), warning.into());
         let changes: Vec<_> = warnings.into_iter().map(record).collect();
         let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
         SEEN.take();
@@ -283,6 +284,82 @@ fn the_last_warnings_are_written_at_the_same_time_and_in_the_same_size_as_none()
         SEEN.take()
     });
     assert_eq!(none, most);
+}
+
+/// As many changes as the SDK queues.
+const MAX_QUEUED: u64 = 10_000;
+
+/// Warnings with these ids, of which there are so many `kinds`.
+fn records(ids: Range<u64>, kinds: u64) -> Vec<Change> {
+    let warning = |id| Warning::new(Columns::default().integer("n", (id % kinds) as i64).name("note", "x"));
+    ids.map(|id| Change::Record(WarningId(id), warning(id).into())).collect()
+}
+
+/// What a full store has taken in, and a full queue for it: different rows, equal rows, and actions on rows that are shared.
+fn full_stores_and_queues() -> [(Vec<Change>, Vec<Change>); 3] {
+    let act = |id| Change::Act(WarningId(id), Action::Reported);
+    [
+        (records(0..1000, u64::MAX), records(1000..1000 + MAX_QUEUED, u64::MAX)),
+        (records(0..1000, 1000), records(1000..1000 + MAX_QUEUED, 1000)),
+        (records(0..25_000, 1), (0..MAX_QUEUED).map(act).collect()),
+    ]
+}
+
+#[test]
+fn a_full_queue_is_written_to_a_full_store_at_the_same_time_as_nothing_to_an_empty_one() {
+    let config = World::new([]).config().with_clock(Arc::new(Ticking));
+    let write = |(stored, queued): (Vec<Change>, Vec<Change>)| {
+        let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
+        phone.apply(stored).unwrap();
+        SEEN.take();
+        NOW.set(Duration::ZERO);
+        TICK.set(Duration::from_micros(1));
+        phone.apply_in_fixed_time(&queued).unwrap();
+        see("written", 0);
+        TICK.set(Duration::ZERO);
+        SEEN.take()
+    };
+    // The first run pays for whatever is set up once in a process.
+    write(Default::default());
+    for (case, full) in full_stores_and_queues().into_iter().enumerate() {
+        assert_eq!(write(full), write(Default::default()), "case {case}");
+    }
+}
+
+#[test]
+fn a_row_that_makes_way_is_copied_once_and_encoded_once() {
+    let allocations = |work: &mut dyn FnMut()| {
+        NOW.set(Duration::ZERO);
+        TICK.set(Duration::from_micros(1));
+        work();
+        TICK.set(Duration::ZERO);
+        NOW.get().as_micros()
+    };
+    let [(stored, queued), ..] = full_stores_and_queues();
+    let mut phone = World::new([]).phone();
+    phone.apply(stored.clone()).unwrap();
+    let least = allocations(&mut || {
+        stored.iter().chain(&queued).for_each(|it| drop(black_box(protocol::encode(&black_box(it.clone())))));
+    });
+    let taken = allocations(&mut || phone.apply_in_fixed_time(&queued).unwrap());
+    assert!(taken <= least + least / 20, "{taken} against {least}");
+}
+
+/// A search or a shift of the rows allocates nothing, so the ticking clock would miss one for each action.
+#[test]
+fn a_full_queue_of_actions_takes_little_more_of_the_processor_than_one_of_rows() {
+    let ran = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let [rows, _, actions] = full_stores_and_queues().map(|(stored, queued)| {
+        let mut full = World::new([]).phone();
+        full.apply(stored).unwrap();
+        let once = |_| {
+            let (mut phone, before) = (full.clone(), ran());
+            phone.apply_in_fixed_time(&queued).unwrap();
+            ran() - before
+        };
+        (0..5).map(once).min().unwrap()
+    });
+    assert!(actions < 4 * rows, "{actions:?} against {rows:?}");
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Keeping the rows within the fixed size of the state file, and the fixed time for counting them (P7).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use protocol::{Hash, encode};
+use protocol::encode;
 use question::WARNINGS;
 use zeroize::Zeroizing;
 
 use super::{Row, Rows};
-use crate::{MAX_WARNINGS, MAX_WARNINGS_BYTES, padding::encoded_len};
+use crate::{MAX_WARNINGS, MAX_WARNINGS_BYTES};
 
 /// At least the encoding of a twin's name.
 const TWIN_BYTES: usize = 10;
@@ -20,45 +20,66 @@ struct Table {
     rows: VecDeque<(usize, usize)>,
 }
 
+/// A row, encoded once for all that follows, since this is done for a whole queue within a fixed time.
+struct Measured {
+    /// Of its name, its event and its twins. Without its few bytes of flags, so that a full file of format 1 still fits.
+    size: usize,
+    event: Zeroizing<Vec<u8>>,
+}
+
 impl Rows {
     /// Brings the rows within their bounds.
     pub fn make_way(&mut self) {
-        let tables = self.tables();
+        let measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
+        let tables = tables(&self.rows, measured.iter().map(|it| it.size));
         let bytes: usize = tables.values().map(|table| table.bytes).sum();
         let excess =
             tables.iter().map(|(name, it)| (name.to_string(), it.rows.len().saturating_sub(MAX_WARNINGS)));
         let excess_rows: BTreeMap<_, _> = excess.filter(|(_, rows)| *rows > 0).collect();
         if bytes > MAX_WARNINGS_BYTES || !excess_rows.is_empty() {
-            self.fold(bytes.saturating_sub(MAX_WARNINGS_BYTES), excess_rows);
-            self.drop_oldest();
+            let sizes = self.fold(&measured, bytes.saturating_sub(MAX_WARNINGS_BYTES), excess_rows);
+            self.drop_oldest(sizes);
         }
     }
 
     /// Has equal events share the row of the oldest, which loses none of them. It folds no more than it must, since it changes their order.
-    fn fold(&mut self, mut excess_bytes: usize, mut excess_rows: BTreeMap<String, usize>) {
-        let (mut firsts, mut kept) = (BTreeMap::new(), Vec::<Row>::with_capacity(self.rows.len()));
-        for row in self.rows.drain(..) {
+    /// Returns the size of each row that is left.
+    fn fold(
+        &mut self,
+        measured: &[Measured],
+        mut excess_bytes: usize,
+        mut excess_rows: BTreeMap<String, usize>,
+    ) -> Vec<usize> {
+        let mut firsts = HashMap::with_capacity(measured.len());
+        let (mut kept, mut sizes) = (Vec::<Row>::with_capacity(measured.len()), Vec::new());
+        for (row, Measured { size, event }) in self.rows.drain(..).zip(measured) {
             let excess_rows = excess_rows.get_mut(&row.event.table).filter(|rows| **rows > 0);
             let is_needed = excess_bytes > 0 || excess_rows.is_some();
-            let first = is_needed.then(|| *firsts.entry(row.likeness()).or_insert(kept.len()));
-            let Some(first) = first.and_then(|place| kept.get_mut(place)) else {
+            // The same for rows that every job will count alike.
+            let likeness =
+                (&event[..], row.actions, row.waiting, row.sealed, row.first_upload.map(|it| it.0));
+            let place = if is_needed { *firsts.entry(likeness).or_insert(kept.len()) } else { kept.len() };
+            let Some(first) = kept.get_mut(place) else {
                 kept.push(row);
+                sizes.push(*size);
                 continue;
             };
-            let (freed, twins) = (row.size(), first.twins.len());
             first.times = first.times.saturating_add(row.times);
             if row.event.table == WARNINGS {
                 first.twins.extend([row.id].iter().chain(&row.twins));
+                let names = TWIN_BYTES * (1 + row.twins.len());
+                (sizes[place], excess_bytes) = (sizes[place] + names, excess_bytes + names);
             }
-            excess_bytes = (excess_bytes + TWIN_BYTES * (first.twins.len() - twins)).saturating_sub(freed);
+            excess_bytes = excess_bytes.saturating_sub(*size);
             excess_rows.into_iter().for_each(|rows| *rows -= 1);
         }
         self.rows = kept;
+        sizes
     }
 
     /// The oldest of the largest table go first, so that a flood of one kind of event cannot push out a rare kind.
-    fn drop_oldest(&mut self) {
-        let (mut tables, mut is_kept) = (self.tables(), vec![true; self.rows.len()]);
+    fn drop_oldest(&mut self, sizes: Vec<usize>) {
+        let (mut tables, mut is_kept) = (tables(&self.rows, sizes), vec![true; self.rows.len()]);
         let mut dropped = 0;
         loop {
             let is_too_large = tables.values().map(|table| table.bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
@@ -74,32 +95,23 @@ impl Rows {
         let mut is_kept = is_kept.into_iter();
         self.rows.retain(|_| is_kept.next() == Some(true));
     }
-
-    fn tables(&self) -> BTreeMap<&str, Table> {
-        let mut tables = BTreeMap::<_, Table>::new();
-        for (place, row) in self.rows.iter().enumerate() {
-            let (table, size) = (tables.entry(row.event.table.as_str()).or_default(), row.size());
-            table.rows.push_back((place, size));
-            table.bytes += size;
-        }
-        tables
-    }
 }
 
 impl Row {
-    /// Without its few bytes of flags, so that a full file of format 1 still fits.
-    fn size(&self) -> usize {
-        encoded_len(&(self.id, &self.event)) + TWIN_BYTES * self.twins.len()
+    fn measure(&self) -> Measured {
+        let event = Zeroizing::new(encode(&self.event));
+        // A name is a varint, which has seven bits in a byte.
+        let name = (self.id.0 | 1).ilog2() as usize / 7 + 1;
+        Measured { size: name + event.len() + TWIN_BYTES * self.twins.len(), event }
     }
+}
 
-    /// The same for rows that every job will count alike.
-    fn likeness(&self) -> Hash {
-        Hash::of(&Zeroizing::new(encode(&(
-            &self.event,
-            self.actions,
-            self.waiting,
-            self.sealed,
-            self.first_upload,
-        ))))
+fn tables(rows: &[Row], sizes: impl IntoIterator<Item = usize>) -> BTreeMap<&str, Table> {
+    let mut tables = BTreeMap::<_, Table>::new();
+    for (place, (row, size)) in rows.iter().zip(sizes).enumerate() {
+        let table = tables.entry(row.event.table.as_str()).or_default();
+        table.rows.push_back((place, size));
+        table.bytes += size;
     }
+    tables
 }
