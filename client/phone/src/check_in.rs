@@ -135,8 +135,10 @@ impl<S: Storage> Phone<S> {
             return Ok(self.ask_for_view(Goal::Upload(began), now));
         };
         // An upload found at a restart may come from a write that never finished, which a power cut could yet
-        // undo, freeing the day. So it is always written again before it leaves.
-        self.note_may_have_left(true)?;
+        // undo, freeing the day. So it is written again before it leaves.
+        if is_first_to_leave || !self.is_pending_durable {
+            self.note_may_have_left(true)?;
+        }
         Ok(self.send(wrapped, Attempt { began, is_left_over: true, retries: 0, is_first_to_leave }))
     }
 

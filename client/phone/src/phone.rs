@@ -35,6 +35,9 @@ pub struct Phone<S> {
     pub(crate) state: State,
     /// In the state file's change log.
     free_blocks: FreeBlocks,
+    /// Whether the last write in a fixed time succeeded, so that the disk holds the pending upload just as the state does.
+    /// No other write changes that upload, and whether there was one must not show.
+    pub(crate) is_pending_durable: bool,
     pub(crate) head: Option<Arc<Head>>,
     pub(crate) known: Arc<Known>,
     pub(crate) waiting: Option<Box<Waiting>>,
@@ -68,8 +71,17 @@ impl<S: Storage> Phone<S> {
             Some(Err(Refusal::Storage(unknown @ StorageError::UnknownFormat(_)))) => return Err(unknown),
             known => known.and_then(Result::ok).unwrap_or_default(),
         };
-        let mut phone =
-            Self { config, storage, state, free_blocks, head, known, waiting: None, fates: Vec::new() };
+        let mut phone = Self {
+            config,
+            storage,
+            state,
+            free_blocks,
+            is_pending_durable: false,
+            head,
+            known,
+            waiting: None,
+            fates: Vec::new(),
+        };
         phone.agree_with(mark);
         if phone.state.names_domains
             && File::NoDomains.read(&mut phone.storage)?.is_some_and(|file| file.is_empty())
@@ -292,7 +304,7 @@ impl<S: Storage> Phone<S> {
     /// For tests: has the phone answer jobs that began before it was installed, or before its files were copied. **A phone
     /// on which the app was installed before then gives those jobs a second budget.**
     pub fn backdate_installation(&mut self) -> Result<(), StorageError> {
-        self.commit(|state| (state.installed, state.is_meter_in_doubt) = (Some(Slot(0)), false))
+        self.commit_at_once(|state| (state.installed, state.is_meter_in_doubt) = (Some(Slot(0)), false))
     }
 
     /// Whether the user has opted out, or has yet to opt in.
@@ -358,6 +370,7 @@ impl<S: Storage> Phone<S> {
     ) -> Result<(), E> {
         let (mut state, padded) = self.config.in_fixed_time(time, |_| self.changed(change));
         let written = check(&self.config).and_then(|()| Ok(self.replace_file(&state, padded)?));
+        self.is_pending_durable = written.is_ok();
         if written.is_ok() {
             mem::swap(&mut self.state, &mut state);
         }
@@ -409,6 +422,7 @@ impl Clone for Phone<MemoryStorage> {
             storage: self.storage.clone(),
             state: self.state.clone(),
             free_blocks: self.free_blocks.clone(),
+            is_pending_durable: self.is_pending_durable,
             head: self.head.clone(),
             known: self.known.clone(),
             waiting: None,

@@ -345,6 +345,20 @@ fn a_row_that_makes_way_is_copied_once_and_encoded_once() {
     assert!(taken <= least + least / 20, "{taken} against {least}");
 }
 
+#[test]
+fn an_upload_is_written_again_before_a_retry_only_if_no_write_since_the_restart_has_held_it() {
+    let mut world = World::new([world::job("a")]);
+    let mut phone = Phone::open(world.config(), Disk(MemoryStorage::default())).unwrap();
+    world.check_in_via(&mut phone, drop_receipts).unwrap_err();
+    let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+    let writes = [(); 2].map(|()| {
+        SEEN.take();
+        drop(phone.check_in(world.time).unwrap());
+        SEEN.take().len()
+    });
+    assert_eq!(writes, [1, 0]);
+}
+
 /// A search or a shift of the rows allocates nothing, so the ticking clock would miss one for each action.
 #[test]
 fn a_full_queue_of_actions_takes_little_more_of_the_processor_than_one_of_rows() {
