@@ -312,7 +312,8 @@ impl<S: Storage> Phone<S> {
         self.state.opted_out
     }
 
-    /// The upload that awaits its receipt. Sending these bytes more than once, anywhere, is harmless.
+    /// The upload that awaits its receipt. However often these bytes are sent, they count once. But whoever has sent them must not
+    /// call [`resume_unsent`](Self::resume_unsent), or send them after it: the phone would carry their events, which would count twice.
     pub fn pending(&self) -> Option<&Bytes> {
         self.state.pending.as_ref().map(|pending| &pending.upload)
     }

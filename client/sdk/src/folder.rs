@@ -46,7 +46,7 @@ const RESERVED: u64 = 32 << 10;
 pub(crate) struct Folder {
     path: PathBuf,
     handle: Arc<Locked>,
-    /// Where [`phone::File::Secret`] is. It is never in the folder, whose copy could take it to another device.
+    /// Where [`phone::File::Secret`] is. The state holds the secret too, but a phone never uses that of a copy.
     pub vault: Option<Arc<dyn Vault>>,
     /// Tests replace it, to stand for a system that does not tell.
     created: fn(&Metadata) -> io::Result<SystemTime>,
