@@ -49,7 +49,7 @@ A check-in was due at a random moment of the next day. A phone that was woken on
 
 Phones that were woken once or twice a day, at each of the 24 hours, now check in on all 319 days after their first. A phone that dozes for long checks in earlier in the day than it did, which we did not measure.
 
-**One day in 16 is still skipped by a phone with one run a day**: the one on which it fetches a token. The issuer knows the account, so a fetch and an upload in one run [could be matched](bug-k23a-one-run-a-day.md). Its events wait a day.
+**One day in 16 is still skipped by a phone with one run a day**: the one on which it fetches a token. The issuer knows the account, so a fetch and an upload in one run [could be matched](bug-s10-one-run-a-day.md). Its events wait a day.
 
 ## Rows beyond 1,000
 Of 1,500 rows, 500 went with no error. The bound is what the fixed time for counting and the padded file can hold (P7), so raising it would slow every phone and only move the loss.

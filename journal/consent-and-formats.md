@@ -14,6 +14,10 @@ If such a state is damaged before that, the phone stays out until the app asks a
 Opting in first took the fixed time of every other write, and drawing the recovery secret took another. On a busy machine the test of 120 Kotlin phones, which is bound by those times, then ran out of its 120 s with nine phones to go.
 A phone that is opted out has no rows to hide, so opting in now writes at once, and draws the secret in the same write.
 
+That test is bound by the processor: 120 phones spin out their fixed times on four cores. What it gained since 0.1 is the two retries at once, which keep a phone that has lost its receipt idle for over 4 s. They save days, so they stay.
+We took out two fixed times that hid nothing, of 125 ms each: a retry's second write of a state that the task had just written, and the tests' call that backdates an installation.
+One such phone, played once in Python, went from 3.39 s of the processor to 3.12. The whole test then took 116 s, of which the limit covers the part after the first phone is saved. We did not time it on 0.1.
+
 `always_update_model` brings back the requests for a model. It is off because of what the relay sees, and we did not measure how well it could guess.
 
 ## Formats

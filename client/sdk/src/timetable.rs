@@ -244,7 +244,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a day had no check-in")]
-    fn known_issue_k23a_a_phone_that_is_woken_once_a_day_checks_in_on_the_day_of_a_fetch() {
+    fn known_issue_s10_a_phone_that_is_woken_once_a_day_checks_in_on_the_day_of_a_fetch() {
         assert_eq!(days_when_woken_at(3, DAY, a_token_every_16_days), DAYS - 1, "a day had no check-in");
     }
 

@@ -1,4 +1,4 @@
-# K23a: a phone that runs once a day skips the day on which it fetches a token
+# S10: a phone that runs once a day skips the day on which it fetches a token
 
 ## The problem
 A fetch and a check-in never share a run. So a phone with one run a day has no check-in on one day in 16, and on every other day while its fetches fail.
