@@ -463,6 +463,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [R8i: one disk of a copy that took no upload costs the open slots](bug-r8i-an-idle-copys-disk-costs-the-open-slots.md)
 - [R8j: the disk of an idle copy won a cold start, if a good disk was behind](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md)
 - [R8k: an idle copy that was started from one backup won a cold start](bug-r8k-an-idle-copy-of-one-disk-wins.md)
+- [R8l: an idle copy can still cost the open hours](bug-r8l-an-idle-copy-can-still-cost-the-open-hours.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
 - [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
 - [R12: a later leader's uncommitted entry passed for an earlier commit, so a loss went unreported](bug-r12-a-later-term-passed-for-a-commit.md)

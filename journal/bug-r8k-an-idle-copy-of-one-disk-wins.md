@@ -38,7 +38,7 @@ If they have forgotten it too, that is [K22c](bug-k22c-no-witness-remembers.md),
 
 With alarms that never give way it finds this bug, and with uploads that give way too it finds a hidden loss.
 
-**What still costs the open hours,** as in R8i and R8j: a backup that holds an upload which the group never committed, a disk that hangs during that cold start, and a copy that has taken over the group's register.
+**What still costs the open hours** is [R8l](bug-r8l-an-idle-copy-can-still-cost-the-open-hours.md): a backup that holds an upload which the group never committed, a disk that hangs during that cold start, and a copy that has taken over the group's register.
 
 **Tests.** `an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind`, in `replica`, was the known issue's test. `p1_nor_does_a_disk_of_a_copy_that_was_started_from_one_backup`, in `attacks`, plays the story on real processes.
 The random test of rival disks counted an alarm among the acknowledged entries, and so demanded this bug. It now draws both kinds of entry, and exempts only alarms. The planted bug `alarm-never-gives-way` takes the fix out.

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::{RaftLog, RaftMachine, Site, Store};
 use crate::cold_start::{Decision, Loss, Report, decide};
 use crate::disk::folder::Folder;
-use crate::ids::{Generation, NodeId};
+use crate::ids::{Generation, MachineId, NodeId};
 use crate::net::wire::MAX_FRAME_BYTES;
 use crate::raft::{Action, Entry, LeaderId, LogId, Term, Types, Vote, position};
 use crate::{Part, StateMachine};
@@ -193,6 +193,14 @@ impl Disk {
         self.log.get(id.index as usize).is_some_and(|entry| entry.log_id == id)
     }
 
+    /// With one more entry, and all applied.
+    fn with(mut self, generation: u64, term: u64, action: Action) -> Self {
+        let term = Term { generation: Generation { number: generation, tag: 0 }, number: term };
+        let log_id = LogId::new(LeaderId { term, node_id: NodeId::default() }, self.log.len() as u64);
+        self.log.push(Entry { log_id, payload: EntryPayload::Normal(action) });
+        Self { applied: self.log.len(), ..self }
+    }
+
     async fn report(&self) -> Report {
         let (_root, _, RaftMachine { store, me }) = Fresh.build().await.unwrap();
         store.log.append(me, self.log.clone()).await.unwrap();
@@ -344,17 +352,37 @@ async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_st
 /// The copy was started from one backup and two empty disks, so its cold start reported a loss. It did nothing else.
 #[tokio::test]
 async fn an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind() {
-    let longer = |mut disk: Disk, number, action| {
-        let term = Term { generation: Generation { number, tag: 0 }, number: 1 };
-        let log_id = LogId::new(LeaderId { term, node_id: NodeId::default() }, disk.log.len() as u64);
-        disk.log.push(Entry { log_id, payload: EntryPayload::Normal(action) });
-        Disk { applied: disk.log.len(), ..disk }
-    };
+    assert_eq!(start_beside_an_idle_copy(|backup| backup, false).await, (0, None), "the copy won");
+}
+
+/// The backup is of a leader that was cut off, and no other disk ever had its last upload.
+#[tokio::test]
+#[should_panic(expected = "the copy won")]
+async fn known_issue_r8l_an_idle_copy_does_not_win_by_an_upload_that_was_never_committed() {
+    let outcome = start_beside_an_idle_copy(|backup| backup.with(1, 1, upload()), false).await;
+    assert_eq!(outcome, (0, None), "the copy won");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the copy won")]
+async fn known_issue_r8l_an_idle_copy_does_not_win_because_its_disk_hangs() {
+    assert_eq!(start_beside_an_idle_copy(|backup| backup, true).await, (0, None), "the copy won");
+}
+
+/// The winner and the loss, if machine 0 has every upload, 2 is behind, and 1 has the disk of a copy of `backup` alone.
+async fn start_beside_an_idle_copy(backup: fn(Disk) -> Disk, hangs: bool) -> (MachineId, Option<Loss>) {
     let start = || Action::ColdStart { loss: Some(Loss::Anything) };
-    let upload = || Action::Command(Bytes::from_static(b"vital"));
-    let behind = longer(longer(Disk::default(), 1, start()), 1, upload());
-    let (good, copy) = (longer(behind.clone(), 1, upload()), longer(behind.clone(), 2, start()));
-    let reports = [(0, good.report().await), (1, copy.report().await), (2, behind.report().await)];
+    let behind = Disk::default().with(1, 1, start()).with(1, 1, upload());
+    let backup = backup(behind.clone());
+    // Only a later leader can have put another entry in the place of one that the backup has.
+    let term = if backup.log.len() > behind.log.len() { 2 } else { 1 };
+    let (good, copy) = (behind.clone().with(1, term, upload()), backup.with(2, 1, start()));
+    let copy = Report { withdrawn: hangs, ..copy.report().await };
+    let reports = [(0, good.report().await), (1, copy), (2, behind.report().await)];
     let Decision::Start(plan) = decide(3, &reports.into()) else { panic!("no cold start") };
-    assert_eq!((plan.winner, plan.loss), (0, None), "the copy won");
+    (plan.winner, plan.loss)
+}
+
+fn upload() -> Action {
+    Action::Command(Bytes::from_static(b"vital"))
 }
