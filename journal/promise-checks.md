@@ -2,3 +2,48 @@
 
 Release 0.1 was followed by verdicts on late retries, carried events, sampled jobs, probes, keepers and one logged configuration. A tester who wrote none of them added their
 promises to [the list](../promises/README.md) as D42 to D57, and played it. [An earlier page](promise-checks-of-0.1.md) has the checks before 0.1.
+
+## What was found
+
+**One promise was broken, and is fixed.** In `carried`, six uploads were told `closed` although no slot was lost (D47), one of them after `saved`. All six answers came 0.3 to 0.4 s after the
+midnight at which their key expired: the group had forgotten the day's ids, and still answered. `far-6` had one more. No count was wrong. Neither of the other two judges had a rule for it.
+Since `47527905` such an upload gets no receipt. It is a race, so that `carried` and `far-3` held afterwards is weak evidence, and the fix has a test of its own.
+
+**No scripted run could start.** A helper that came with the configuration had the name of the function that sets up each machine, so 15 runs failed within two seconds. `make test` does not run this folder.
+
+## Changes to the existing runs and rules
+
+- That helper was renamed. Nothing else had to be ported, and no limit, seed or timing was changed.
+- `powers` and `revisions` had been rewritten for the configuration by its author. They were read against the old ones: each still demands the exact set of working tokens, and that no other ever works.
+- `good-token-taken` had been changed to allow a late `refused`. It then let a refused upload count if its group had lost its disks, which would count its events twice. `verdicts-are-final` has no such excuse.
+- The fleet's totals now follow held-back sections and draws, which no earlier workload here had.
+
+## The new checks, and their own mistakes
+
+For D42, twelve devices run the SDK's Python library for six days. They reinstall up to twice a day, with the vault, with a new account, or with a clock 30 hours slow. The rule adds up the exact cost of all that a device sent,
+and converts epsilon with code of its own. The second phone could not stand in, since it would test only itself. Releases cannot show one device's overspending, so the cells come from the SDK's history, and only
+the number of uploads is checked against the log. With `reinstall-gets-a-second-narrow-budget` planted in the SDK, all six devices that reinstall broke the rule, at 1.28 to 1.90 times the budget.
+
+These first drafts failed by their own fault, and were corrected:
+
+| Run | The mistake |
+|---|---|
+| `late-retries-1` | It sent each phone's newest upload where it meant the expired one. It also had three rounds, and now has two, for time |
+| `configurations-1`, `gateway-keys-1` | Their jobs were invalid, so they did not start. Then one read today's weight for the pending one, and did not publish the lost build again (B16). The other insisted on `gateway offer` while it kept a front down |
+| `keepers-apart-1`, `stock-witnesses-1` | They expected receipts after a cold start with every witness down. The architecture says that it waits for its nonce. They now demand that, and `docs/witnesses.md` says it too |
+| `storm-74` | `closes-count-uploads` took a close's count for all its slots, and the protocol says each. The same record passes the corrected rule |
+| `far-6` | It passed, wrongly: `closed-only-if-lost` was excused by a rollback that came later. That excuse is gone |
+
+## What was played
+
+On 8 January 2027, with debug programs, three runs at a time on six shared cores, and the nodes' disks in memory. The machine's load was between about 40 and 370. No failure was due to that.
+Some runs that lose most of a group's disks had cases `beyond a minority`, of `release-arrives` and `token-once-a-day` only. All records were judged again by the final rules.
+
+| Programs of | Held | Broken |
+|---|---|---|
+| `6bcdb54a`, before probes | `views`, `ledger-disks`, `rollbacks`, `api`, `powers-21`, `revisions-22`, `ballots-23`, `witnesses-in-turn-24`, `ledger-ends-25`, `registers-26`, `drafts-27`, `issuer-starts-28`, `v1-ledger`, `v9-lost-then-served`, `served-and-then-wiped`, `site-restore`, `remove-after-restore`, `called-off`, `retries-after-a-rollback-1`, `configurations-3`, `gateway-keys-3`, `stock-witnesses-3`; `reinstalls-1`, with a draft of the SDK's vault | `carried`, `far-6`, and the five drafts above |
+| `eec7f993`, with the vault and consent | `reinstalls-2`, `snarl-33`, `tangle-35`, `storm-74`, `drawn-9603`, `leader-ahead`, `rollback-unseen` | None |
+| The servers of `47527905`, with probes and the fix; the SDK of `eec7f993` | `carried`, `late-retries-2`, `v6-group-behind`, `unseen-outages-2`, `outages`, `configurations-2`, `stock-witnesses-2`, `two-witnesses-down`, `keepers-apart-2`, `far-3`, `gateway-keys-2`, `retries-after-a-rollback-2`, `reinstalls-3`, `witnesses-in-turn-1`, `front-cuts`, `powers-2`, `rolling-restarts`, `v5-slow-ledger-clock`, `minority`, `clocks`, `copies-31` | None |
+
+No other run was played. That leaves out `peak` and all of `loaded`, so this says nothing of 3,000 check-ins a second. It also leaves out `power`, and so its 16 older spoiled records (the three new ones were caught in the record of `carried`), as well as `long`, `pages`, `kotlin-phones`, the tempests, the runs for full, failing and rotting
+disks, and most of `findings`. Probes were played only under a fast clock. The stock witnesses were the check's own, and not `litewitness`.
