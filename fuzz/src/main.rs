@@ -16,6 +16,7 @@ mod phones;
 mod registers;
 mod segments;
 mod state_machine;
+mod text;
 mod tokens;
 mod uploads;
 
@@ -48,6 +49,8 @@ const TARGETS: &[Target] = &[
     ("phone-views", phones::view_seeds, phones::views),
     ("phone-offers", operator::script_seeds, phones::offers),
     ("phone-files", phones::file_seeds, phones::files),
+    ("links", text::link_seeds, text::links),
+    ("pem", text::pem_seeds, text::pem),
     ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),

@@ -5,7 +5,10 @@ use std::collections::HashMap;
 use phone::{Config, Limits};
 use protocol::Trust;
 
-use crate::TallyError;
+use crate::{
+    TallyError,
+    public_text::{certificates, uncommented},
+};
 
 const TRUST: &str = "trust.toml";
 const ENDORSERS: &str = "endorsers.toml";
@@ -55,8 +58,10 @@ impl Deployment {
         if servers.is_empty() {
             return Err(unusable(FRONTS, "it names no front"));
         }
-        let (issuer, authorities) =
-            (addresses(ISSUER)?.into_iter().next(), certificates(&text(AUTHORITIES)?)?);
+        let (issuer, authorities) = (
+            addresses(ISSUER)?.into_iter().next(),
+            certificates(&text(AUTHORITIES)?).map_err(|why| unusable(AUTHORITIES, why))?,
+        );
         Ok(Self {
             config: Config::disclosing(trust, endorsers, Limits::default()),
             servers,
@@ -78,29 +83,6 @@ impl Deployment {
     /// The deployment's own certificate authorities, in PEM with no other text. It is empty if all its servers have public certificates.
     pub fn authorities(&self) -> String {
         self.authorities.clone()
-    }
-}
-
-/// Each line, up to any `#`.
-fn uncommented(text: &str) -> impl Iterator<Item = &str> {
-    text.split(['\n', '\r']).filter_map(|line| line.split('#').next())
-}
-
-/// The certificates of a PEM file, without the text around them, which RFC 7468 allows and some TLS libraries refuse.
-fn certificates(pem: &str) -> Result<String, TallyError> {
-    const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
-    const END: &str = "-----END CERTIFICATE-----";
-    let pem = uncommented(pem).collect::<Vec<_>>().join("\n");
-    let certificate = |rest: &str| {
-        let (base64, _) = rest.split_once(END).filter(|(base64, _)| base64.is_ascii())?;
-        Some(format!("{BEGIN}\n{}\n{END}\n", base64.split_whitespace().collect::<Vec<_>>().join("\n")))
-    };
-    match pem.split(BEGIN).skip(1).map(certificate).collect::<Option<String>>() {
-        None => Err(unusable(AUTHORITIES, "one of its certificates is damaged or cut short")),
-        Some(none) if none.is_empty() && !pem.trim().is_empty() => {
-            Err(unusable(AUTHORITIES, "it holds no certificate"))
-        }
-        Some(certificates) => Ok(certificates),
     }
 }
 

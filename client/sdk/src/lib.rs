@@ -11,6 +11,7 @@ mod folder;
 mod history;
 mod https;
 mod models;
+mod public_text;
 mod queue;
 mod recording;
 mod schedule;
