@@ -43,7 +43,8 @@ pub fn registrable(link: &str) -> Option<String> {
 fn host(link: &str) -> Option<Zeroizing<String>> {
     let is_around =
         |it: char| it.is_whitespace() || it.is_control() || "\"'()<>,;!\u{200b}\u{feff}«»‘’“”".contains(it);
-    let link = Zeroizing::new(link.trim_matches(is_around).replace(['\t', '\n', '\r'], ""));
+    let link = link.trim_start_matches(is_around).trim_end_matches(|it| is_around(it) || it == '.');
+    let link = Zeroizing::new(link.replace(['\t', '\n', '\r'], ""));
     let is_slash = |it: char| it == '/' || it == '\\';
     let is_scheme = |text: &str| text.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it));
     let after_scheme =

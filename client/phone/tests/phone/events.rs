@@ -428,3 +428,11 @@ fn a_domain_that_does_not_fit_in_its_row_is_an_error() {
     assert_eq!(check("https://parcel-fee.com/"), Some(phone::ColumnError::TooLarge("link".into())));
     assert_eq!(check("http://192.0.2.1/"), None);
 }
+
+#[test]
+fn a_link_in_brackets_at_the_end_of_a_sentence_gives_its_own_domain() {
+    for link in ["(https://evil.top).", "\"evil.top\".", "evil.top.)..."] {
+        let kept = Columns::default().domain("link", link);
+        assert_eq!(kept.get("link"), Some(&phone::Value::Name("evil.top".into())), "{link}");
+    }
+}
