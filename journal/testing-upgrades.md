@@ -27,3 +27,6 @@ so the third attempt found its slot closed. The test now allows `closed`, and no
 That allowance was wider than its reason. It also passed 48 uploads that were never counted, which is over a second of the load, and a new build that still said `closed`.
 So the test now also demands that every sealed upload is in a release, and that only 0.1's build says `closed`. The allowance itself must stay, since that build serves for the first two days.
 In a fourth run no phone ended on `closed`. Sixteen late copies heard it, all from 0.1's build.
+
+Once the ledger probed the groups, the upgrade stalled. The front had been restarted before the aggregators, and while a 0.1 host led the group no slot closed, so `tally status` never passed between restarts.
+Aggregators are now restarted straight after the ledger.

@@ -28,7 +28,8 @@ def upgrade(site: LocalDeployment) -> None:
     for ledger in deployment.glob("machines/ledger-*"):
         shutil.copy(deployment / "public/relays.txt", ledger / "probes.txt")
         shutil.copy(deployment / "public/ca.pem", ledger / "probes-ca.pem")
-    site.restart(*sorted(site.machines(), key=lambda name: not name.startswith("ledger")))
+    first = ("ledger", "aggregator")
+    site.restart(*sorted(site.machines(), key=lambda name: [not name.startswith(role) for role in first]))
     print("Every machine runs the new `tally`.")
     site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
     print("The new build's group is ready.")
