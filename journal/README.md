@@ -97,6 +97,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Admitting jobs](admitting-jobs.md)
 - [Intervals for rates and percentiles](intervals.md). Replaced in part (for jobs that give no bounds): see [right-answers-by-default](right-answers-by-default.md).
 - [Right answers under the default options](right-answers-by-default.md)
+- [Phones beyond the wide cap](phones-beyond-the-wide-cap.md)
 - [Jobs that last](jobs-that-last.md)
 - [Trying a job without a cluster](trying-a-job.md). Replaced in part (files of events): see [reading-event-files](reading-event-files.md).
 - [Reading people's files of events](reading-event-files.md)

@@ -88,4 +88,4 @@ I took that test's first failure for the `ROLLUP`'s, and it was the sum's. The j
 - The main job releases 94% of the warnings, and not 96%, and its median cohort's error is 3.8%, and not 2.3%, on a fleet that is just as guessed. Its counting takes 96 s of processor time a day, and not 40.
 - `waves-by-category` needs epsilon 0.9, and not 0.75, to show a wave as plainly. `new-scam-domains` keeps its own noise, since the worst case would double its threshold, and so says "at least".
 - The demo's 12,000 phones give wide intervals, so its two sampled jobs have epsilon 8.
-- **No interval covers what a few phones do.** In one test fleet, 420 phones with 25 to 318 warnings each had 1.8% of all events beyond the wide cap. Counts by action then held 81% of the time, and were seldom marked.
+- **No interval covers what a few phones do.** In one test fleet, 420 phones with 25 to 318 warnings each had 1.8% of all events beyond the wide cap. Counts by action then held 81% of the time, and were seldom marked. [Rows now pool that sign](phones-beyond-the-wide-cap.md).

@@ -44,9 +44,11 @@ pub struct Estimator {
 pub struct Estimated {
     /// Each column's count. In place of a wide total is the estimate of the count that no cap has cut.
     pub counts: Vec<Interval>,
-    /// How many uploads were over a wide cap, if there surely were some.
+    /// How many uploads were over a wide cap, if there surely were some here, or in the cohorts that are like this one.
     pub beyond_bounds: Option<f64>,
     totals: Vec<Total>,
+    /// For each column, what those uploads have lost if their tail is a power law.
+    lost: Vec<f64>,
     is_paired: bool,
 }
 
@@ -72,6 +74,8 @@ struct Pool {
     rows_per_upload: f64,
     /// How many of those the level as a whole lacks.
     missing_per_upload: f64,
+    /// The share of uploads that were over a wide cap, in the rows that have too few of them to show it alone.
+    cut_per_upload: Option<Total>,
 }
 
 /// Of a true total to a narrow one.
@@ -97,8 +101,9 @@ impl Estimator {
     /// For one of those rows.
     pub fn row(&self, level: usize, row: &[Total]) -> Estimated {
         let (mut totals, mut counts) = (row.to_vec(), row.iter().map(|it| it.interval()).collect::<Vec<_>>());
+        let mut lost = vec![0.0; row.len()];
         let Some(job) = &self.sampled else {
-            return Estimated { counts, beyond_bounds: None, totals, is_paired: false };
+            return Estimated { counts, beyond_bounds: None, totals, lost, is_paired: false };
         };
         let with_the_draw = |total: Total| {
             let of_draw = if job.is_drawn { total.cap * total.value.max(0.0) } else { 0.0 };
@@ -110,17 +115,20 @@ impl Estimator {
                 counts[column] = with_the_draw(totals[column]);
             }
         }
-        let cut = job.cut.map(|column| row[column]);
-        let beyond_bounds = cut.filter(|it| it.value > SURE_OF_CUT * it.variance.sqrt()).map(|it| it.value);
-        let likely_beyond = cut.map_or(0.0, |it| (it.value - LIKELY * it.variance.sqrt()).max(0.0));
+        let pool = self.pools.get(&level);
+        let beyond_bounds = job.cuts(row, pool).find(is_surely_cut).map(|it| it.value);
+        let likely_beyond =
+            job.cuts(row, pool).map(|it| it.value - LIKELY * it.variance.sqrt()).fold(0.0, f64::max);
         for (at, pair) in job.pairs.iter().enumerate() {
-            let total = job.count(at, row, self.pools.get(&level));
+            let total = job.count(at, row, pool);
+            lost[pair.wide] =
+                job.caps[pair.wide] * beyond_bounds.map_or(0.0, |it| it * job.caps_lost(row, it));
             let unseen = UNSEEN_IN_COUNT * total.value.max(0.0)
                 + BEYOND_CAP * job.caps[pair.wide] * beyond_bounds.unwrap_or(likely_beyond / 2.0);
             let count = with_the_draw(total);
             (totals[pair.wide], counts[pair.wide]) = (total, Interval { high: count.high + unseen, ..count });
         }
-        Estimated { counts, beyond_bounds, totals, is_paired: !job.pairs.is_empty() }
+        Estimated { counts, beyond_bounds, totals, lost, is_paired: !job.pairs.is_empty() }
     }
 }
 
@@ -128,15 +136,18 @@ impl Estimated {
     /// As [`estimate`], from the estimated counts.
     pub fn measure(&self, formula: &Formula, slots: Slots, labels: &[Value]) -> Option<Interval> {
         let found = estimate(formula, &self.totals, slots, labels)?;
-        let Formula::Ratio { offset, most_per_row, .. } = formula else { return Some(found) };
-        let least = *offset as f64;
-        let most = least + most_per_row.map_or(f64::INFINITY, f64::from);
+        let &Formula::Ratio { numerator, denominator, offset, most_per_row } = formula else {
+            return Some(found);
+        };
+        let (least, per_row) = (offset as f64, most_per_row.map_or(f64::INFINITY, f64::from));
         let unseen = if self.is_paired { UNSEEN_IN_RATE * (found.value - least) } else { 0.0 };
-        Some(Interval {
-            low: (found.low - unseen).max(least),
-            high: (found.high + unseen).min(most),
-            ..found
-        })
+        // The rows that the caps cut may all add nothing to the numerator, or all add the most that a row can.
+        let [above, below] =
+            [numerator, denominator].map(|at| self.lost[at] / self.totals[denominator].value);
+        let above = most_per_row.map_or(above, |most| above.max(f64::from(most) * below));
+        let low = found.low - (found.low - least) * below / (1.0 + below);
+        let high = found.high + above * (1.0 - (found.high - least) / per_row) / (1.0 + above / per_row);
+        Some(Interval { low: (low - unseen).max(least), high: (high + unseen).min(least + per_row), ..found })
     }
 }
 
@@ -162,7 +173,12 @@ impl Sampled {
         // Only where phones ration them are fewer narrow rows than other cohorts' a sign that some are missing.
         let usual = if self.is_rationed { self.all_rows(&sum).value / sum[0].value.max(1.0) } else { 1.0 };
         // Noise can hide from each small row what their sum shows.
-        let mut pool = Pool { ratios: Vec::new(), rows_per_upload: usual.max(1.0), missing_per_upload: 0.0 };
+        let mut pool = Pool {
+            ratios: Vec::new(),
+            rows_per_upload: usual.max(1.0),
+            missing_per_upload: 0.0,
+            cut_per_upload: self.cut_per_upload(rows),
+        };
         pool.missing_per_upload = self.missing_rows(&sum, &pool) / sum[0].value.max(1.0);
         let ratio = |pair: &Pair| {
             let (most, narrow, wide) = (FAR_ABOVE_GUESS * pair.ratio, sum[pair.narrow], sum[pair.wide]);
@@ -172,6 +188,47 @@ impl Sampled {
             (wide.value - most * narrow.value <= SURE * noise).then(|| Ratio::pooled(&rows, pair.ratio))
         };
         Pool { ratios: self.pairs.iter().map(ratio).collect(), ..pool }
+    }
+
+    /// Those phones may be in all cohorts alike, which the large ones show best, or else in the many small ones. So rows
+    /// are weighed by their uploads and then equally, and the clearest sign counts. Rows that show it alone speak for the
+    /// others only if those together could have as large a share.
+    fn cut_per_upload(&self, rows: &[Vec<Total>]) -> Option<Total> {
+        let column = self.cut?;
+        let share = |rows: &[&Vec<Total>], power: i32| {
+            let weight = |row: &[Total]| row[0].value.powi(power);
+            let uploads: f64 = rows.iter().map(|row| weight(row) * row[0].value).sum();
+            Total::sum(rows.iter().map(|row| times(row[column], weight(row) / uploads)))
+        };
+        let all: Vec<_> = rows.iter().filter(|row| row[0].value > 0.0).collect();
+        let quiet: Vec<_> = all.iter().copied().filter(|row| !is_surely_cut(&row[column])).collect();
+        let (in_quiet, in_all) = (share(&quiet, 1), share(&all, 1));
+        let is_alike = in_all.value <= in_quiet.value + LIKELY * in_quiet.variance.sqrt();
+        let signs = [in_quiet, share(&quiet, 0)].into_iter().chain(is_alike.then_some(in_all));
+        let clarity = |it: &Total| it.value / it.variance.sqrt();
+        signs.filter(|it| it.value > 0.0).max_by(|a, b| clarity(a).total_cmp(&clarity(b)))
+    }
+
+    /// How many of the uploads of `row` were over a wide cap: by its own count, and then by the pooled share, unless its
+    /// own count rules that out.
+    fn cuts(&self, row: &[Total], pool: Option<&Pool>) -> impl Iterator<Item = Total> + use<> {
+        let own = self.cut.map(|column| row[column]);
+        let pooled = pool.and_then(|pool| Some(times(pool.cut_per_upload?, row[0].value)));
+        let fits = |it: &Total| {
+            own.is_some_and(|own| (1.0..=own.value + SURE * own.variance.sqrt()).contains(&it.value))
+        };
+        own.into_iter().chain(pooled.filter(fits))
+    }
+
+    /// How many times its wide cap each of the `cut` uploads of `row` lost, if their counts follow a power law. Its exponent
+    /// is the one that puts as much between the two caps as the totals show.
+    fn caps_lost(&self, row: &[Total], cut: f64) -> f64 {
+        let exponent = |&Pair { narrow, wide, .. }: &Pair| {
+            let between = (row[wide].value - row[narrow].value).max(0.0) / (cut * self.caps[wide]);
+            let span = (self.caps[wide] / self.caps[narrow]).max(2.0).ln();
+            (0..20).fold(1.0, |exponent: f64, _| (exponent * between).ln_1p() / span)
+        };
+        self.pairs.iter().map(exponent).fold(BEYOND_CAP.recip(), f64::max).recip()
     }
 
     /// The estimate from the pair numbered `at`. Its `cap` is what a typical one of its events shares an upload with.
@@ -206,6 +263,14 @@ impl Sampled {
     fn all_rows(&self, row: &[Total]) -> Total {
         Total::sum(self.of_all_rows.iter().map(|column| row[*column]))
     }
+}
+
+fn is_surely_cut(cut: &Total) -> bool {
+    cut.value > SURE_OF_CUT * cut.variance.sqrt()
+}
+
+fn times(total: Total, factor: f64) -> Total {
+    Total { value: factor * total.value, variance: factor.powi(2) * total.variance, ..total }
 }
 
 impl Ratio {

@@ -1,7 +1,7 @@
 //! Jobs with the default options give the truth about all events, on fleets that are unlike the schema's guesses.
 //!
 //! The counting, the draw and the meter are the phones', and the noise is the aggregators'. With `--nocapture` it prints
-//! the figures in docs/jobs.md.
+//! the figures in docs/benchmarks.md.
 
 use std::collections::BTreeMap;
 
@@ -361,6 +361,39 @@ fn many_phones_beyond_the_wide_cap_mark_their_cohort_and_no_other() {
     assert!(burst.len() == RELEASES && burst.iter().all(|it| it.is_beyond_bounds));
     assert!(share_holding(burst.into_iter()) >= 0.9);
     assert!(others.iter().filter(|it| it.is_beyond_bounds).count() * 1000 <= others.len());
+}
+
+/// A fleet in which every hundredth phone has 80 warnings, and overrules them all.
+fn with_floods() -> Fleet {
+    let mut fleet = Fleet::new(Kind::Guessed);
+    for phone in fleet.phones.iter_mut().step_by(100) {
+        let [region, model, _, score] = phone.warnings[0].0.clone();
+        let warning = [region, model, Value::Name("trusted".into()), score];
+        phone.warnings = (0..80).map(|_| Warning(warning.clone())).collect();
+    }
+    fleet
+}
+
+#[test]
+fn phones_beyond_the_wide_cap_are_seen_though_each_cohort_has_too_few_to_show() {
+    let mut fleet = with_floods();
+    // Forty regions of one size.
+    let regions = schema().columns("warnings").find(|it| it.name == "region").unwrap().values.clone();
+    for (at, phone) in fleet.phones.iter_mut().enumerate() {
+        phone.warnings.iter_mut().for_each(|it| it.0[0] = regions.value(at as i64 / 1000));
+    }
+    let what = "region, COUNT(*) AS n, COUNTIF(action = 'trusted') / n AS t FROM warnings GROUP BY 1";
+    let numbers = fleet.day(job("epsilon = 1", what)).numbers(1);
+    let (held, marked) = (share_holding(numbers.iter()), numbers.iter().filter(|it| it.is_beyond_bounds));
+    assert!(held >= 0.93, "{held} hold");
+    assert!(10 * marked.count() >= 9 * numbers.len());
+}
+
+#[test]
+fn rates_and_averages_allow_for_what_is_beyond_the_wide_cap() {
+    let what = "model_version, COUNTIF(action = 'trusted') / COUNT(*) AS t, AVG(score) AS m FROM warnings GROUP BY 1";
+    let held = share_holding(with_floods().day(job("epsilon = 1", what)).numbers(1).iter());
+    assert!(held >= 0.93, "{held} hold");
 }
 
 #[test]
