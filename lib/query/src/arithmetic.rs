@@ -48,6 +48,7 @@ impl<'a> Table<'a> {
             return Err(refuse("is of a column with too many values", "write the buckets with CASE"));
         }
         self.budget.spend(column.values.size() as usize * sql.to_string().len() / 64, sql)?;
+        self.tabulated.borrow_mut().insert(column.name.clone());
         // Each is a run of the column's values, and its result.
         let mut steps: Vec<(i64, i64, i64)> = Vec::new();
         for value in first..=last {

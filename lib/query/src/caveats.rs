@@ -36,7 +36,7 @@ pub enum Caveat {
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
     /// sure that those are still the whole ranges.
     MayBeOutgrown,
-    /// The schema has widened a column that the job sums, averages or takes a percentile of.
+    /// The schema has widened a column that the job sums, averages, takes a percentile of or does arithmetic on.
     Outgrown {
         /// Its name.
         column: String,
@@ -142,12 +142,13 @@ impl Caveat {
             }
             Self::MayBeOutgrown => {
                 "If the schema has widened a column that this job sums, averages or takes a percentile of, the job \
-                 cuts the newer values."
+                 cuts the newer values. Its arithmetic is wrong for them too."
                     .into()
             }
             Self::Outgrown { column, from, to } => format!(
                 "Outgrown: this job was made when {column} ran from {from} to {to}, and the schema has since widened it. \
-                 Its sums, averages and percentiles of {column} may cut the newer values. Replace the job."
+                 Its sums, averages and percentiles of {column} may cut the newer values, and its arithmetic is wrong \
+                 for them. Replace the job."
             ),
         }
     }

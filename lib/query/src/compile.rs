@@ -1,6 +1,6 @@
 //! From clauses to a job.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
 
 use phone::UPLOADS;
 use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
@@ -54,8 +54,8 @@ struct Selected<'a> {
 pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result<Job> {
     let statement = parse::statement(sql)?;
     let options = Options::read(&statement.options, statement.options_at, earliest)?;
-    let budget = Budget::new();
-    let table = Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget)?;
+    let (budget, tabulated) = (Budget::new(), RefCell::default());
+    let table = Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget, &tabulated)?;
     let has_bounds = options.has_bounds || statement.items.iter().any(|it| has_settings(&it.expression));
     let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
     let Selected { names, item_names, mut keys, aggregates } = select(&statement.items, table)?;
@@ -88,8 +88,9 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.needs = needs(&counters.counts, table);
 
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
-    let measured: BTreeSet<_> = aggregates.iter().flat_map(|(_, it, _)| it.measured_columns()).collect();
-    let ranges = schema.columns(table.name).filter(|it| !it.is_built_in() && measured.contains(&*it.name));
+    let mut measured = tabulated.take();
+    measured.extend(aggregates.iter().flat_map(|(_, it, _)| it.measured_columns()).map(String::from));
+    let ranges = schema.columns(table.name).filter(|it| !it.is_built_in() && measured.contains(&it.name));
     let ranges = ranges.map(|column| (column.name.clone(), column.values.ends())).collect();
     let one_cohort = table.is_sampled && !keys.iter().any(|key| table.varies(&key.value.expr));
     let mut notes = Notes { measures: counters.measures, parts, ranges, one_cohort, ..options.notes };

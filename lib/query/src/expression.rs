@@ -1,6 +1,8 @@
 //! From an expression in SQL to one that phones evaluate. On the way, every name and value is checked against the
 //! schema, and the values that the expression can take are worked out.
 
+use std::{cell::RefCell, collections::BTreeSet};
+
 use question::{Expr, Value};
 use sqlparser::ast::{
     BinaryOperator as Op, CaseWhen, DataType, Expr as Sql, Function, FunctionArg, FunctionArgExpr, Ident,
@@ -27,6 +29,8 @@ pub(crate) struct Table<'a> {
     pub name: &'a str,
     pub alias: Option<&'a Ident>,
     pub budget: &'a Budget,
+    /// The columns on which [arithmetic](crate::arithmetic) has been worked out, for the values that they have now.
+    pub tabulated: &'a RefCell<BTreeSet<String>>,
     /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
     pub is_sampled: bool,
 }
@@ -43,12 +47,15 @@ impl<'a> Table<'a> {
         name: &Ident,
         alias: Option<&'a Ident>,
         budget: &'a Budget,
+        tabulated: &'a RefCell<BTreeSet<String>>,
     ) -> Result<Self> {
         let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
-        found.map(|name| Self { schema, name, alias, budget, is_sampled: false }).ok_or_else(|| {
-            let hint = suggest(&name.value, schema.table_names());
-            SqlError::new(name.span, format!("there is no table {name}"), hint)
-        })
+        found.map(|name| Self { schema, name, alias, budget, tabulated, is_sampled: false }).ok_or_else(
+            || {
+                let hint = suggest(&name.value, schema.table_names());
+                SqlError::new(name.span, format!("there is no table {name}"), hint)
+            },
+        )
     }
 
     pub fn column(self, name: &Ident) -> Result<&'a Column> {

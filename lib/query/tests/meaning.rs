@@ -213,6 +213,8 @@ fn a_job_that_would_cut_the_values_of_a_widened_range_is_marked() {
         "PERCENTILE_CONT(score, 0.5)",
         "COUNT(*) / SUM(score)",
         "AVG(IF(sender = 'group', score, 0))",
+        // Phones have its results only for the values that the column had.
+        "COUNTIF(DIV(score, 2) >= 4)",
     ] {
         assert_eq!(outgrown(what, "from = 5\nto = 9"), [], "{what}");
         for wider in ["from = 5\nto = 15", "from = -1\nto = 9"] {
@@ -223,6 +225,8 @@ fn a_job_that_would_cut_the_values_of_a_widened_range_is_marked() {
             );
         }
     }
+    let filtered = job("COUNT(*) AS a FROM warnings WHERE 10 - score > 3").unwrap();
+    assert!(Caveat::can_be_outgrown(&filtered));
     // A test needs no bounds, so it stays right.
     for what in ["COUNTIF(score >= 9) / COUNT(*)", "AVG(IF(score >= 9, 1, 0))"] {
         assert_eq!(outgrown(what, "from = 5\nto = 15"), []);
