@@ -304,3 +304,15 @@ browse("an earlier job's numbers are not shown under a later job's question", as
   assert.equal(await page.getByRole("link", { name: "See that job" }).getAttribute("href"), "#/results/earlier");
   await inspect(page, "another-job");
 });
+
+browse("a difference of counts that are only lower bounds says so", async (page) => {
+  const row = (integer, value, atLeast) => ({
+    labels: [{ integer }, { name: "ios" }],
+    estimates: [{ value: 500 }, { value, at_least: atLeast }],
+  });
+  const rows = [row(3, 9000, false), row(4, 5000, true)];
+  const dimensions = [job.dimensions[0], job.dimensions[2]];
+  await serve(page, { ...job, dimensions }, (start) => ({ ...report(start), rows }));
+  await page.goto(link);
+  await see(page.getByRole("row", { name: /ios/ }), /4,000 ± \d+, of lower bounds/);
+});

@@ -108,3 +108,11 @@ pub fn measured(value: f64, is_rate: bool, width: f64) -> String {
 pub fn at_least(is_lower_bound: bool) -> &'static str {
     if is_lower_bound { "at least " } else { "" }
 }
+
+/// What goes below a table that has the column `beyond_bounds`.
+pub const BEYOND_BOUNDS: &str = "Beyond bounds: in the marked cohorts, about so many uploads had more events than even the wide cap holds.";
+
+/// A cell of that column.
+pub fn beyond_bounds(uploads: Option<u64>) -> String {
+    uploads.map(|it| format!("{it} uploads")).unwrap_or_default()
+}

@@ -1,12 +1,15 @@
 // A trial of a job: its noisy answer from a simulated fleet, beside the true one. `tally job try --json` is the same report.
 
 import { aside, h, table } from "./dom.js";
-import { chip, figures } from "./results/states.js";
+import { beyondBounds, chip, figures, markChip } from "./results/states.js";
 import { label, number, spaced } from "./words.js";
 
 export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld }) {
-  const cells = ({ labels, numbers, is_withheld: isWithheld }) => [
-    dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
+  const cells = ({ labels, numbers, is_withheld: isWithheld, beyond_bounds: beyond }) => [
+    [
+      dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
+      beyond && [" ", markChip(beyondBounds(beyond), beyondBounds(beyond).words)],
+    ],
     ...columns.flatMap(({ kind }, at) => pair(kind, numbers[at], isWithheld)),
   ];
   const headings = columns.flatMap(({ name }) => [spaced(name), `true ${spaced(name)}`]);

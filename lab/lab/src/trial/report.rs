@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use anyhow::{Context, Result};
 use front::api::{Estimate, LabelledRow, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row};
-use query::{Interval, Total};
+use query::{Caveat, Interval, Total};
 use question::{Formula, Value, domain_name};
 use serde::Serialize;
 
@@ -176,6 +176,10 @@ impl Report {
             report.sort_by_size();
         }
         report.notes = words::notes(&report);
+        // Only a count can say "at least".
+        if labelled.caveats.contains(&Caveat::Bounded) && !labelled.measures.is_empty() {
+            report.notes.push(Caveat::Bounded.explanation());
+        }
         let is_hourly = labelled.measures.iter().any(|it| matches!(it.formula, Formula::Hourly { .. }));
         if is_hourly && matches!(report.source, Source::File { .. }) {
             report.notes.push(words::PER_HOUR_FROM_A_FILE.into());
@@ -240,7 +244,7 @@ impl Cohort {
             labels: row.labels.clone(),
             is_withheld,
             uploads: truth[0] as u64,
-            beyond_bounds: row.beyond_bounds,
+            beyond_bounds: row.beyond_bounds.filter(|_| !is_withheld),
             numbers,
         }
     }

@@ -15,12 +15,15 @@ pub const PER_HOUR_FROM_A_FILE: &str = "Do not rely on the columns per hour. The
 pub fn describe(report: &Report) -> String {
     let Report { dimensions, columns, rows, cohorts_released, cohorts_withheld, .. } = report;
     let headings = columns.iter().flat_map(|column| [column.name.clone(), "true".into()]);
+    let is_any_beyond = rows.iter().any(|row| row.beyond_bounds.is_some());
+    let headings = headings.chain(is_any_beyond.then(|| "beyond_bounds".into()));
     let line = |cohort: &Cohort| {
         let labels =
             (0..dimensions.len()).map(|at| cohort.labels.get(at).map_or("(all)".into(), output::value));
         let numbers = columns.iter().zip(&cohort.numbers);
         labels
             .chain(numbers.flat_map(|(column, number)| cells(column.kind, number, cohort.is_withheld)))
+            .chain(is_any_beyond.then(|| output::beyond_bounds(cohort.beyond_bounds)))
             .collect()
     };
     let mut text =
@@ -77,6 +80,9 @@ pub fn notes(report: &Report) -> Vec<String> {
     ));
     if report.rows.iter().flat_map(|row| &row.numbers).any(|number| number.at_least) {
         notes.push("A count that says \"at least\" leaves out what the bounds cut, and a real release cannot tell how much that is.".into());
+    }
+    if report.rows.iter().any(|row| row.beyond_bounds.is_some()) {
+        notes.push(output::BEYOND_BOUNDS.into());
     }
     if report.cohorts_withheld > 0 {
         notes.push(format!(

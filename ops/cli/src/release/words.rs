@@ -32,8 +32,7 @@ pub fn as_table(report: &ReleaseReport) -> String {
                 measure(&it.formula, *found, "")
             )
         });
-        let beyond =
-            is_any_beyond.then(|| row.beyond_bounds.map(|it| format!("{it} uploads")).unwrap_or_default());
+        let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
         labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).collect()
     };
     let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
@@ -69,23 +68,33 @@ impl Comparison {
                 .collect::<Vec<_>>()
         };
         let before: std::collections::HashMap<_, _> = with(first).into_iter().collect();
+        let (is_any_beyond, mut is_of_lower_bounds) = (is_any_beyond(report), false);
         let line = |(mut cells, after): (Vec<String>, &LabelledRow)| {
             let before = *before.get(&cells)?;
             for (old, new) in selected(report, before).zip(selected(report, after)) {
+                is_of_lower_bounds |= old.at_least || new.at_least;
                 let margin = (old.high.abs_diff(old.value) as f64).hypot(new.high.abs_diff(new.value) as f64);
                 cells.push(format!("{:+} ± {}", new.value.saturating_sub(old.value), margin.ceil()));
             }
             for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
                 cells.push(measure(&it.formula, new.zip(*old).map(|(new, old)| new.minus(old)), "+"));
             }
+            let beyond =
+                before.beyond_bounds.into_iter().chain(after.beyond_bounds).reduce(u64::saturating_add);
+            cells.extend(is_any_beyond.then(|| output::beyond_bounds(beyond)));
             Some(cells)
         };
         let lines: Vec<_> = with(second).into_iter().filter_map(line).collect();
         ensure!(!lines.is_empty(), "no cohort was released for both {column} {first} and {column} {second}");
+        let names = report.dimensions.iter().filter(|name| *name != column).chain(numbers(report));
         let heading: Vec<_> =
-            report.dimensions.iter().filter(|name| *name != column).chain(numbers(report)).collect();
+            names.map(String::as_str).chain(is_any_beyond.then_some("beyond_bounds")).collect();
+        let note = match is_of_lower_bounds {
+            true => "Some counts' differences are of lower bounds. The true ones may be larger or smaller.\n",
+            false => "",
+        };
         Ok(format!(
-            "{column} {second}, less {column} {first}:\n\n{}\n\n{}",
+            "{column} {second}, less {column} {first}:\n\n{}\n\n{note}{}",
             table(heading, lines),
             footer(report)
         ))
@@ -176,9 +185,7 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
         )
     });
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
-    let beyond = is_any_beyond(report).then(|| {
-        "Beyond bounds: in the marked cohorts, about so many uploads had more events than even the wide cap holds.".to_owned()
-    });
+    let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     withheld(report)
         .into_iter()
         .chain((missed > 0).then_some(partial))
@@ -279,6 +286,28 @@ fn withheld(ReleaseReport { withheld, threshold, rows, totals, .. }: &ReleaseRep
 
 #[cfg(test)]
 mod tests {
+    use protocol::{Hash, Release, Row, Slot, Slots};
+
+    #[test]
+    fn a_difference_of_counts_that_the_caps_have_cut_is_marked() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, COUNT(*) AS n FROM warnings GROUP BY 1";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        let compared = |cut| {
+            let row = |cohort: u64, cut| Row {
+                cohort: cohort.into(),
+                values: vec![100_000, 150_000, 140_000, cut],
+            };
+            let (slots, rows) = (Slots::starting(Slot(0), 24), vec![row(0, 0), row(1, cut)]);
+            let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+            let report = front::api::label(&job, &domains, &release, Hash::default(), 0, 0).unwrap();
+            "platform=android,ios".parse::<super::Comparison>().unwrap().table(&report).unwrap()
+        };
+        let (whole, cut) = (compared(0), compared(2000));
+        assert!(!whole.contains("lower bounds") && !whole.contains("beyond_bounds"), "{whole}");
+        assert!(cut.contains("of lower bounds") && cut.contains("  2000 uploads\n"), "{cut}");
+    }
+
     #[test]
     fn a_release_names_the_values_that_an_average_is_cut_to() {
         let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \

@@ -318,3 +318,24 @@ fn rows_whose_phone_is_empty_are_not_taken_for_one_phones() {
         .unwrap();
     site.fails("job try job.sql --events events.csv", "in row 2: phone is empty");
 }
+
+#[test]
+fn a_rate_or_a_percentile_that_the_caps_have_cut_says_so_though_no_count_is_selected() {
+    let (site, mut csv) = (Site::empty(), "phone,sender,score\n".to_owned());
+    for phone in 0..200 {
+        let (rows, sender, score) = if phone < 20 { (80, "group", 5) } else { (1, "stranger", 9) };
+        (0..rows).for_each(|_| writeln!(csv, "p{phone},{sender},{score}").unwrap());
+    }
+    fs::write(site.path("events.csv"), csv).unwrap();
+    for (what, marks) in [
+        (
+            "COUNTIF(sender = 'group') / COUNT(*)",
+            ["beyond_bounds", " uploads\n", "Beyond bounds: "].as_slice(),
+        ),
+        ("PERCENTILE_CONT(score, 0.5)", &["Bounded: "]),
+    ] {
+        write_job(&site, "epsilon = 1", &format!("{what} AS a FROM warnings"));
+        let words = site.ok("job try job.sql --events events.csv --scale 1000");
+        assert!(marks.iter().all(|mark| words.contains(mark)), "{words}");
+    }
+}

@@ -61,6 +61,8 @@ function change(first, second) {
   const [figure, interval] = figures(found);
   const words = `${found.value > 0 ? "+" : ""}${figure}`;
   const over = found.shared ? `, over the ${count(found.shared, "cohort")} that both have` : "";
+  // The true difference may be larger or smaller, so it is not stressed.
+  if (found.isOfLowerBounds) return h("span", { class: "aside" }, `${words} ${interval}, of lower bounds`);
   return found.low > 0 || found.high < 0
     ? [h("strong", {}, words), h("span", { class: "aside" }, ` ${interval}${over}`)]
     : h("span", { class: "aside" }, `${words} ${interval}${over}, within noise`);

@@ -178,7 +178,8 @@ export function difference(first, second) {
   }
   const value = second.value - first.value;
   const margin = Math.ceil(Math.hypot(first.margin, second.margin));
-  return first.withheld + second.withheld > 0 ? null : { value, margin, low: value - margin, high: value + margin };
+  const isOfLowerBounds = first.atLeast || second.atLeast;
+  return first.withheld + second.withheld > 0 ? null : { value, margin, low: value - margin, high: value + margin, isOfLowerBounds };
 }
 
 /** Both over the cohorts that both have. Each cohort weighs the same on both sides, or their mixes would differ. */
