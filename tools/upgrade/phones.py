@@ -72,6 +72,11 @@ def play(public: Path, task: str, folder: str) -> dict[str, object]:
             tally.name_domains(True)
             code = persist(lambda: tally.fetch_tokens(account), lambda result: result.code == "stocked")
             tally.update_model()
+        case "warn-and-check-in":
+            tally.opt_in()
+            tally.describe(columns(PHONE))
+            tally.record_warning(columns(WARNING))
+            code = persist(tally.check_in, lambda result: result.outcome != Outcome.RETRY)
         case "opt-in":
             tally.opt_in()
         case "fetch-tokens":

@@ -1,6 +1,6 @@
 //! Jobs with the default options, from whole phones through real aggregators to every form of a release.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use deployment::Options;
 use front::api::{Estimate, ReleaseReport, Role};
@@ -12,9 +12,10 @@ use transport::{Bytes, Method};
 
 use crate::{
     admission::{START, Stage},
+    outsiders::run,
     releases::Phones,
     running::{persist, to_front, wait_until_offered},
-    site::{PATIENCE, eventually, has_row},
+    site::{PATIENCE, eventually, has_row, repository},
 };
 
 /// So many new phones check in with these `limits`. Each ignored six warnings, and reported two.
@@ -121,6 +122,86 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
         assert!((value - truth).abs() <= 3 * (high - value) && high - value < truth / 3, "{report:?}");
         assert!(at_least, "so few phones cannot show that 99% can answer");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs 0.1's SDK, which `make upgrade-test` builds"]
+async fn phones_of_release_0_1_skip_such_a_job_and_are_the_share_that_cannot_answer() {
+    const NEW: usize = 3000;
+    const OLD: usize = 12;
+    let stage = Stage::start(Options::default()).await;
+    for (name, options) in
+        [("did", "epsilon = 0.65"), ("bounded", "epsilon = 0.2, max_groups_contributed = 1")]
+    {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}, days = 1, start = '2030-01-01') \
+             action, COUNT(*) AS n FROM warnings GROUP BY action"
+        );
+        fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+        eventually(|| stage.site.run(&format!("job create {name}.sql")));
+    }
+    let old_phones_check_in = |slot: Slot| {
+        let (mut old, ahead) = (Command::new("faketime"), slot.time() + 60 - platform::real_ms() / 1000);
+        old.envs([("NO_FAKE_STAT", "1"), ("DONT_FAKE_MONOTONIC", "1")]).current_dir(&stage.site.folder);
+        old.env("PYTHONPATH", repository("target/released/0.1/python"));
+        old.args(["-m", "-f", &format!("+{ahead}"), "python3"]).arg(repository("tools/upgrade/phones.py"));
+        old.args(["tally-local/public", "warn-and-check-in"]).args((0..OLD).map(|at| format!("old-{at}")));
+        tokio::task::block_in_place(|| run(&mut old))
+    };
+    // An installation answers no running job on its first day.
+    old_phones_check_in(Slot(START.0 - 1));
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, persist(async || stage.api.job("bounded").await).await.summary.id).await;
+    for line in old_phones_check_in(START).lines() {
+        let phone: serde_json::Value = serde_json::from_str(line).unwrap();
+        let counts = phone["history"][0]["counts"].as_object().unwrap();
+        let answered: Vec<_> = counts.keys().filter(|job| counts[*job] != serde_json::json!([])).collect();
+        assert!(phone["code"] == "saved" && answered == ["bounded"], "{phone}");
+    }
+    check_in(&stage, NEW, Limits::default(), "ios", START).await;
+    stage.advance_to(START.plus(26)).await;
+
+    let slots = Slots::starting(START, 24);
+    let report = in_every_form(&stage, slots).await;
+    assert!(
+        report.caveats.contains(&Caveat::OlderSdks) && report.rows[0].estimates[1].at_least,
+        "{report:?}"
+    );
+    // Noise hides so few old phones from the share, but they must be among the uploads that it is a share of.
+    let answers = persist(async || stage.api.release("coverage", slots).await).await.rows[0].estimates[0];
+    let all = (NEW + OLD) as f64;
+    assert!((report.can_answer.unwrap().low * all - all.min(answers.low as f64)).abs() <= 1.0, "{report:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn such_a_job_and_its_coverage_go_on_in_their_second_terms() {
+    const PHONES: usize = 3000;
+    let stage = Stage::start(Options::default()).await;
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3, renew = TRUE) \
+               action, COUNT(*) AS n FROM warnings GROUP BY action";
+    fs::write(stage.site.path("did.sql"), sql).unwrap();
+    eventually(|| stage.site.run("job create did.sql"));
+
+    let day = START.plus(28 * 24);
+    stage.advance_to(START.plus(27 * 24 + 12)).await;
+    let terms = async |name: &str| {
+        let jobs = stage.api.jobs().await?;
+        let second = jobs.iter().find(|job| job.name == name && job.slots.start == day);
+        anyhow::Ok(anyhow::Context::context(second, "it is not renewed")?.id)
+    };
+    let ids = [persist(async || terms("coverage").await).await, persist(async || terms("did").await).await];
+    stage.advance_to(day).await;
+    for id in ids {
+        wait_until_offered(&stage.site, id).await;
+    }
+    check_in(&stage, PHONES, Limits::default(), "ios", day).await;
+    stage.advance_to(day.plus(26)).await;
+    let report = in_every_form(&stage, Slots::starting(day, 24)).await;
+    assert!(report.job == ids[1] && !report.caveats.contains(&Caveat::Bounded), "{report:?}");
+    let Estimate { value, high, .. } = report.rows[1].estimates[1];
+    assert!((value - 2 * PHONES as i64).abs() <= 3 * (high - value), "{report:?}");
+    // Its noise has a standard deviation of about 5 points.
+    assert!(report.can_answer.unwrap().value > 0.7, "{report:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
