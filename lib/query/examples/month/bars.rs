@@ -1,4 +1,4 @@
-//! The bars of `docs/jobs.md`, each with what this fleet gave.
+//! The bars of `docs/benchmarks.md`, each with what this fleet gave.
 
 use std::collections::BTreeMap;
 

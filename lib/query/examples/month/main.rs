@@ -1,5 +1,5 @@
 //! Lives eight weeks of a whole fleet, phone by phone, with the phones' own counting code and meter, and releases the last
-//! four with the aggregators' own noise. Jobs are renewed in different weeks. The figures in `docs/jobs.md` come from here,
+//! four with the aggregators' own noise. Jobs are renewed in different weeks. The figures in `docs/benchmarks.md` come from here,
 //! and it fails if one of their bars is missed.
 //!
 //! ```sh
