@@ -142,6 +142,12 @@ async fn certificates_are_chosen_by_name_and_renewed(
         fs::write(&path, fs::read_to_string(&path).unwrap() + &company.root_pem).unwrap();
     }
     cluster.process("relay-1").unwrap().restart().unwrap();
+    for name in ["ledger-1", "ledger-2", "ledger-3"] {
+        let path = site.path("tally-local/machines").join(name).join("probes-ca.pem");
+        fs::write(&path, fs::read_to_string(&path).unwrap() + &company.root_pem).unwrap();
+        cluster.process(name).unwrap().restart().unwrap();
+        cluster.wait_until_ready(PATIENCE).await.unwrap();
+    }
     persist(async || phones.check_in("", START.time()).await).await;
 }
 
