@@ -409,12 +409,13 @@ fn settings_that_are_old_or_unusable_are_refused_and_change_nothing() {
     let current = site.ok("config show");
     // It may be repeated, as after it was interrupted.
     site.ok("config apply config.toml");
-    let without_fronts = current.split("[[fronts.").next().unwrap();
+    let mut without_fronts: toml::Table = current.parse().unwrap();
+    without_fronts.remove("fronts").unwrap();
     for (text, refusal) in [
         (&*old, "has changed since"),
         (&current.replace("quorum = 2", "quorum = 1"), "at least 2"),
         (&current.replace("grants", "granted"), "unknown field"),
-        (without_fronts, "leaves a front with no settings"),
+        (&without_fronts.to_string(), "leaves a front with no settings"),
     ] {
         fs::write(site.path("config.toml"), text).unwrap();
         site.fails("config apply config.toml", refusal);
