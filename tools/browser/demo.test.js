@@ -90,7 +90,7 @@ browse("jobs without regions or without models have results too", async (page) =
     ["scam-domains", "Uploads by link domain"],
     ["phones-checking-in", "Uploads by region"],
   ]) {
-    await page.getByText("Other jobs").click();
+    await page.getByText("Other jobs", { exact: true }).click();
     await page.getByRole("link", { name: job }).click();
     await see(page, title);
     await page.locator(".chart .point circle").first().waitFor();
