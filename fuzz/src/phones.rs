@@ -118,12 +118,13 @@ pub fn offers(input: &[u8]) -> bool {
 
 /// One file's contents, under a good checksum. If the phone opens, it goes through a check-in.
 pub fn files(input: &[u8]) -> bool {
-    let Some((file, body)) = input.split_first().map(|(n, body)| (*pick(&FILES, *n).unwrap(), body)) else {
-        return false;
-    };
+    let Some((&number, body)) = input.split_first() else { return false };
+    let file = *pick(&FILES, number).unwrap();
+    // The state has had two formats. The seeds are of the second, and the top bit asks for the first.
+    let format = if file == File::State && number < 128 { 2 } else { 1 };
     let checksum = Hash::of_parts(&[file.name().as_bytes(), b"\n", body]);
     let mut storage = PHONE.clone().into_storage();
-    let frame = [&[1], body, &checksum.0].concat();
+    let frame = [&[format], body, &checksum.0].concat();
     let length = &(frame.len() as u32).to_le_bytes()[..length_bytes(file)];
     storage.write(file, [length, &frame].concat().into()).unwrap();
     let Ok(mut phone) = Phone::open(CONFIG.clone(), storage) else { return false };

@@ -18,6 +18,7 @@ from .cluster import Cluster, Stuck
 from .faults import Fault, choose_victims
 from .lateness import Lateness
 from .site import Site
+from .sleeper import Sleeper
 
 REPOSITORY = Path(__file__).parents[2]
 # The cluster has recovered when so many new uploads in a row have got receipts, whatever their route and group.
@@ -54,7 +55,9 @@ class Run:
                     self.recover()
                 self.suffer(episode)
             self.stop_clients()
-            self.collect()
+            sleeper = Sleeper(self.site, self.schedule.seed)
+            self.cluster.wait_until("a last upload is sealed", sleeper.seal)
+            self.collect(once_released=sleeper.send)
         except Stuck as stuck:
             self.site.record("stuck", waiting_for=str(stuck))
         finally:
@@ -164,7 +167,7 @@ class Run:
         self.cluster.wait_until_ready()
         self.site.record("recovered", slot=self.site.clock.slot())
 
-    def collect(self):
+    def collect(self, once_released=lambda: None):
         """Lets the last windows end. Then reads every release and the whole log from every front."""
         now, first = self.site.clock.slot(), self.schedule.start_hour + 1
         last = now + 1 + (first - now - 1) % 24
@@ -184,6 +187,7 @@ class Run:
                         if release in asker.settled:
                             raise
                         has_waited = True
+        once_released()
         self.site.clock.set(self.site.clock.now() + 1, speed=0)
         for front in asker.fronts:
             reader = auditor.Auditor(self.site, front)
