@@ -37,6 +37,33 @@ On 12 cores of a virtual machine whose other work kept the load between 30 and 1
 It took 1,057 s in all. `lint` and `fuzz` had two jobs each, and yielded to everything else.
 nextest ran 1,608 tests and skipped the 13 that are marked as ignored. The programs' own `--list` gives 1,621.
 
+## From a fresh clone
+On 32 otherwise idle cores, with the crates downloaded and the system's packages installed. It took 680 s, with 1,870 tests.
+
+| Stage | Began at, s | Took, s | Processor, s |
+|---|---|---|---|
+| `build` | 1 | 156 | 3,782 |
+| `doctests` | 158 | 10 | 11 |
+| `enclave` | 1 | 174 | 342 |
+| `test-tools` | 1 | 205 | 52 |
+| `taint` | 175 | 94 | 63 |
+| `sdk` | 1 | 292 | 490 |
+| `lint` | 1 | 380 | 1,134 |
+| `fuzz` | 1 | 464 | 969 |
+| `outside` | 158 | 330 | 533 |
+| `tests` | 293 | 387 | 8,852 |
+
+The tests waited 137 s for the SDK after the build had ended, so that is the next thing to shorten. The load reached 200 in their first minutes, when the longest all run at once.
+
+That run failed in two stages. A fuzz target framed the phone's new state as the old format. And the tour in `outside/` met no late refusal, since slots now wait for probes, so it sends one on purpose.
+
+Earlier runs, beside other work that kept the load between 100 and 250, found three tests that depended on speed or chance:
+- The Kotlin crowd needs 370 s of processor time within 120 s, which four cores barely give. It has sixteen, where it used to have all.
+- A cohort of the demo was three deviations above its threshold, and a click in the console's test matched a caveat too, if that had been drawn by then.
+- The harness in `outside/` took a refusal that begins with `every_group` for a receipt. Only an overloaded front sends that.
+
+At a load of 250, on 14 cores, six more tests failed and the enclave under Valgrind missed its five seconds. Their causes were not traced, and they passed when the machine had room.
+
 ## Options that were not taken
 - **A shared jobserver for all the compilers** would bound the load exactly, but hands out its tokens without regard to which build the tests wait for. The side stages get an eighth of the cores each, and `nice`.
 - **One target folder for everything** saves some compiling, but Cargo locks a profile's folder, so `lint`, `fuzz` and `build` would take turns. The release and SDK profiles have locks of their own.

@@ -128,7 +128,11 @@ pub fn files(input: &[u8]) -> bool {
     let length = &(frame.len() as u32).to_le_bytes()[..length_bytes(file)];
     storage.write(file, [length, &frame].concat().into()).unwrap();
     let Ok(mut phone) = Phone::open(CONFIG.clone(), storage) else { return false };
-    let evidence = phone.evidence().unwrap();
+    let evidence = match phone.evidence() {
+        // A whole file that does not decode is another version's, and is not taken for damage.
+        Err(phone::StorageError::UnknownFormat(File::Evidence)) => return false,
+        evidence => evidence.unwrap(),
+    };
     let dropped = (file == File::Evidence && evidence.is_empty()) || phone.models().is_empty();
     if !dropped {
         _ = phone.check_in_with(0, |request| FRONT.serve(request));
