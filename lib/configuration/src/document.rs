@@ -9,12 +9,18 @@ use std::{
 use protocol::{Day, Endorsers, GroupId, Hash, IssuerKey, PublicKey, Weight};
 use serde::{Deserialize, Serialize};
 
+use crate::Triple;
+
 /// All that the operator can change in a running deployment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Document {
     /// The groups of aggregators that are running, drained or not.
     pub groups: BTreeMap<GroupId, Group>,
+    /// The nodes. A triple has the number of its group in the topology, as does the shard that was added with it.
+    pub triples: BTreeMap<GroupId, Triple>,
+    /// Nodes that a person has said will never return. Nothing waits for their stores.
+    pub lost_nodes: BTreeSet<u32>,
     /// The highest number that any group has been given. None is given twice.
     pub last_group: u32,
     /// Drained groups that are to leave the days that are on offer already, too.
@@ -37,7 +43,7 @@ pub struct Document {
     pub schema: String,
 }
 
-/// A group of aggregators.
+/// A group of aggregators, or without any [a shard](Document::is_shard).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {

@@ -9,6 +9,7 @@
 mod change;
 mod document;
 mod history;
+mod nodes;
 pub mod v0_1;
 
 use std::collections::BTreeSet;
@@ -20,10 +21,11 @@ pub use crate::{
     change::{Change, IssuerReport, Refusal},
     document::{Access, Document, Gateway, Grant, Group, Issuer, OidcConfig, Role, TokenGrant},
     history::{History, Key},
+    nodes::{Node, Triple},
 };
 
 /// The newest format of the document and of its entries that this program knows.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// What the log says of a deployment at one time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -159,6 +159,8 @@ impl Directory {
             Some((hash, Grant { name, role: role.parse().ok()? }))
         };
         let document = Document {
+            triples: Default::default(),
+            lost_nodes: Default::default(),
             groups,
             last_group,
             hurried: self.hurried.clone(),

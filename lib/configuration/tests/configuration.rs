@@ -210,3 +210,27 @@ fn what_release_0_1_revoked_is_not_imported_unless_the_file_gave_it_again_on_pur
     assert!(oidc.unwrap().roles.keys().eq(["analysts"]));
     assert_eq!(at(1), file);
 }
+
+#[test]
+fn a_shard_is_served_by_every_node_that_is_not_lost() {
+    use configuration::{Group, Node, Triple};
+    use protocol::GroupId;
+    let node =
+        |id| (id, Node { machine: format!("m{id}"), host: format!("h{id}"), partials: format!("p{id}") });
+    let own = Group { hosts: vec!["a".into()], partials: vec!["b".into()], ..Group::default() };
+    let document = Document {
+        groups: [(GroupId(0), own), (GroupId(1), Group::default())].into(),
+        triples: [(1, [1, 2, 3]), (2, [4, 5, 6])]
+            .map(|(at, ids)| (GroupId(at), Triple { nodes: ids.map(node).into() }))
+            .into(),
+        lost_nodes: [2].into(),
+        ..Document::default()
+    };
+    assert_eq!(from_wire(&to_wire(&document)), Ok(document.clone()));
+    assert_eq!(Vec::from_iter(document.shards()), [GroupId(1)]);
+    assert_eq!(document.hosts_of(GroupId(0)), ["a"]);
+    assert_eq!(document.hosts_of(GroupId(1)), ["h1", "h3", "h4", "h5", "h6"]);
+    assert_eq!(document.partials_of(GroupId(1)), ["p1", "p3", "p4", "p5", "p6"]);
+    assert_eq!(document.hosts_of(GroupId(2)), [""; 0]);
+    assert_eq!(document.triple_of(5).unwrap().0, GroupId(2));
+}

@@ -207,8 +207,10 @@ impl Node {
         if let Some(known) = self.groups().get(&group) {
             return Ok(known.clone());
         }
-        let added = self.ledger.configuration().await?.document.groups.remove(&group);
-        let addresses = added.ok_or_else(|| format!("group {group} has no address"))?.partials;
+        let addresses = self.ledger.configuration().await?.document.partials_of(group);
+        if addresses.is_empty() {
+            return Err(format!("group {group} has no address").into());
+        }
         Ok(self.groups().entry(group).or_insert(addresses).clone())
     }
 

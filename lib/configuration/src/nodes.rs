@@ -1,0 +1,67 @@
+//! The machines of the core that stores, commits and then counts, and the shards that they serve.
+
+use std::collections::BTreeMap;
+
+use protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::Document;
+
+/// Three or five nodes that store one another's batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Triple {
+    /// By the numbers under which segments name them. No two nodes of a deployment ever have the same.
+    pub nodes: BTreeMap<u32, Node>,
+}
+
+/// A host with its store and its enclaves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    /// Its machine's name.
+    pub machine: String,
+    /// Where it listens to fronts and the ledger, and where its store is.
+    pub host: String,
+    /// Where other hosts ask its enclaves for keys and partial aggregates.
+    pub partials: String,
+}
+
+impl Document {
+    /// Whether `group` has no machines of its own, so that any node takes its uploads.
+    pub fn is_shard(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|group| group.hosts.is_empty())
+    }
+
+    /// Every group that [is a shard](Self::is_shard).
+    pub fn shards(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.keys().copied().filter(|group| self.is_shard(*group))
+    }
+
+    /// Every node that has not been declared lost, with its number.
+    pub fn nodes(&self) -> impl Iterator<Item = (u32, &Node)> {
+        let all = self.triples.values().flat_map(|triple| &triple.nodes);
+        all.map(|(id, node)| (*id, node)).filter(|(id, _)| !self.lost_nodes.contains(id))
+    }
+
+    /// The triple of the node `id`, with its number.
+    pub fn triple_of(&self, id: u32) -> Option<(GroupId, &Triple)> {
+        self.triples.iter().find(|(_, triple)| triple.nodes.contains_key(&id)).map(|(at, it)| (*at, it))
+    }
+
+    /// Where the uploads of `group` can be sent, and its keys asked for.
+    pub fn hosts_of(&self, group: GroupId) -> Vec<String> {
+        if self.is_shard(group) {
+            return self.nodes().map(|(_, node)| node.host.clone()).collect();
+        }
+        self.groups.get(&group).map(|group| group.hosts.clone()).unwrap_or_default()
+    }
+
+    /// Where its partial aggregates can be asked for.
+    pub fn partials_of(&self, group: GroupId) -> Vec<String> {
+        if self.is_shard(group) {
+            return self.nodes().map(|(_, node)| node.partials.clone()).collect();
+        }
+        self.groups.get(&group).map(|group| group.partials.clone()).unwrap_or_default()
+    }
+}
