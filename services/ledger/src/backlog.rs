@@ -2,10 +2,12 @@
 
 use ledger_client::Visibility;
 use protocol::{GRACE_SECONDS, Hash, ReleaseStatus, Slot, Slots, coordinator};
-use replica::Unavailable;
 use serde::{Deserialize, Serialize};
 
-use crate::{node::Node, state::State};
+use crate::{
+    node::{Node, Unavailable},
+    state::State,
+};
 
 /// How long after its slots were due to close a release is late.
 const ALLOWED_SECONDS: u64 = 15 * 60;
@@ -55,8 +57,8 @@ impl Why {
 /// Oldest first. It may take a while, and lets commands be applied between one job and the next.
 pub(crate) fn backlog(node: &Node) -> Result<Vec<Missing>, Unavailable> {
     let mut missing = Vec::new();
-    for job in node.replica.read(|state| state.catalog.jobs().keys().copied().collect::<Vec<_>>())? {
-        missing.extend(node.replica.read(|state| of_job(state, &job))?);
+    for job in node.read(|state| state.catalog.jobs().keys().copied().collect::<Vec<_>>())? {
+        missing.extend(node.read(|state| of_job(state, &job))?);
     }
     missing.sort_by_key(|missing| missing.slots.end);
     Ok(missing)

@@ -11,13 +11,12 @@
 use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use replica::Unavailable;
 use tlog::Tree;
 use tokio::time::sleep;
 use witness_client::{Ballot, Keeper, LogKey};
 
 use crate::{
-    node::Node,
+    node::{Node, Unavailable},
     reconcile::ASK_AGAIN_AFTER,
     refill::VotedFor,
     state::{Gate, State},
@@ -65,7 +64,7 @@ impl<'a> Ballots<'a> {
 
     /// As [`win`](Self::win), but asks nobody if the log has not grown since the last ballot that was won.
     pub async fn keep_or_win(&mut self, node: &Node, signed: u64) -> Result<Ballot, Lost> {
-        let head = node.replica.read(State::head)?;
+        let head = node.read(State::head)?;
         match self.won.filter(|won| (won.size, won.root) == (head.size, head.root)) {
             Some(won) => Ok(won),
             None => self.win(node, signed).await,
@@ -77,8 +76,8 @@ impl<'a> Ballots<'a> {
     pub async fn win(&mut self, node: &Node, signed: u64) -> Result<Ballot, Lost> {
         loop {
             // So that a leader who has been replaced does not outbid his successor.
-            node.replica.barrier().await?;
-            let head = node.replica.read(State::head)?;
+            node.barrier().await?;
+            let head = node.read(State::head)?;
             let number = self.highest.map_or(0, |highest| highest.number.saturating_add(1));
             let is_good =
                 |it: &Ballot| Some(*it) == self.highest && (it.size, it.root) == (head.size, head.root);
@@ -108,13 +107,13 @@ impl<'a> Ballots<'a> {
                 state.holds(&ballot.head())
                     && is_safe(&state.tree, ballot.size, self.taken, &votes, self.quorum)
             };
-            if node.replica.read(is_won)? {
+            if node.read(is_won)? {
                 return Ok(Outcome::Won);
             }
             let would_win =
                 |other: &VotedFor| is_safe(&other.tree, other.tree.size(), None, &votes, self.quorum);
             if let Some(at) = others.iter().position(would_win) {
-                if node.replica.read(|state| state.gate == Gate::Open)? {
+                if node.read(|state| state.gate == Gate::Open)? {
                     return Err(Lost::Overtaken);
                 }
                 let other = others.swap_remove(at);
@@ -144,7 +143,7 @@ impl<'a> Ballots<'a> {
                     }
                     votes.push(shown[1]);
                     match shown[1] {
-                        Some(vote) if !node.replica.read(|state| state.holds(&vote.head()))? => {
+                        Some(vote) if !node.read(|state| state.holds(&vote.head()))? => {
                             failures.insert(name, KEEPS_OTHERS.to_owned());
                             fetching.push(VotedFor::fetch(node, keeper, vote, signed));
                         }

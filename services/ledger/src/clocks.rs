@@ -30,9 +30,9 @@ pub(crate) async fn keep_telling(node: &Node, machine: &str) -> Infallible {
             // A clock that was set back must take its word back.
             (clock.time > known.saturating_add(clock.tolerance) || clock.time < told).then_some(clock.time)
         };
-        if let Ok(Some(time)) = node.replica.read(is_news) {
+        if let Ok(Some(time)) = node.read(is_news) {
             // If this fails, it is still news at the next look.
-            _ = node.replica.propose(Command::Clock { machine: machine.to_owned(), time }).await;
+            _ = node.propose(Command::Clock { machine: machine.to_owned(), time }).await;
         }
     }
 }

@@ -71,14 +71,13 @@ pub(crate) async fn change(
 async fn make(node: &Node, caller: Party, change: &Change) -> Result<(), Problem> {
     loop {
         let current = confirmed(node).await?;
-        let next =
-            node.replica.read(|state| change.applied_to(&current, &state.catalog)).map_err(unavailable)?;
+        let next = node.read(|state| change.applied_to(&current, &state.catalog)).map_err(unavailable)?;
         let swap = current.swap_for(next.map_err(|why| caller.may_not(&why.to_string()))?, Hash::default());
         let is_made = match (swap.document == current.document, &swap.withdrawals[..]) {
             (true, []) => true,
             (true, withdrawals) => {
                 let entries = encoded(withdrawals.iter().copied().map(Entry::Withdrawal));
-                node.replica.propose(Command::Append(entries)).await.map_err(unavailable)?
+                node.propose(Command::Append(entries)).await.map_err(unavailable)?
             }
             (false, _) => commit(node, &swap).await?,
         };
@@ -92,7 +91,7 @@ async fn make(node: &Node, caller: Party, change: &Change) -> Result<(), Problem
 async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
     let (entries, version) = node.config_key.seal(swap);
     let (previous, entries) = (swap.previous, encoded(entries));
-    if node.replica.read(|state| state.config.current().version == previous).map_err(unavailable)? {
+    if node.read(|state| state.config.current().version == previous).map_err(unavailable)? {
         // A version checks its own `previous`, and replicas of release 0.1 can apply this command during an upgrade.
         let command = if swap.withdrawals.is_empty() {
             Command::Append(entries)
@@ -100,10 +99,10 @@ async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
             Command::Swap { previous, entries }
         };
         // Commit point.
-        node.replica.propose(command).await.map_err(unavailable)?;
+        node.propose(command).await.map_err(unavailable)?;
     }
     confirmed(node).await?;
-    node.replica.read(|state| state.config.took_effect(&version)).map_err(unavailable)
+    node.read(|state| state.config.took_effect(&version)).map_err(unavailable)
 }
 
 /// Logs the first version, from this replica's file, if a log that is known to be whole has none.
@@ -114,12 +113,12 @@ pub(crate) async fn keep_first_version(node: &Node) -> Infallible {
     };
     loop {
         if node.wait_for(first).await.is_ok()
-            && node.replica.barrier().await.is_ok()
-            && let Ok(Some(first)) = node.replica.read(first)
+            && node.barrier().await.is_ok()
+            && let Ok(Some(first)) = node.read(first)
         {
             // Every replica may do this, and the first holds. Withdrawals that the log has are not logged again.
             let swap = Configuration::default().swap_for(first, Hash::default());
-            _ = node.replica.propose(Command::Append(encoded(node.config_key.seal(&swap).0))).await;
+            _ = node.propose(Command::Append(encoded(node.config_key.seal(&swap).0))).await;
         }
         sleep(RETRY_PAUSE).await;
     }
@@ -133,7 +132,7 @@ pub(crate) async fn refuse_revoked(
 ) -> Result<Request, Problem> {
     let is_revoked =
         |state: &State| hash.parse().is_ok_and(|it| state.config.current().revoked.contains(&it));
-    if node.replica.read(is_revoked) == Ok(true) {
+    if node.read(is_revoked) == Ok(true) {
         let detail = "that token was rotated away; use the newest copy of `admin/`";
         return Err(Problem::new(StatusCode::UNAUTHORIZED, "revoked_token", detail));
     }
@@ -149,10 +148,8 @@ pub(crate) async fn confirm_for_operator(
     if caller == Party::Operator {
         require_in_touch(&node)?;
         _ = timeout(FOLLOW_WAIT, node.wait_for(|state| (state.gate != Gate::Unchecked).then_some(()))).await;
-        node.replica.barrier().await.map_err(unavailable)?;
-        if let Some(why) =
-            node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)?
-        {
+        node.barrier().await.map_err(unavailable)?;
+        if let Some(why) = node.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
             return Err(Problem::unavailable("unchecked", why));
         }
     }
@@ -165,7 +162,7 @@ async fn reading(node: &Node) -> Result<Reading, Problem> {
     let is_settled =
         |state: &State| (state.config.current().exists() || state.gate != Gate::Open).then_some(());
     _ = timeout(FOLLOW_WAIT, node.wait_for(is_settled)).await;
-    node.replica.barrier().await.map_err(unavailable)?;
+    node.barrier().await.map_err(unavailable)?;
     let look = |state: &State| {
         let configuration = state.configuration().map_err(|why| Problem::unavailable("unconfigured", why))?;
         Ok(Reading {
@@ -175,7 +172,7 @@ async fn reading(node: &Node) -> Result<Reading, Problem> {
             doubt: state.gate.refusal().map(str::to_owned),
         })
     };
-    node.replica.read(look).map_err(unavailable)?
+    node.read(look).map_err(unavailable)?
 }
 
 pub(crate) async fn confirmed(node: &Node) -> Result<Configuration, Problem> {
@@ -185,7 +182,7 @@ pub(crate) async fn confirmed(node: &Node) -> Result<Configuration, Problem> {
 
 /// Waits until all that this replica has applied is witnessed.
 async fn until_witnessed(node: &Node) -> Result<(), Problem> {
-    let head = node.replica.read(State::head).map_err(unavailable)?;
+    let head = node.read(State::head).map_err(unavailable)?;
     let covered = node.wait_for(|state| (state.published_size() >= head.size).then(|| state.holds(&head)));
     let is_witnessed = timeout(APPEND_WAIT, covered).await.unwrap_or(Ok(false)).map_err(unavailable)?;
     is_witnessed.then_some(()).ok_or_else(not_witnessed)

@@ -13,7 +13,6 @@ use std::{
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use platform::ClockReading;
-use replica::Unavailable;
 use tlog::{Checkpoint, Ed25519, Policy, Signed, Signer, VerifierKey, Witnessed};
 use tokio::{
     sync::watch,
@@ -26,7 +25,7 @@ use crate::{
     ballots::{Ballots, Lost},
     clocks::{latest_credible, reached_by_most},
     deposit::Deposit,
-    node::Node,
+    node::{Node, Unavailable},
     reconcile::{ASK_AGAIN_AFTER, reconcile},
     refill::Copies,
     state::{Command, Published, State},
@@ -232,7 +231,7 @@ impl Cosigning {
     /// Another replica may reach the witnesses. No other stall is a reason to give way: wrong clocks, above all, would send the
     /// lead in search of a replica that shares their error.
     async fn give_way_while_cut_off(&self, node: &Node) {
-        let mut duty = node.replica.duty("reach a quorum of witnesses");
+        let mut duty = node.duty("reach a quorum of witnesses");
         loop {
             sleep(LONGEST_PAUSE).await;
             let stall = node.stalled.borrow().clone();
@@ -269,14 +268,14 @@ impl Cosigning {
         cosigned: u64,
         reckoning: &mut Option<Reckoning>,
     ) -> Result<Witnessed, Stall> {
-        let (head, settled, last_witnessed) = node.replica.read(|state| {
+        let (head, settled, last_witnessed) = node.read(|state| {
             let published = state.published.as_ref().map_or(0, |it| it.size);
             let head = Checkpoint { size: ballot.size, root: ballot.root, ..state.head() };
             // If the log has been cut back since, what it has published says nothing of this tree.
             let settled = if state.holds(&head) { published.max(cosigned) } else { 0 };
             (head, settled, state.catalog.position().time())
         })?;
-        let inherited = node.replica.read(|state| inherited_reckoning(node, state))?;
+        let inherited = node.read(|state| inherited_reckoning(node, state))?;
         let reckoning = reckoning.get_or_insert(inherited);
         let (holders, signed, answers, failures) = Default::default();
         let round = Arc::new(Round { head, ballot, holders, signed, answers, failures });
@@ -299,7 +298,7 @@ impl Cosigning {
             self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came");
         let reckoned = reckoning.correct(witnessed.time(), self.clock(node).time);
         // Commit point. From here every replica serves this checkpoint, or a later one.
-        node.replica.propose(Command::Publish(Published::of(&witnessed, reckoned))).await?;
+        node.propose(Command::Publish(Published::of(&witnessed, reckoned))).await?;
         Ok(witnessed)
     }
 
@@ -315,7 +314,7 @@ impl Cosigning {
         let (mut answers, need) = (round.answers.subscribe(), self.policy.quorum);
         let mut choose = || {
             let answers = round.answers.borrow().clone();
-            let credible = node.replica.read(|state| latest_credible(node, state)).unwrap_or(0);
+            let credible = node.read(|state| latest_credible(node, state)).unwrap_or(0);
             let reckoned = reckoning.at(Instant::now(), node.clock.inner().speed());
             Reference { last_witnessed, clock: self.clock(node), reckoned, credible }.choose(answers, need)
         };
@@ -338,7 +337,7 @@ impl Cosigning {
     /// This replica's clock, unless most replicas have said that it is later.
     fn clock(&self, node: &Node) -> ClockReading {
         let own = node.clock.read();
-        let most = node.replica.read(|state| reached_by_most(&state.clocks, self.machines)).unwrap_or(0);
+        let most = node.read(|state| reached_by_most(&state.clocks, self.machines)).unwrap_or(0);
         ClockReading { time: own.time.max(most), ..own }
     }
 
@@ -410,7 +409,7 @@ async fn call(
         }
         let Some(round) = rounds.borrow_and_update().clone() else { continue };
         let (size, mut later_rounds) = (round.head.size, rounds.clone());
-        let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
+        let prove = |old| node.read(|state| state.tree.consistency(old, size)).ok()?;
         // False if a later round came before this one was signed.
         let is_done = async {
             if let Some(deposit) = &mut deposit {

@@ -35,12 +35,12 @@ impl<'a> Deposit<'a> {
                 let entries = &state.catalog.entries()[from as usize..end as usize];
                 AddEntries::new(self.key.propose(end, root, ballot), &state.tree, entries)
             };
-            let request = self.node.replica.read(request).ok().flatten().ok_or(Error::NoProof(from))?;
+            let request = self.node.read(request).ok().flatten().ok_or(Error::NoProof(from))?;
             let Some(Held { size, root }) = self.keeper.add_entries(&request).await? else {
                 return Ok(false);
             };
             let is_ours = |state: &State| state.holds(head) && state.tree.root(size) == Some(root);
-            let is_ours = self.node.replica.read(is_ours) == Ok(true);
+            let is_ours = self.node.read(is_ours) == Ok(true);
             let size = *self.size.insert(if is_ours { size } else { 0 });
             // Only a request that reaches the goal is a vote, whatever more the keeper may say that it holds.
             if size >= goal && request.proposal.is_whole() {

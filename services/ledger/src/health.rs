@@ -31,10 +31,10 @@ impl Health for Node {
         let help =
             "Whether a witnessed offer names every group, but for those that wait for their first day.";
         metrics.gauge("offer_whole", help, status.is_offer_whole.into());
-        if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes_in_memory()) {
+        if let Ok(bytes) = self.read(|state| state.blobs.bytes_in_memory()) {
             metrics.gauge("blob_memory_bytes", "Blobs that are in memory until the next checkpoint.", bytes);
         }
-        if let Ok(Some(days)) = self.replica.read(days_with_issuer_keys) {
+        if let Ok(Some(days)) = self.read(days_with_issuer_keys) {
             metrics.gauge(
                 "issuer_keys_left",
                 "Days that can be offered with the issuer's keys, from today on.",

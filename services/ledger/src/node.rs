@@ -9,7 +9,8 @@ use std::{
 use anyhow::Result;
 use platform::{Clock, SteadyClock};
 use protocol::Hash;
-use replica::{Replica, Unavailable};
+use replica::Replica;
+pub(crate) use replica::Unavailable;
 use tokio::sync::watch;
 use transport::Limits;
 use zeroize::Zeroizing;
@@ -108,11 +109,11 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
 async fn free_abandoned_pieces(node: &Node) {
     let mut before = BTreeSet::new();
     loop {
-        let now = node.replica.read(|state| state.blobs.loose()).unwrap_or_default();
+        let now = node.read(|state| state.blobs.loose()).unwrap_or_default();
         let abandoned = &now & &before;
         if !abandoned.is_empty() {
             // If this fails, they are still loose at the next look.
-            let _ = node.replica.propose(Command::Free(abandoned)).await;
+            let _ = node.propose(Command::Free(abandoned)).await;
         }
         before = now;
         tokio::time::sleep(ABANDONED_AFTER).await;
@@ -137,6 +138,27 @@ fn replica_config(config: &Config) -> replica::Config {
 }
 
 impl Node {
+    /// Looks at the committed state, which may be a moment behind.
+    pub fn read<T>(&self, look: impl FnOnce(&State) -> T) -> Result<T, Unavailable> {
+        self.replica.read(look)
+    }
+
+    /// Has `command` judged by [`State::accept`] after all that is committed, and returns the verdict once its effect is
+    /// committed and can be read here. After an error it may still take effect.
+    pub async fn propose(&self, command: Command) -> Result<bool, Unavailable> {
+        self.replica.propose(command).await
+    }
+
+    /// Waits until all that was committed before this call can be read here.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.replica.barrier().await
+    }
+
+    /// Something that the leader must be able to do. If it goes on failing, another takes the lead.
+    pub fn duty(&self, what: &'static str) -> replica::Duty<'_, State> {
+        self.replica.duty(what)
+    }
+
     /// The groups that are running, drained or not. A log that has lost its configuration is refilled from the file's.
     pub fn groups(&self, state: &State) -> Vec<Group> {
         let Ok(config) = state.configuration() else { return self.config.groups.clone() };
@@ -151,7 +173,7 @@ impl Node {
     pub async fn wait_for<T>(&self, mut look: impl FnMut(&State) -> Option<T>) -> Result<T, Unavailable> {
         let mut changes = self.changes.subscribe();
         loop {
-            if let Some(found) = self.replica.read(&mut look)? {
+            if let Some(found) = self.read(&mut look)? {
                 return Ok(found);
             }
             changes.changed().await.expect("we hold a sender");

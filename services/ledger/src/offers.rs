@@ -14,7 +14,6 @@ use protocol::{
     GroupId, Hash, Key, Trust, Weight, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
-use replica::Unavailable;
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -24,7 +23,7 @@ use transport::{CallError, Client, Method, Problem, Replicas, StatusCode};
 use crate::{
     Config, Group,
     chips::{self, Chips},
-    node::Node,
+    node::{Node, Unavailable},
     plan::{Admission, Answers, Waits, may_quote, plan},
     state::{Command, Gate, State},
 };
@@ -109,7 +108,7 @@ impl Offering {
     async fn keep_asking(&self, node: &Node, Group { id, addresses, .. }: Group, desk: &Desk) {
         let group = &Replicas::new(self.client.clone(), addresses);
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
-        let mut duty = node.replica.duty("reach a group of aggregators");
+        let mut duty = node.duty("reach a group of aggregators");
         loop {
             let wanted = requests.borrow_and_update().clone();
             let wanted = wanted.iter().filter(|(asked, _)| *asked == id);
@@ -146,9 +145,7 @@ impl Offering {
         let answer = group.call(Method::POST, KEYS_PATH, body.clone(), ASK_TIMEOUT).await?.ok()?;
         let (mut key, place): (Key, _) = (decode(&answer.body)?, (day, id));
         let is_accepted = |key: &Key| {
-            node.replica
-                .read(|state| may_quote(&state.catalog, state.endorsers(), key.chip, day))
-                .unwrap_or(false)
+            node.read(|state| may_quote(&state.catalog, state.endorsers(), key.chip, day)).unwrap_or(false)
         };
         let known = desk.answers.borrow().get(&place).filter(|known| known.terms == key.terms).cloned();
         if known.as_ref().is_some_and(is_accepted) {
@@ -245,7 +242,7 @@ async fn keep_planning(
                 entry.len()
             );
         }
-        if !entries.is_empty() && !node.replica.propose(Command::AppendPlanned { now, entries }).await? {
+        if !entries.is_empty() && !node.propose(Command::AppendPlanned { now, entries }).await? {
             continue;
         }
         tokio::select! {

@@ -10,7 +10,6 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use replica::Unavailable;
 use tlog::{Checkpoint, Ed25519, Signed, Signer};
 use tokio::time::{sleep, timeout};
 use transport::StatusCode;
@@ -18,7 +17,7 @@ use witness_client::{Error, Witness};
 
 use crate::{
     ballots::{Ballots, Lost},
-    node::Node,
+    node::{Node, Unavailable},
     refill::Copies,
     state::{Command, Gate, State},
 };
@@ -53,10 +52,10 @@ pub(crate) async fn reconcile(
     let mut complained = false;
     loop {
         let (gate, lacking, signed) = judge(node, signer, witnesses, quorum).await?;
-        let was = node.replica.read(|state| state.gate.clone())?;
+        let was = node.read(|state| state.gate.clone())?;
         let set_gate = async || {
             if was != gate {
-                node.replica.propose(Command::SetGate(gate.clone())).await?;
+                node.propose(Command::SetGate(gate.clone())).await?;
             }
             Ok::<_, Lost>(())
         };
@@ -67,7 +66,7 @@ pub(crate) async fn reconcile(
             }
             match ballots.win(node, signed).await {
                 Err(Lost::Overtaken) => {
-                    node.replica.propose(Command::SetGate(Gate::Unchecked)).await?;
+                    node.propose(Command::SetGate(Gate::Unchecked)).await?;
                     continue;
                 }
                 won => won?,
@@ -80,11 +79,11 @@ pub(crate) async fn reconcile(
         }
         // The keepers' votes are signed roots too, and winning a ballot takes their entries.
         if witnesses.iter().any(Witness::is_stock) {
-            let before = node.replica.read(State::head)?;
+            let before = node.read(State::head)?;
             if let Err(Lost::Raft(why)) = ballots.win(node, signed).await {
                 return Err(why.into());
             }
-            if node.replica.read(State::head)? != before {
+            if node.read(State::head)? != before {
                 continue;
             }
         }
@@ -115,7 +114,7 @@ async fn judge(
             Err(objection) => objections.push(objection),
         }
     }
-    if node.replica.read(|state| state.gate != Gate::Open)? {
+    if node.read(|state| state.gate != Gate::Open)? {
         while let Ok(Some(report)) = timeout(LAST_WITNESS_WAIT, reports.next()).await {
             match report? {
                 Ok(size) => signed = signed.max(size),
@@ -163,12 +162,12 @@ async fn report(
         sleep(ASK_AGAIN_AFTER).await;
     };
     let hear = |state: &State| claim.against(state, witness.key().name());
-    if let Ok(size) = node.replica.read(hear)? {
+    if let Ok(size) = node.read(hear)? {
         return Ok(Ok(size));
     }
     // A leader that has been replaced, and does not know it yet, is behind for an innocent reason.
-    node.replica.barrier().await?;
-    node.replica.read(hear)
+    node.barrier().await?;
+    node.read(hear)
 }
 
 /// Sends `witness` the last published checkpoint, or that of the empty log, which every history extends. So the log's key
@@ -178,12 +177,12 @@ async fn resend(
     signer: &Signer,
     witness: &Witness,
 ) -> Result<Result<Claim, Error>, Unavailable> {
-    let old = node.replica.read(|state| match &state.published {
+    let old = node.read(|state| match &state.published {
         Some(published) => Checkpoint { size: published.size, root: published.root, ..state.head() },
         None => Checkpoint::empty(&state.head().origin),
     })?;
     let signed = Signed::verify(&signer.sign(&old), &signer.vkey(), &Ed25519).expect("it was just signed");
-    let prove = |from| node.replica.read(|state| state.tree.consistency(from, old.size)).ok()?;
+    let prove = |from| node.read(|state| state.tree.consistency(from, old.size)).ok()?;
     Ok(match witness.cosign(&signed, prove).await {
         Ok(_) => Ok(Claim::Signed(old)),
         Err(Error::Ahead(size)) => Ok(Claim::Size(size)),

@@ -9,14 +9,13 @@ use std::{cmp::max_by_key, time::Duration};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{MAX_ENTRY_BYTES, decode, service::LOG_PATH};
-use replica::Unavailable;
 use tlog::{Checkpoint, Ed25519, Hash, Tree};
 use transport::{Client, Method, Problem, Replicas, StatusCode};
 use witness_client::{Ballot, Keeper};
 
 use crate::{
     Config,
-    node::Node,
+    node::{Node, Unavailable},
     state::{Command, Gate, State},
 };
 
@@ -43,7 +42,7 @@ impl Copies {
     /// Brings the log to one of the checkpoints in `wanted`, even in place of its unsigned end. False if nobody has the
     /// entries. A checkpoint of the first `signed` entries has been seen, and those stay.
     pub async fn refill(&self, node: &Node, wanted: &[Checkpoint], signed: u64) -> Result<bool, Unavailable> {
-        let (groups, end) = node.replica.read(|state| (node.groups(state), End::of(state, signed)))?;
+        let (groups, end) = node.read(|state| (node.groups(state), End::of(state, signed)))?;
         let tree = &end.settled;
         let groups = groups
             .into_iter()
@@ -89,7 +88,7 @@ impl End {
             tracing::warn!(
                 "the log's last {count} entries were never witnessed, and give way to those that the keepers have"
             );
-            node.replica.propose(Command::DropEnd { from, root: self.root }).await?;
+            node.propose(Command::DropEnd { from, root: self.root }).await?;
         }
         put_back(node, from, &theirs[shared..]).await
     }
@@ -107,7 +106,7 @@ pub(crate) struct VotedFor {
 impl VotedFor {
     /// `None` if `keeper` does not give them, or they do not follow the first `signed` entries and all that are published.
     pub async fn fetch(node: &Node, keeper: &Keeper, vote: Ballot, signed: u64) -> Option<Self> {
-        let end = node.replica.read(|state| End::of(state, signed)).ok()?;
+        let end = node.read(|state| End::of(state, signed)).ok()?;
         let entries = Holder::Keeper(keeper).proven_entries(end.settled.clone(), &[vote.head()]).await?;
         let mut tree = end.settled.clone();
         entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
@@ -136,7 +135,7 @@ pub(crate) async fn take_copy(node: &Node, note: &str, entries: &[Bytes]) -> Res
         }
         Ok(Some((theirs, End::of(state, 0))))
     };
-    let Some((theirs, end)) = node.replica.read(look).map_err(unavailable)?? else { return Ok(()) };
+    let Some((theirs, end)) = node.read(look).map_err(unavailable)?? else { return Ok(()) };
     let missing = theirs.size.saturating_sub(end.settled.size());
     let entries = &entries[entries.len().saturating_sub(missing as usize)..];
     let mut tree = end.settled.clone();
@@ -148,7 +147,7 @@ pub(crate) async fn take_copy(node: &Node, note: &str, entries: &[Bytes]) -> Res
         ));
     }
     end.bring_to(node, entries).await.map_err(unavailable)?;
-    match node.replica.read(|state| state.holds(&theirs)).map_err(unavailable)? {
+    match node.read(|state| state.holds(&theirs)).map_err(unavailable)? {
         true => Ok(()),
         false => Err(Problem::unavailable("changed", "the log changed meanwhile; try again")),
     }
@@ -160,7 +159,7 @@ async fn put_back(node: &Node, size: u64, entries: &[Bytes]) -> Result<bool, Una
         return Ok(false);
     }
     for (from, page) in (size..).step_by(ENTRIES_PER_COMMAND).zip(entries.chunks(ENTRIES_PER_COMMAND)) {
-        node.replica.propose(Command::Refill { from, entries: page.to_vec() }).await?;
+        node.propose(Command::Refill { from, entries: page.to_vec() }).await?;
     }
     tracing::warn!(
         "the ledger was rolled back, and took {} entries back; fronts will give back its releases \

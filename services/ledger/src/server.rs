@@ -17,7 +17,6 @@ use axum::{
 use bytes::Bytes;
 use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, FOLLOW_WAIT, MAX_BLOB_BYTES, Visibility};
 use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
-use replica::Unavailable;
 use tlog::Hash;
 use tokio::{task::spawn_blocking, time::timeout};
 use transport::{Callers, Party, Problem, StatusCode, read_body};
@@ -26,7 +25,7 @@ use crate::{
     Status,
     backlog::backlog,
     blobs, configuring,
-    node::Node,
+    node::{Node, Unavailable},
     permissions::{may_append, may_store},
     quotas::Account,
     state::{Command, Gate, State},
@@ -108,7 +107,7 @@ async fn follow(node: Shared, Path((size, time)): Path<(u64, u64)>) -> Result<Ve
         // Silence is an answer only if it is not because this replica was cut off meanwhile.
         require_in_touch(&node)?;
     }
-    Ok(encode(&node.replica.read(|state| page(state, size)).map_err(unavailable)??))
+    Ok(encode(&node.read(|state| page(state, size)).map_err(unavailable)??))
 }
 
 /// The witnessed entries from number `from` on, or the first of them.
@@ -146,7 +145,7 @@ async fn entries_of(caller: Party, body: Body) -> Result<Vec<Bytes>, Problem> {
 async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
     let entries = entries_of(caller, body).await?;
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-    let endorsers = node.replica.read(|state| state.endorsers().clone()).map_err(unavailable)?;
+    let endorsers = node.read(|state| state.endorsers().clone()).map_err(unavailable)?;
     let charged = |entry: Bytes| (Account::of(&entry, &endorsers), entry);
     let command = match caller {
         Party::Front => Command::AppendWithin(entries.into_iter().map(charged).collect()),
@@ -178,7 +177,7 @@ async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(
 async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Problem> {
     require_in_touch(node)?;
     // The state machine checks again. If it refuses, the caller hears why at its next try.
-    node.replica.read(|state| state.admit(&command)).map_err(unavailable)??;
+    node.read(|state| state.admit(&command)).map_err(unavailable)??;
     let all_witnessed = |state: &State| ids.iter().all(|id| state.is_witnessed(id));
     let commit_and_wait = async {
         let settled = |state: &State| (state.gate != Gate::Unchecked).then(|| all_witnessed(state));
@@ -186,7 +185,7 @@ async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Pro
             return Ok(true);
         }
         // Commit point. Whatever happens next, some leader will have the entries witnessed.
-        let taken = node.replica.propose(command).await?;
+        let taken = node.propose(command).await?;
         if taken {
             node.wait_for(|state| all_witnessed(state).then_some(())).await?;
         }
@@ -195,7 +194,7 @@ async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Pro
     if timeout(APPEND_WAIT, commit_and_wait).await.unwrap_or(Ok(false)).map_err(unavailable)? {
         return Ok(());
     }
-    Err(match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
+    Err(match node.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
         Some(reason) => Problem::unavailable("not_appending", reason),
         None => not_witnessed(),
     })
@@ -221,7 +220,7 @@ async fn put_blob(
     let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
     let reserve = Command::Reserve(blob.len());
     let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
-    if node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable)? {
+    if node.read(|state| state.blobs.has(shelf, name)).map_err(unavailable)? {
         return Ok(());
     }
     // A front may give back any number of releases that the log names.
@@ -229,9 +228,9 @@ async fn put_blob(
         let mut releases = state.catalog.jobs().values().flat_map(|job| job.releases.values());
         shelf == Visibility::Private && releases.any(|release| release.numbers == name)
     };
-    if caller == Party::Front && !node.replica.read(is_release).map_err(unavailable)? {
-        node.replica.read(|state| state.admit(&reserve)).map_err(unavailable)??;
-        if !node.replica.propose(reserve).await.map_err(unavailable)? {
+    if caller == Party::Front && !node.read(is_release).map_err(unavailable)? {
+        node.read(|state| state.admit(&reserve)).map_err(unavailable)??;
+        if !node.propose(reserve).await.map_err(unavailable)? {
             return Err(Problem::unavailable(
                 "quota_used",
                 "other files have just taken the rest of today's quota",
@@ -240,8 +239,8 @@ async fn put_blob(
     }
     // One at a time, so that another command never waits behind more than one piece.
     for command in commands {
-        let needed = node.replica.read(|state| state.blobs.needs(&command)).map_err(unavailable)?;
-        if needed && !node.replica.propose(Command::Store(command)).await.map_err(unavailable)? {
+        let needed = node.read(|state| state.blobs.needs(&command)).map_err(unavailable)?;
+        if needed && !node.propose(Command::Store(command)).await.map_err(unavailable)? {
             return Err(Problem::unavailable("piece_lost", "part of the blob was lost; send it again"));
         }
     }
@@ -258,7 +257,7 @@ async fn get_blob(node: Shared, path: BlobPath) -> Result<Vec<u8>, Problem> {
 /// Reads nothing from the disk.
 async fn head_blob(node: Shared, path: BlobPath) -> Result<impl IntoResponse, Problem> {
     let (shelf, name) = stored_blob(&node, path).await?;
-    let bytes = node.replica.read(|state| state.blobs.most_bytes(shelf, name)).map_err(unavailable)?;
+    let bytes = node.read(|state| state.blobs.most_bytes(shelf, name)).map_err(unavailable)?;
     Ok([(BLOB_SIZE_HEADER, bytes.to_string())])
 }
 
@@ -267,10 +266,10 @@ async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Visi
     let name: Hash =
         name.parse().map_err(|_| Problem::bad_request("bad_hash", "a blob's name is 64 hex digits"))?;
     require_in_touch(node)?;
-    let is_here = || node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable);
+    let is_here = || node.read(|state| state.blobs.has(shelf, name)).map_err(unavailable);
     if !is_here()? {
         // Another replica may have acknowledged it a moment ago.
-        node.replica.barrier().await.map_err(unavailable)?;
+        node.barrier().await.map_err(unavailable)?;
     }
     let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
     is_here()?.then_some((shelf, name)).ok_or_else(missing)
@@ -282,7 +281,7 @@ async fn chip_standing(node: Shared, Path(id): Path<String>) -> Result<Vec<u8>, 
     let look = |state: &State| {
         Some(crate::chips::standing(&state.catalog, state.endorsers(), id, state.slot()?.day()))
     };
-    let standing = node.replica.read(look).map_err(unavailable)?;
+    let standing = node.read(look).map_err(unavailable)?;
     Ok(encode(&standing.ok_or_else(|| unavailable(Unavailable::CatchingUp))?))
 }
 
@@ -306,7 +305,7 @@ async fn refill(node: Shared, body: Body) -> Result<(), Problem> {
 
 async fn confirm_time(node: Shared, Path(time): Path<u64>) -> Result<(), Problem> {
     require_in_touch(&node)?;
-    node.replica.propose(Command::ConfirmTime(time)).await.map(drop).map_err(unavailable)
+    node.propose(Command::ConfirmTime(time)).await.map(drop).map_err(unavailable)
 }
 
 async fn status(node: Shared) -> impl IntoResponse {
@@ -315,7 +314,7 @@ async fn status(node: Shared) -> impl IntoResponse {
 
 async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
-    let unstored = move || node.replica.read(|state| encode(&crate::backlog::unstored(state)));
+    let unstored = move || node.read(|state| encode(&crate::backlog::unstored(state)));
     in_background(unstored).await?.map_err(unavailable)
 }
 

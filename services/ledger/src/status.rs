@@ -51,8 +51,8 @@ impl Status {
     pub(crate) fn of(node: &Node) -> Self {
         let replica = node.replica.status();
         let stalled = node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader);
-        let refusal = node.replica.read(|state| state.gate.refusal().map(str::to_owned)).ok().flatten();
-        let is_unchecked = node.replica.read(|state| state.gate == Gate::Unchecked) == Ok(true);
+        let refusal = node.read(|state| state.gate.refusal().map(str::to_owned)).ok().flatten();
+        let is_unchecked = node.read(|state| state.gate == Gate::Unchecked) == Ok(true);
         let stalled = match (refusal, stalled) {
             // Only the stall says which witnesses keep the gate from opening, and why.
             (Some(refusal), Some(stall)) if is_unchecked => Some(format!("{refusal}; {stall}")),
@@ -64,7 +64,7 @@ impl Status {
             (published, stalled.clone().or_else(lacks))
         };
         let (published, waiting_for) =
-            node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
+            node.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
         let (log_size, witnessed_time) = published.unzip();
         let waiting_for =
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
@@ -73,14 +73,14 @@ impl Status {
             lacking(state, is_due).is_none()
         };
         let is_offer_whole =
-            stalled.is_none() && replica.waiting_for.is_none() && node.replica.read(is_whole) == Ok(true);
+            stalled.is_none() && replica.waiting_for.is_none() && node.read(is_whole) == Ok(true);
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
-        let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
-        let retired = node.replica.read(retired_warning).ok().flatten();
-        let drained = (node.replica.read(is_all_drained) == Ok(true)).then(|| ALL_DRAINED.to_owned());
+        let weights = node.read(offered).ok().flatten().unwrap_or_default();
+        let retired = node.read(retired_warning).ok().flatten();
+        let drained = (node.read(is_all_drained) == Ok(true)).then(|| ALL_DRAINED.to_owned());
         let expiring = first_to_expire(node).and_then(expiry_warning);
-        let paused = node.replica.read(pause_warning).ok().flatten();
-        let ignored = node.replica.read(|state| config_warning(node, state)).ok().flatten();
+        let paused = node.read(pause_warning).ok().flatten();
+        let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
         let problems = retired
             .into_iter()
             .chain(paused)
@@ -95,7 +95,7 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
-            missing_builds: node.replica.read(missing_builds).unwrap_or_default(),
+            missing_builds: node.read(missing_builds).unwrap_or_default(),
             stalled,
             stock_witnesses: node
                 .stock_witnesses
@@ -114,7 +114,7 @@ impl Status {
 pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
     let look =
         |state: &State| endorsing::first_to_expire(&state.catalog, state.endorsers(), state.slot()?.day());
-    node.replica.read(look).ok()?
+    node.read(look).ok()?
 }
 
 fn is_all_drained(state: &State) -> bool {
