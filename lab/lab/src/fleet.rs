@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use deployment::{Binaries, Deployment, Shape};
+use deployment::{Binaries, Core, Deployment, Shape};
 use fleet::{Options, Schedule, Share, Target, Workload};
 
 use crate::{files, output::say, switch::Switch};
@@ -28,6 +28,9 @@ pub struct Args {
     /// Aggregators in each group: 3 or 5 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
+    /// How the aggregators save uploads: raft or segments
+    #[arg(long, default_value = "raft")]
+    core: Core,
     /// Fronts [default: 1]
     #[arg(long)]
     fronts: Option<u8>,
@@ -78,7 +81,7 @@ struct Faults {
 #[command(group = clap::ArgGroup::new("agreed").requires("start_at"))]
 struct Elsewhere {
     /// Start no cluster: drive this one, which was made with `tally init --test-clock` and is up
-    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts", "tokens", "checkpoint_bytes", "days_per_token"])]
+    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "core", "fronts", "tokens", "checkpoint_bytes", "days_per_token"])]
     deployment: Option<PathBuf>,
     /// Run nothing: write the clock plan that every machine of that deployment is to follow
     #[arg(long, value_name = "FILE", group = "agreed")]
@@ -124,6 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
                 replicas: replicas.unwrap_or(usual.replicas),
                 fronts: fronts.unwrap_or(usual.fronts),
                 tokens: args.tokens.is_on(),
+                core: args.core,
             };
             if let Some(schedule) = &schedule {
                 ensure!(shape.groups > 0 && shape.replicas > 0, "there must be some aggregators");

@@ -72,6 +72,18 @@ impl From<&tlog::VerifierKey> for PublicKey {
     }
 }
 
+impl From<tlog::Hash> for PublicKey {
+    fn from(bytes: tlog::Hash) -> Self {
+        Self(bytes)
+    }
+}
+
+impl From<PublicKey> for tlog::Hash {
+    fn from(key: PublicKey) -> Self {
+        key.0
+    }
+}
+
 impl Keys {
     /// For a caller. All processes of one owner in one deployment share the secret `seed`.
     pub fn of_owner(owner: Owner, seed: &[u8; 32]) -> Self {

@@ -20,6 +20,8 @@ pub struct KeeperSetup {
     pub seed: Seed,
     /// The key of the deployment's log, which has signed its callers' tokens.
     pub log: VerifierKey,
+    /// The key with which aggregators sign their segments' ends.
+    pub segments_key: Option<tlog::Hash>,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
     /// The process has claimed it.

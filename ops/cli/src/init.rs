@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use deployment::{Binaries, Options, Placement, Shape, Topology, read_toml};
+use deployment::{Binaries, Core, Options, Placement, Shape, Topology, read_toml};
 use protocol::RunLength;
 
 use crate::{
@@ -15,7 +15,7 @@ pub struct Args {
     #[command(flatten)]
     folder: Folder,
     /// The machines and their roles, as in examples/topology.toml [default: all on this machine]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "relay", "tokens", "address"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "core", "fronts", "relay", "tokens", "address"])]
     topology: Option<PathBuf>,
     /// The columns that the app records [default: those of examples/schema.toml]
     #[arg(long, value_name = "FILE")]
@@ -26,6 +26,9 @@ pub struct Args {
     /// Aggregators in each group: 3 or 5
     #[arg(long, default_value_t = Shape::default().replicas)]
     replicas: u8,
+    /// How the aggregators save uploads: raft or segments
+    #[arg(long, default_value = "raft")]
+    core: Core,
     /// Fronts
     #[arg(long, default_value_t = Shape::default().fronts)]
     fronts: u8,
@@ -61,6 +64,7 @@ pub fn run(
         schema,
         groups,
         replicas,
+        core,
         fronts,
         relay,
         tokens,
@@ -76,8 +80,14 @@ pub fn run(
         }
         None => {
             let next = format!("Start it with: tally up{}", folder.option());
-            let shape =
-                Shape { groups, replicas, fronts, relays: relay.is_on().into(), tokens: tokens.is_on() };
+            let shape = Shape {
+                groups,
+                replicas,
+                core,
+                fronts,
+                relays: relay.is_on().into(),
+                tokens: tokens.is_on(),
+            };
             (Topology::local(shape, &address), next)
         }
     };

@@ -107,8 +107,17 @@ impl Cluster {
         self.operator.status(process.node()).await
     }
 
-    /// The first to say that it leads `group`, or with `None` the ledger.
+    /// The first to say that it leads `group`, or with `None` the ledger. In a group that has no leader, it is the node that gives
+    /// the most receipts.
     pub async fn leader(&self, group: Option<GroupId>) -> Option<&Process> {
+        let writers =
+            Vec::from_iter(self.present().filter(|p| p.node().writes_segments() && p.node().group == group));
+        if !writers.is_empty() {
+            let statuses =
+                self.operator.statuses(writers.iter().map(|it| it.node()).collect::<Vec<_>>()).await;
+            let up = iter::zip(writers, statuses).filter_map(|(writer, status)| Some((writer, status.ok()?)));
+            return up.max_by_key(|(_, status)| status.uploads_lately).map(|(writer, _)| writer);
+        }
         let replicas = self.present().filter(|p| p.node().role.is_replicated() && p.node().group == group);
         let mut answers = FuturesUnordered::new();
         for replica in replicas {

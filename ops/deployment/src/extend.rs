@@ -10,7 +10,7 @@ use protocol::{GroupId, Hash, Weight};
 use transport::{MOVES_FILE, Party};
 
 use crate::{
-    AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
+    AggregatorPort, Core, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
     chips::{ChipMaker, EndorsedChip},
     files::{PROGRAM, SECRET, write, write_toml},
     folder::TOPOLOGY,
@@ -86,7 +86,7 @@ impl Editing {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
                 listen: here().find_map(|machine| machine.listen.clone()),
-                aggregator: Some(AggregatorPort { group, port }),
+                aggregator: Some(AggregatorPort { group, port, core: Core::Raft }),
                 build: Some(build),
                 ..Machine::default()
             };

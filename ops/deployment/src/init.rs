@@ -25,6 +25,7 @@ use crate::{
     files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
+    segments_key::{SEGMENTS_KEY, segments_key},
     topology::WITNESS_QUORUM,
 };
 
@@ -207,6 +208,7 @@ impl Secrets {
         write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
         write(&path("public/policy.txt"), PUBLIC, self.trust.ledger.text())?;
         write(&path(ENDORSERS), PUBLIC, toml::to_string_pretty(&self.endorsers)?)?;
+        write(&path(SEGMENTS_KEY), PUBLIC, format!("{}\n", segments_key(&self.aggregator_peers)))?;
         // Last, since it is what makes the folder a deployment.
         write(&path(TRUST), PUBLIC, toml::to_string_pretty(&self.trust)?)
     }
@@ -238,6 +240,7 @@ impl<'a> Writer<'a, '_> {
             listen: listen(Service::Main),
             folder: MachineFolder::relative_data(node.role),
             clock_plan: self.clock_plan()?,
+            segments_key: Some(segments_key(&self.secrets.aggregator_peers)),
             policy: self.secrets.trust.ledger.clone(),
             peers: self.witnesses(node),
         })
@@ -251,6 +254,7 @@ impl<'a> Writer<'a, '_> {
             listen: listen(Service::Main),
             folder: MachineFolder::relative_data(node.role),
             log: self.secrets.trust.ledger.log.clone(),
+            segments_key: Some(segments_key(&self.secrets.aggregator_peers)),
             seats: self.keepers(node),
         }
     }

@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use protocol::GroupId;
+use serde::{Deserialize, Serialize};
 
 /// What a process does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,6 +22,19 @@ pub enum Role {
     Issuer,
     /// Stands between phones and fronts.
     Relay,
+}
+
+/// How a group's aggregators save uploads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Core {
+    /// They keep one history, and count each upload as they save it.
+    #[default]
+    Raft,
+    /// Each takes any group's uploads, and slots are counted afterwards.
+    // Off by default until the simulator and the fault tests cover it as they do Raft. Choose it to try receipts that
+    // need no leader and no cold start. journal/two-cores-side-by-side.md has what it gains, and what it still lacks.
+    Segments,
 }
 
 /// What a node listens for. Each of its role's [services](Role::services) has a port, counted from the node's first.
@@ -47,6 +61,8 @@ pub struct Node {
     pub role: Role,
     /// An aggregator's group.
     pub group: Option<GroupId>,
+    /// That group's core.
+    pub core: Option<Core>,
     /// The machine's address.
     pub host: String,
     /// Its first port.
@@ -98,6 +114,11 @@ impl Node {
         self.address_on(&self.host, service)
     }
 
+    /// Whether it is an aggregator of the core that has no leader.
+    pub fn writes_segments(&self) -> bool {
+        self.core == Some(Core::Segments)
+    }
+
     /// Whether `other` is a replica of the same thing, or this very one.
     pub fn is_peer_of(&self, other: &Self) -> bool {
         (self.role, self.group) == (other.role, other.group)
@@ -118,6 +139,18 @@ impl Node {
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
+    }
+}
+
+impl FromStr for Core {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "raft" => Ok(Self::Raft),
+            "segments" => Ok(Self::Segments),
+            _ => Err("a core is raft or segments"),
+        }
     }
 }
 

@@ -79,6 +79,7 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         peers: nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
         name: key.name,
         seed: key.seed,
+        segments_key: deployment.segments_key()?,
         policy,
     };
     // Both follow from the key and from `public/`, so joining again, after an address has changed, loses nothing.

@@ -54,7 +54,10 @@ pub struct NodeStatus {
     pub missing_builds: Vec<Hash>,
     /// Of a front.
     pub front: Option<FrontStatus>,
-    /// What keeps an issuer from signing.
+    /// How many receipts an aggregator with no leader has just given.
+    #[serde(default)]
+    pub uploads_lately: u64,
+    /// What keeps an issuer from signing, or such an aggregator from serving.
     lacks: Option<String>,
     /// The name of a keeper that runs alone, and so follows no checkpoints.
     seat: Option<String>,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tlog::VerifierKey;
 use witness_client::StockWitness;
 
-use crate::{Node, Role, Service};
+use crate::{Core, Node, Role, Service};
 
 /// The rules by which witnesses restart are argued for exactly these numbers.
 const WITNESSES: usize = 4;
@@ -86,6 +86,9 @@ pub struct AggregatorPort {
     pub group: GroupId,
     /// Its first port.
     pub port: u16,
+    /// The same for all of a group.
+    #[serde(default)]
+    pub core: Core,
 }
 
 /// Who keeps what. It follows from the topology, and decides what survives a restore of all the operator's disks.
@@ -113,11 +116,13 @@ pub struct Shape {
     pub tokens: bool,
     /// Relays. With none, the fronts have no gateway either.
     pub relays: u8,
+    /// That of every group.
+    pub core: Core,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { groups: 1, replicas: 3, fronts: 1, tokens: false, relays: 0 }
+        Self { groups: 1, replicas: 3, fronts: 1, tokens: false, relays: 0, core: Core::default() }
     }
 }
 
@@ -142,7 +147,8 @@ impl Topology {
                     Role::Ledger => machine.ledger = Some(Port { port }),
                     Role::Aggregator => {
                         machine.name = format!("{role}-{group}-{number}");
-                        machine.aggregator = Some(AggregatorPort { group: GroupId(group.into()), port });
+                        machine.aggregator =
+                            Some(AggregatorPort { group: GroupId(group.into()), port, core: shape.core });
                     }
                 }
                 machines.push(machine);
@@ -255,6 +261,7 @@ impl Machine {
             machine: self.name.clone(),
             role,
             group,
+            core: self.aggregator.filter(|_| role == Role::Aggregator).map(|at| at.core),
             host: self.address.clone(),
             port,
         };
@@ -341,6 +348,8 @@ fn check_counts(nodes: &[Node], stock_witnesses: usize) -> Result<()> {
     for group in nodes.iter().filter_map(|node| node.group) {
         let replicas = nodes.iter().filter(|node| node.group == Some(group)).count();
         ensure!(REPLICA_COUNTS.contains(&replicas), "group {group} needs 3 or 5 aggregators, not {replicas}");
+        let cores = BTreeSet::from_iter(nodes.iter().filter(|it| it.group == Some(group)).map(|it| it.core));
+        ensure!(cores.len() == 1, "give all the aggregators of group {group} the same `core`");
     }
     Ok(())
 }

@@ -9,17 +9,18 @@ use tokio::task::JoinSet;
 use transport::Client;
 use witness_client::KeeperSetup;
 
-/// There is no route unless there are four or six keepers. The only owner is the ledger, whose key is the log's.
+/// There is no route unless there are four or six keepers. The ledger's key is the log's.
 pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
     if Seats::of(setup.seats.len()).is_none() {
         return Ok(Router::new());
     }
     let seat = |seat: &witness_client::Seat| Seat { key: (&seat.key).into(), address: seat.address.clone() };
+    let aggregators = setup.segments_key.map(|key| (Owner::Aggregator, key.into()));
     let (server, work) = Server::open(Setup {
         folder: setup.folder.clone(),
         seed: setup.seed.clone(),
         seats: setup.seats.iter().map(seat).collect(),
-        owners: [(Owner::Ledger, (&setup.log).into())].into(),
+        owners: [(Owner::Ledger, (&setup.log).into())].into_iter().chain(aggregators).collect(),
         client: Client::plain(),
     })?;
     let (mut tasks, mut problem, shown) = (JoinSet::new(), server.disk_problem(), setup.problems.clone());

@@ -35,6 +35,9 @@ pub struct Config {
     pub folder: PathBuf,
     /// The key of the deployment's log.
     pub log: VerifierKey,
+    /// The key with which aggregators sign their segments' ends. Without it, none is kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub segments_key: Option<tlog::Hash>,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
 }
@@ -63,7 +66,7 @@ pub async fn run(config: Config) -> Result<()> {
 
 /// As [`run`], on a socket that the caller has bound in place of `config.listen`.
 pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
-    let Config { name, seed, folder, log, seats, .. } = config;
+    let Config { name, seed, folder, log, seats, segments_key, .. } = config;
     let key = Signer::witness(&name, seed.bytes()).vkey();
     ensure!(
         seats.iter().any(|seat| seat.key == key),
@@ -71,7 +74,8 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     );
     let (problems, origin) = (DiskProblems::default(), log.name().to_owned());
     let cosigned = watch::channel(Checkpoint::empty(&origin)).1;
-    let setup = KeeperSetup { key, seed, log, seats, folder, cosigned, problems: problems.clone() };
+    let setup =
+        KeeperSetup { key, seed, log, segments_key, seats, folder, cosigned, problems: problems.clone() };
     let open = move || {
         let claim = DataFolder::claim(&setup.folder, &setup.log.to_string())?;
         anyhow::Ok((claim, crate::routes(setup)?))

@@ -22,6 +22,7 @@ async fn the_holder_of_the_logs_key_commits_and_its_successor_finds_that() {
     for (seat, listener) in (0..).zip(listeners) {
         let name = format!("keeper-{seat}");
         let config = keeper::Config {
+            segments_key: None,
             format: keeper::Config::FORMAT,
             folder: root.path().join(&name),
             name,

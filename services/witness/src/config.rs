@@ -25,6 +25,9 @@ pub struct Config {
     // seconds. That gain was not measured. See journal/fleet.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_plan: Option<PathBuf>,
+    /// The key with which aggregators sign their segments' ends. Without it, none is kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub segments_key: Option<tlog::Hash>,
     /// The log, all of its witnesses including this one, and their quorum.
     pub policy: Policy,
     /// Where to dial each of the other witnesses, by name. An entry for this one is ignored.

@@ -75,6 +75,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
             key: config.key(),
             seed: config.seed,
             log: config.policy.log,
+            segments_key: config.segments_key,
             seats,
             folder: config.folder,
             cosigned: cosigner.cosigned(),

@@ -34,6 +34,7 @@ impl Setting {
     pub fn draw(scenario: Scenario, only_round: Option<Round>, random: &mut Random) -> Result<Self> {
         let (is_long, must_upgrade) = (scenario == Scenario::LongDeployment, scenario == Scenario::Upgrade);
         let shape = Shape {
+            core: deployment::Core::Raft,
             groups: if must_upgrade { 1 } else { pick(random, &[1, 1, 2]) },
             replicas: pick(random, &[3, 3, 3, 5]),
             fronts: pick(random, &[1, 2]),
@@ -91,7 +92,7 @@ impl Setting {
 
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Shape { groups, replicas, fronts, tokens, relays } = self.shape;
+        let Shape { groups, replicas, fronts, tokens, relays, .. } = self.shape;
         write!(f, "{groups}×{replicas} aggregators, {fronts} fronts, {} days", self.days)?;
         let extras = [(tokens, "tokens"), (relays > 0, "a relay"), (self.upgrades, "an upgrade")];
         extras.iter().filter(|(has, _)| *has).try_for_each(|(_, extra)| write!(f, ", {extra}"))

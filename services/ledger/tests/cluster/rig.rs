@@ -253,6 +253,7 @@ impl Cluster {
 
     fn witness_config(&self, n: usize, clock: &str) -> witness::Config {
         witness::Config {
+            segments_key: None,
             name: format!("witness-{n}"),
             seed: Seed::from([n as u8; 32]),
             listen: self.witness_ports[n].address.clone(),

@@ -69,6 +69,7 @@ impl Rig {
 
     pub fn config(&self, index: usize) -> Config {
         Config {
+            segments_key: None,
             name: format!("w{index}"),
             seed: [index as u8; 32].into(),
             listen: "127.0.0.1:0".into(),
