@@ -4,7 +4,7 @@
 //! Once gathered, every number in it names something that was defined.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     io,
     ops::Range,
 };
@@ -22,6 +22,7 @@ pub struct Evidence {
     /// The phone's columns, then a warning's own.
     pub columns: Vec<String>,
     pub phone_columns: usize,
+    pub shards: Vec<u32>,
     pub limit: Option<history::Limit>,
     pub jobs: BTreeMap<u32, Job>,
     pub offers: BTreeMap<u32, history::Offer>,
@@ -83,6 +84,8 @@ pub struct Upload {
     pub bad_token: Option<history::BadToken>,
     /// The place in [`Evidence::uploads`] of the one that had spent its token.
     pub spent_by: Option<usize>,
+    /// The place of the one that used its token again.
+    pub reused_by: Option<usize>,
     /// Some attempt was not turned away for good.
     pub may_have_arrived: bool,
     pub forged_receipt: bool,
@@ -164,8 +167,9 @@ impl Evidence {
 
     fn take(&mut self, event: Event) -> Result<(), &'static str> {
         match event {
-            Event::Start(Start { phone_columns, warning_columns, share, .. }) => {
+            Event::Start(Start { phone_columns, warning_columns, shards, share, .. }) => {
                 require(share.is_none(), "one share cannot be judged without the others")?;
+                self.shards = shards;
                 self.phone_columns = phone_columns.len();
                 self.columns = [phone_columns, warning_columns].concat();
             }
@@ -202,9 +206,12 @@ impl Evidence {
             }
             Event::Cheated(cheated) => {
                 let place = |serial| self.by_serial.get(&serial).copied().ok_or("nobody sealed its upload");
-                let upload = &mut self.uploads[place(cheated.serial)?];
-                upload.bad_token = Some(cheated.token);
-                upload.spent_by = cheated.spent_by.map(place).transpose()?;
+                let (second, first) = (place(cheated.serial)?, cheated.spent_by.map(place).transpose()?);
+                self.uploads[second].bad_token = Some(cheated.token);
+                self.uploads[second].spent_by = first;
+                if let Some(first) = first {
+                    self.uploads[first].reused_by = Some(second);
+                }
             }
             Event::Issued(issued) => self.issued.push(issued),
             Event::Junk(junk) => self.junk.push(junk),
@@ -218,7 +225,11 @@ impl Evidence {
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
                 self.faults.push(Fault { at_ms: fault.at_ms, undone_ms: u64::MAX, partitions });
-                self.groups_lost.extend(fault.groups_lost.iter().map(|group| (*group, fault.at_ms)));
+                let mut lost = BTreeSet::from_iter(&fault.groups_lost);
+                if self.shards.iter().any(|shard| lost.contains(shard)) {
+                    lost.extend(&self.shards);
+                }
+                self.groups_lost.extend(lost.into_iter().map(|group| (*group, fault.at_ms)));
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
                 }
@@ -304,6 +315,7 @@ impl Evidence {
             refused_ms: None,
             bad_token: None,
             spent_by: None,
+            reused_by: None,
             may_have_arrived: false,
             forged_receipt: false,
             bytes_changed: false,

@@ -9,7 +9,7 @@ use crate::{
     findings::{Check, Findings, Span},
     history::{Job, Reply, SERIAL_COLUMN},
     losses::Losses,
-    tokens::barred_by,
+    tokens::{barred_by, first_use_at_its_shard, tied_with},
     totals::Bounds,
 };
 
@@ -88,6 +88,7 @@ pub fn judge(
 
 fn known_to_sender(evidence: &Evidence, upload: &Upload) -> Fate {
     match (upload.saved, upload.may_have_arrived) {
+        _ if tied_with(evidence, upload).is_some() => Fate::Open,
         _ if barred_by(evidence, upload).is_some() => Fate::Dropped,
         (true, _) => Fate::Counts,
         (false, true) => Fate::Open,
@@ -113,8 +114,11 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
             listed[at].2 = true;
             listed[at].1
         });
-        if upload.saved {
-            findings.case_during(span, Check::AcknowledgedCounted, times > 0, || {
+        let rival_counts = tied_with(evidence, upload)
+            .map(|rival| listed.binary_search_by_key(&rival.serial, |(serial, ..)| *serial).is_ok());
+        if upload.saved && first_use_at_its_shard(evidence, upload).is_none() {
+            let holds = times > 0 || rival_counts == Some(true);
+            findings.case_during(span, Check::AcknowledgedCounted, holds, || {
                 format!(
                     "upload {serial}, sealed at {} ms and acknowledged, is not in {release}",
                     upload.at_ms
@@ -125,7 +129,8 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
             format!("upload {serial}, sent {} times, is counted {times} times in {release}", upload.attempts)
         });
         if let Some(token) = barred_by(evidence, upload) {
-            findings.case_during(span, Check::BadTokensRefused, times == 0, || {
+            let holds = times == 0 || rival_counts == Some(false);
+            findings.case_during(span, Check::BadTokensRefused, holds, || {
                 format!("upload {serial} is in {release}, though its token was {token:?}")
             });
         }

@@ -83,6 +83,9 @@ pub struct Start {
     /// How many fronts the deployment has, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fronts: Option<usize>,
+    /// The groups that count a slot only after its receipts have left, and whose uploads any of their machines may store.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shards: Vec<u32>,
     /// Which part of a run this is, if it is not all of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub share: Option<Share>,

@@ -12,7 +12,8 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
     for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {
         let (serial, span) = (upload.serial, Span(upload.at_ms, upload.done_ms));
         if let Some(token) = barred_by(evidence, upload) {
-            findings.case_during(span, Check::BadTokensRefused, !upload.saved, || {
+            let holds = !upload.saved || first_use_at_its_shard(evidence, upload).is_some();
+            findings.case_during(span, Check::BadTokensRefused, holds, || {
                 format!("upload {serial} was saved, though its token was {token:?}")
             });
         } else if upload.bad_token.is_some() && upload.saved {
@@ -44,9 +45,30 @@ pub fn barred_by(evidence: &Evidence, upload: &Upload) -> Option<BadToken> {
     upload.bad_token.filter(|token| !(*token == BadToken::Spent && upload.spent_by.is_some_and(forgotten)))
 }
 
+/// The other use of `upload`'s token, if a shard took both for one slot. Exactly one of the two counts, and it may be either.
+pub fn tied_with<'a>(evidence: &'a Evidence, upload: &Upload) -> Option<&'a Upload> {
+    let second = upload.reused_by.map(|place| &evidence.uploads[place]);
+    let second = second.filter(|second| first_use_at_its_shard(evidence, second).is_some());
+    let other = first_use_at_its_shard(evidence, upload).or(second)?;
+    let may_count = |it: &Upload| it.saved || it.may_have_arrived && it.refused_ms.is_none();
+    (other.slot == upload.slot && may_count(upload) && may_count(other)).then_some(other)
+}
+
+/// A shard learns of a token's second use only when it counts the slot, so it may have called that upload saved.
+pub fn first_use_at_its_shard<'a>(evidence: &'a Evidence, second: &Upload) -> Option<&'a Upload> {
+    let first = &evidence.uploads[second.spent_by.filter(|_| second.bad_token == Some(BadToken::Spent))?];
+    let is_shard = evidence.shards.contains(&place(evidence, first).0?);
+    (is_shard && place(evidence, first) == place(evidence, second)).then_some(first)
+}
+
+/// Its group and its day.
+fn place(evidence: &Evidence, upload: &Upload) -> (Option<u32>, u32) {
+    (evidence.keys[&upload.key].group, upload.slot / SLOTS_PER_DAY)
+}
+
 /// A token is good with one group on one day. That group forgets it only by losing most of its disks between the two uses.
 fn is_forgotten(evidence: &Evidence, first: &Upload, second: &Upload) -> bool {
-    let place = |upload: &Upload| (evidence.keys[&upload.key].group, upload.slot / SLOTS_PER_DAY);
+    let place = |upload| place(evidence, upload);
     let forgot = |(group, at_ms): &(u32, u64)| {
         place(first).0 == Some(*group) && (first.at_ms..=second.done_ms).contains(at_ms)
     };

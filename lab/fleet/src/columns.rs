@@ -72,7 +72,7 @@ fn link(index: u64) -> String {
 }
 
 /// The history's first line.
-pub fn start(workload: &Workload, fronts: usize, share: Option<Share>) -> Start {
+pub fn start(workload: &Workload, fronts: usize, shards: Vec<u32>, share: Option<Share>) -> Start {
     let names = |scope| {
         let within = workload.dimension.iter().filter(|dimension| dimension.scope == scope);
         within.map(|dimension| column(dimension).to_owned()).collect()
@@ -81,6 +81,7 @@ pub fn start(workload: &Workload, fronts: usize, share: Option<Share>) -> Start 
         phone_columns: names(Scope::Phone),
         warning_columns: names(Scope::Warning),
         fronts: Some(fronts),
+        shards,
         share,
     }
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use deployment::{Binaries, Deployment, Role, Shape};
+use deployment::{Binaries, Core, Deployment, Role, Shape};
 use platform::real_ms;
 use protocol::{GroupId, Slot};
 use rustix::time::{ClockId, clock_gettime};
@@ -143,7 +143,8 @@ async fn run_in(
             )
         }
     };
-    let recorder = Recorder::create(&history, columns::start(&workload, fronts, label), began.into())?;
+    let start = columns::start(&workload, fronts, shards(&options.target), label);
+    let recorder = Recorder::create(&history, start, began.into())?;
     let (deployment, teardown) = match &options.target {
         &Target::Local { shape, checkpoint_bytes, days_per_token } => {
             check_victims(&workload, shape)?;
@@ -232,6 +233,17 @@ async fn run_in(
 
     let judgement = if share == Share::WHOLE { Some(judge(history).await?) } else { None };
     Ok(report(&world, played, jobs.skipped, &cpu, own_cpu, peak_rss_mb, judgement))
+}
+
+/// Where the topology is not at hand there are none, for which the judge is stricter.
+fn shards(target: &Target) -> Vec<u32> {
+    match target {
+        Target::Local { shape, .. } if shape.core == Core::Segments => (0..shape.groups.into()).collect(),
+        Target::Local { .. } => Vec::new(),
+        Target::Running { deployment, .. } => {
+            deployment.topology().iter().flat_map(|topology| topology.shards()).map(|shard| shard.0).collect()
+        }
+    }
 }
 
 /// Fails if a fault could not strike a cluster of `shape`.

@@ -198,6 +198,11 @@ impl Topology {
         }
     }
 
+    /// The groups whose core is [`Core::Segments`].
+    pub fn shards(&self) -> BTreeSet<GroupId> {
+        self.nodes().into_iter().filter(Node::writes_segments).filter_map(|node| node.group).collect()
+    }
+
     /// The weight of `group`.
     pub fn weight(&self, group: GroupId) -> Weight {
         self.weights.get(&group).copied().unwrap_or_default()

@@ -98,6 +98,7 @@ fn live(seed: u64) -> (World, Vec<CheckedJob>) {
 
 pub fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
     let start = history::Start {
+        shards: Vec::new(),
         phone_columns: vec![],
         warning_columns: vec!["n".into()],
         fronts: None,

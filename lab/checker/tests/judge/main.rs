@@ -92,6 +92,49 @@ fn only_an_upload_with_a_good_token_of_its_own_counts() {
 }
 
 #[test]
+fn a_shard_may_call_both_uses_of_a_token_saved_but_counts_exactly_one() {
+    const SECOND: u64 = STUFFED + 1;
+    // Both uses hold the same cells, so only the list of serial numbers tells which counted.
+    let counting = |listed: &'static [u64], change: fn(&mut Run)| {
+        move |run: &mut Run| {
+            find!(run, Start, |_it| true).shards = vec![0];
+            let first = find!(run, Sealed, |it| it.serial == STUFFED).clone();
+            let attempt = find!(run, Attempt, |it| it.serial == STUFFED);
+            attempt.answer = Answer::Saved;
+            let attempt = Attempt { serial: SECOND, ..attempt.clone() };
+            let contents = Contents::Cells(vec![(SERIAL, SECOND, 0), (EXACT, 56, 1)]);
+            let place = run.0.iter().position(|event| matches!(event, Event::Cheated(_))).unwrap();
+            run.0[place] =
+                Event::Cheated(Cheated { serial: SECOND, token: BadToken::Spent, spent_by: Some(STUFFED) });
+            let second =
+                [Event::Sealed(Sealed { serial: SECOND, contents, ..first }), Event::Attempt(attempt)];
+            run.0.splice(place..place, second);
+            for serial in listed {
+                count_stuffed(run);
+                run.rows(SERIAL, 0).last_mut().unwrap().0 = *serial;
+            }
+            change(run);
+        }
+    };
+    allowed(counting(&[STUFFED], |_| {}));
+    allowed(counting(&[SECOND], |_| {}));
+    caught(&["bad-tokens-refused"], counting(&[STUFFED, SECOND], |_| {}));
+    caught(&["acknowledged-counted"], counting(&[], |_| {}));
+
+    let an_hour_later: fn(&mut Run) = |run| find!(run, Sealed, |it| it.serial == SECOND).slot += 1;
+    let refused: fn(&mut Run) = |run| find!(run, Attempt, |it| it.serial == SECOND).answer = Answer::Refused;
+    for change in [an_hour_later, refused] {
+        allowed(counting(&[STUFFED], change));
+        caught(&["acknowledged-counted", "bad-tokens-refused"], counting(&[SECOND], change));
+    }
+    let no_shard: fn(&mut Run) = |run| find!(run, Start, |_it| true).shards = vec![1];
+    let forged: fn(&mut Run) = |run| find!(run, Cheated, |_it| true).token = BadToken::Forged;
+    for change in [no_shard, forged] {
+        caught(&["acknowledged-counted", "bad-tokens-refused"], counting(&[STUFFED], change));
+    }
+}
+
+#[test]
 fn a_token_counts_again_only_with_the_group_that_forgot_it_and_on_its_own_day() {
     // It was spent with group 0 at 10 ms, and its second upload was answered at 15 ms.
     let counted_again = |change: fn(&mut Run)| {

@@ -96,6 +96,7 @@ impl Run {
             phone_columns: vec!["region".into()],
             warning_columns: vec![],
             fronts: Some(1),
+            shards: vec![],
             share: None,
         };
         let mut run =
