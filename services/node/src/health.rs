@@ -1,0 +1,45 @@
+//! What a node tells its monitors, and `tally status`.
+
+use std::sync::Arc;
+
+use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use transport::{Health, Metrics};
+
+use crate::Node;
+
+impl Node {
+    /// What keeps it from doing its whole part, in words that follow "it waits for".
+    fn lacks(&self) -> Option<String> {
+        let is_named = self.configuration.borrow().document.nodes().any(|(id, _)| id == self.config.id.0);
+        (!is_named).then(|| "the ledger, to give it a configuration that names it".to_owned())
+    }
+
+    /// What a person should look at, though the node may be ready. Each is a sentence.
+    fn problems(&self) -> Vec<String> {
+        let is_cut_off = self.log.borrow().heard_at.is_none_or(|at| at.elapsed() > self.silence());
+        Vec::from_iter(is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned()))
+    }
+}
+
+impl Health for Node {
+    fn is_ready(&self) -> bool {
+        self.lacks().is_none()
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let position = self.log.borrow().catalog.position().clone();
+        metrics.log(position.size(), position.time());
+    }
+}
+
+pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let position = node.log.borrow().catalog.position().clone();
+    let status = serde_json::json!({
+        "node": node.config.id,
+        "log_size": position.size(),
+        "witnessed_time": position.time(),
+        "lacks": node.lacks(),
+        "problems": node.problems(),
+    });
+    ([(CONTENT_TYPE, "application/json")], status.to_string())
+}

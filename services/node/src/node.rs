@@ -1,0 +1,87 @@
+//! Starting a node, and the handle that its tasks share.
+
+use std::{error::Error, os::unix::net::UnixStream, sync::Arc, time::Duration};
+
+use anyhow::Context as _;
+use configuration::Configuration;
+use ledger_client::Ledger;
+use platform::DataFolder;
+use protocol::Trust;
+use register::{Keepers, Owner};
+use store::Store;
+use tokio::sync::watch;
+use transport::{Client, Party, listen, serve};
+use witness_client::Seat;
+
+use crate::{Log, NodeConfig, configured, counting, log, routes};
+
+/// Why a background step must be tried again.
+pub(crate) type Setback = Box<dyn Error + Send + Sync>;
+
+/// One running node. Hold no borrow of a watch across an `await`, and never two of the same one.
+pub struct Node {
+    /// Its own file.
+    pub config: NodeConfig,
+    /// What its enclaves trust.
+    pub trust: Arc<Trust>,
+    /// Where its small files are. The store has a folder inside it.
+    pub folder: DataFolder,
+    /// Its own store. [`store_of`](Self::store_of) gives any node's.
+    pub store: Store,
+    /// Calls other nodes' host ports.
+    pub client: Client,
+    /// The proposers.
+    pub ledger: Ledger,
+    /// The keepers of segments' registers.
+    pub keepers: Keepers,
+    /// The witnessed log. After a start it is the disk's copy, which may be old or empty.
+    pub log: watch::Sender<Log>,
+    /// The last configuration that the ledger confirmed. It too may be old, or may not [exist](Configuration::exists).
+    pub configuration: watch::Sender<Arc<Configuration>>,
+}
+
+/// Runs one node until SIGTERM or SIGINT. At the other end of each of the `sockets` is one build's enclave.
+pub async fn run(config: NodeConfig, trust: Trust, _sockets: Vec<UnixStream>) -> anyhow::Result<()> {
+    let (stop, trust) = (platform::shutdown_signal(), Arc::new(trust));
+    let listener = listen(&config.listen_host).await?;
+    let folder = DataFolder::claim(&config.folder, &trust.deployment)?;
+    // A disk that was moved from another node would answer for a store that it is not.
+    let owner = format!("{} (node {})", trust.deployment, config.id.0);
+    let store = Store::open(DataFolder::claim(config.folder.join("store"), &owner)?, config.reserve_bytes)?;
+    let (log, log_file) = Log::load(folder.path(), &trust)?;
+    let node = Arc::new(Node {
+        client: Client::plain().with_token(config.token.shown_to(Party::Aggregator)),
+        ledger: Ledger::new(config.ledger.clone(), &config.token),
+        keepers: keepers(&config, &trust)?,
+        log: watch::Sender::new(log),
+        configuration: watch::Sender::new(Arc::new(configured::load(&folder)?)),
+        config,
+        trust,
+        folder,
+        store,
+    });
+    tracing::info!(node = node.config.id.0, "started");
+
+    tokio::spawn(serve(listener, routes::router(&node)));
+    tokio::spawn(log::follow(node.clone()));
+    tokio::spawn(log::keep_on_disk(node.clone(), log_file));
+    tokio::spawn(configured::follow(node.clone()));
+    tokio::spawn(counting::run(node.clone()));
+    stop.await;
+    Ok(())
+}
+
+fn keepers(config: &NodeConfig, trust: &Trust) -> anyhow::Result<Keepers> {
+    let seat = |Seat { key, address }| register::Seat { key: (&key).into(), address };
+    let seats = Seat::all(&config.keepers, &trust.ledger, &config.witnesses)?;
+    let seats = Vec::from_iter(seats.into_iter().map(seat));
+    Keepers::of_owner(&Client::plain(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
+        .with_context(|| format!("cannot use the {} keepers in this node's file", seats.len()))
+}
+
+impl Node {
+    /// How long another node may be silent before this one does its work.
+    pub fn silence(&self) -> Duration {
+        Duration::from_millis(self.config.silence_ms)
+    }
+}

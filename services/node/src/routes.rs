@@ -1,0 +1,35 @@
+//! What the operator's processes may ask on the host port: see [`protocol::service`].
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::{Path, State},
+    routing::get,
+};
+use protocol::{
+    encode,
+    service::{LOG_PATH, STATUS_PATH},
+};
+use transport::{Party, health_routes};
+
+use crate::{Node, health};
+
+const ENTRIES_PER_PAGE: usize = 64;
+
+pub(crate) fn router(node: &Arc<Node>) -> Router {
+    let callers = &node.config.callers;
+    let for_fronts = Router::new().route(STATUS_PATH, get(health::status));
+    let for_the_ledger = Router::new().route(&format!("{LOG_PATH}/{{from}}"), get(entries));
+    Router::new()
+        .merge(callers.guard(&[Party::Front], for_fronts))
+        .merge(callers.guard(&[Party::Ledger], for_the_ledger))
+        .with_state(node.clone())
+        .merge(store::routes(node.store.clone(), node.config.id, callers, &[Party::Aggregator]))
+        .merge(health_routes(node.clone(), Some(callers)))
+}
+
+/// For a ledger that has lost them.
+async fn entries(State(node): State<Arc<Node>>, Path(from): Path<usize>) -> Vec<u8> {
+    encode(&Vec::from_iter(node.log.borrow().catalog.entries().iter().skip(from).take(ENTRIES_PER_PAGE)))
+}

@@ -1,0 +1,88 @@
+//! Calling any node's store, this one's included.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::Hash;
+use segment::{BatchName, Listing, NodeId, Purpose, SegmentId};
+use store::{Remote, RemoteError, Store};
+
+use crate::Node;
+
+/// A store, with the calls of [`Remote`] that are not only for its own node.
+#[derive(Clone)]
+pub enum AnyStore {
+    /// This node's. A call fails after the same time as a remote one, since a disk can hang.
+    Own(Store, Duration),
+    /// Another's.
+    Remote(Remote),
+}
+
+impl Node {
+    /// The store of the node `id`, unless that is unknown or has been declared lost. `timeout` bounds each call.
+    pub fn store_of(&self, id: NodeId, timeout: Duration) -> Option<AnyStore> {
+        if id == self.config.id {
+            return Some(AnyStore::Own(self.store.clone(), timeout));
+        }
+        let configuration = self.configuration.borrow();
+        let (_, other) = configuration.document.nodes().find(|(other, _)| *other == id.0)?;
+        Some(AnyStore::Remote(Remote::new(
+            self.client.clone(),
+            id,
+            self.config.dialled(&other.host),
+            timeout,
+        )))
+    }
+}
+
+#[allow(missing_docs, reason = "`Remote` documents them")]
+impl AnyStore {
+    pub async fn put_batch(
+        &self,
+        name: BatchName,
+        bytes: Bytes,
+        purpose: Purpose,
+    ) -> Result<(), RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.put_batch(name, bytes, purpose)).await,
+            Self::Remote(store) => store.put_batch(name, bytes, purpose).await,
+        }
+    }
+
+    pub async fn get_batch(&self, name: BatchName) -> Result<Option<Bytes>, RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.get_batch(name)).await,
+            Self::Remote(store) => store.get_batch(name).await,
+        }
+    }
+
+    pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.list_batches(segment)).await,
+            Self::Remote(store) => store.list_batches(segment).await,
+        }
+    }
+
+    pub async fn put_blob(&self, bytes: Bytes) -> Result<Hash, RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.put_blob(bytes)).await,
+            Self::Remote(store) => store.put_blob(bytes).await,
+        }
+    }
+
+    pub async fn get_blob(&self, hash: Hash) -> Result<Option<Bytes>, RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.get_blob(hash)).await,
+            Self::Remote(store) => store.get_blob(hash).await,
+        }
+    }
+}
+
+async fn within<T>(
+    timeout: Duration,
+    call: impl Future<Output = Result<T, store::Error>>,
+) -> Result<T, RemoteError> {
+    let hung = |_| Err(store::Error::Failed(format!("it has not answered in {timeout:?}")));
+    let outcome = tokio::time::timeout(timeout, call).await.unwrap_or_else(hung);
+    outcome.map_err(|why| RemoteError::Refused(why.into()))
+}
