@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use protocol::{Catalog, Endorsers, Ignored, OfferError};
+use segment::Round;
 use serde::Serialize;
 
 use crate::{Fault, Finding, FormerEndorser, Reader, admission::Admission, endorsements, exposure};
@@ -33,7 +34,12 @@ impl Review {
         let mut review = Self { readers, notes, findings: admission.findings };
         review.findings.extend(endorsements::unendorsed_offers(catalog, endorsers, former));
         for (&index, why) in catalog.ignored() {
-            review.add_ignored(catalog, index, why);
+            // Enclaves and phones pass over the records about segments, which bear on no privacy.
+            match Round::decode(&catalog.entries()[index as usize]) {
+                Ok(Some(_)) => {}
+                Ok(None) => review.add_ignored(catalog, index, why),
+                Err(newer) => review.findings.push(Fault::BadEntry.because(newer).at(index)),
+            }
         }
         review.findings.sort_by_key(|finding| finding.entry);
         review

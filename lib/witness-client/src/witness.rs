@@ -71,6 +71,8 @@ pub struct Status {
     /// What is wrong with its disk, in words.
     #[serde(default)]
     pub problems: Vec<String>,
+    /// The key by which its keeper knows the aggregators' segments.
+    pub segments_key: Option<tlog::Hash>,
 }
 
 impl Witness {

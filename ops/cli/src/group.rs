@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use deployment::{Group, Phase, Role, Survey};
+use deployment::{Core, Group, Phase, Role, Survey};
 use protocol::{Day, GroupId, Weight};
 
 use crate::{
@@ -41,6 +41,9 @@ pub enum Command {
         /// Groups take uploads in proportion to their weights, from 1 to 255
         #[arg(long, default_value_t)]
         weight: Weight,
+        /// How its aggregators save uploads: raft or segments [default: as the newest serving group does]
+        #[arg(long)]
+        core: Option<Core>,
         #[command(flatten)]
         when: When,
         #[command(flatten)]
@@ -93,8 +96,8 @@ pub async fn run(command: Command) -> Result<()> {
     }
     match &command {
         List { json, .. } => list(survey, *json).await,
-        Add { at, weight, when, .. } => {
-            let groups = [survey.add_group(at, *weight).await?];
+        Add { at, weight, core, when, .. } => {
+            let groups = [survey.add_group_of(*core, at, *weight).await?];
             see_started(survey, &groups, folder).await?;
             when.apply(survey, &[]).await?;
             tell_added(survey, &groups).await?;

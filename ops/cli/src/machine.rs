@@ -140,6 +140,9 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     }
     if has_replicas {
         silent_replicas(deployment, name).await?;
+        if machine.nodes().iter().any(Node::writes_segments) {
+            deployment.renumber_lost_node(name).await?;
+        }
         let kept = replace_machine(deployment, name)?;
         say!("What was left of the old {name} is in {}.", kept.display());
         if set_written_off(deployment, name, false)? && address.is_none() {
@@ -174,18 +177,32 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     Ok(())
 }
 
-/// A cold start believes a declaration only if every surviving replica has heard it, so telling some is no success.
 async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
-    let (nodes, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
-    let (mut lost, mut untold) = (Vec::new(), String::new());
+    let mut lost = Vec::new();
     for name in names {
         lost.extend(silent_replicas(deployment, name).await?);
     }
-    // First, since a group may go on as soon as it is told. It only ever makes a cold start wait for more.
-    for name in names {
-        set_written_off(deployment, name, true)?;
+    let writers = Vec::from_iter(lost.extract_if(.., |node| node.writes_segments()));
+    if !lost.is_empty() {
+        tell_replicas(deployment, &lost).await?;
     }
-    for node in &lost {
+    for Node { machine, .. } in writers {
+        deployment.declare_node_lost(&machine).await?;
+        say!("The ledger knows that the store on {machine} is lost, and nothing waits for it.");
+        say!("Its aggregator can serve again only after `tally machine replace {machine}`.");
+    }
+    Ok(())
+}
+
+/// A cold start believes a declaration only if every surviving replica has heard it, so telling some is no success.
+async fn tell_replicas(deployment: &Deployment, lost: &[Node]) -> Result<()> {
+    let (nodes, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
+    let mut untold = String::new();
+    // First, since a group may go on as soon as it is told. It only ever makes a cold start wait for more.
+    for node in lost {
+        set_written_off(deployment, &node.machine, true)?;
+    }
+    for node in lost {
         for fellow in nodes.iter().filter(|other| other.is_peer_of(node) && !lost.contains(other)) {
             match operator.declare_lost(fellow, &node.machine).await {
                 Ok(()) => say!("{} knows that {} is lost.", fellow.name, node.machine),

@@ -8,8 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use deployment::{Role, kept_build, read_toml};
-use protocol::Hash;
+use deployment::{Core, Role, kept_build, read_toml};
+use protocol::{Hash, Trust};
+use serde::de::DeserializeOwned;
 
 pub use self::full_disk::DISK_FULL;
 use self::full_disk::wait_for_room;
@@ -68,22 +69,46 @@ pub async fn run(args: Args) -> Result<()> {
             let own = Some(folder.join(&config.binary)).filter(|own| own.exists());
             let binary =
                 aggregator.or(own).unwrap_or(env::current_exe()?.with_file_name("").join(&config.binary));
-            let host: aggregator_host::HostConfig = serde_json::from_slice(&read(&config.host)?)
-                .with_context(|| format!("cannot understand {}", config.host.display()))?;
+            if config.host.ends_with(Core::Segments.host_file()) {
+                return run_node(tee_emulator::Config { binary, ..config }).await;
+            }
+            let host: aggregator_host::HostConfig = read_host(&config)?;
             wait_for_room(&host.folder, &host.listen_host).await?;
             let config = tee_emulator::Config { binary: build_for(&host.folder, binary)?, ..config };
-            // One thread is enough to move messages, and costs less than several. Raft and the enclave have their own.
-            let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
-            tokio::task::spawn_blocking(move || runtime()?.block_on(run_aggregator(&config, host))).await?
+            on_one_thread(async move || {
+                let (trust, (_enclave, socket)) = (read_trust(&config)?, tee_emulator::launch(&config)?);
+                aggregator_host::run(host, trust, socket).await
+            })
+            .await
         }
     }
 }
 
-async fn run_aggregator(config: &tee_emulator::Config, host: aggregator_host::HostConfig) -> Result<()> {
-    let trust = protocol::decode(&read(&config.trust)?)
-        .with_context(|| format!("cannot understand {}", config.trust.display()))?;
-    let (_enclave, socket) = tee_emulator::launch(config)?;
-    aggregator_host::run(host, trust, socket).await
+async fn run_node(config: tee_emulator::Config) -> Result<()> {
+    let host: node::NodeConfig = read_host(&config)?;
+    wait_for_room(&host.folder, &host.listen_host).await?;
+    let config = tee_emulator::Config { binary: build_for(&host.folder, config.binary)?, ..config };
+    on_one_thread(async move || {
+        let (trust, (_enclave, socket)) = (read_trust(&config)?, tee_emulator::launch(&config)?);
+        node::run(host, trust, vec![socket]).await
+    })
+    .await
+}
+
+/// One thread is enough to move messages, and costs less than several. The disk and the enclave have their own.
+async fn on_one_thread(host: impl AsyncFnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    tokio::task::spawn_blocking(move || runtime()?.block_on(host())).await?
+}
+
+fn read_host<T: DeserializeOwned>(config: &tee_emulator::Config) -> Result<T> {
+    serde_json::from_slice(&read(&config.host)?)
+        .with_context(|| format!("cannot understand {}", config.host.display()))
+}
+
+fn read_trust(config: &tee_emulator::Config) -> Result<Trust> {
+    protocol::decode(&read(&config.trust)?)
+        .with_context(|| format!("cannot understand {}", config.trust.display()))
 }
 
 /// A build cannot unseal another's files, and takes them for a corrupt disk. A whole group that was rebuilt and

@@ -19,9 +19,10 @@ use tokio::time::timeout;
 use transport::Bytes;
 
 use crate::{
-    Binaries, Group, Machine, Operator, Phase, Role, Survey,
+    Binaries, Core, Group, Machine, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
     survey::{follow_to_the_end, persist},
+    triples::triples_of,
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
@@ -43,6 +44,11 @@ impl Survey {
     /// beside those of a serving group. It can be offered, under `weight`, once someone has started it. Until
     /// [`finish_adding`](Self::finish_adding), the same request gives the same group.
     pub async fn add_group(&mut self, at: &[String], weight: Weight) -> Result<Group> {
+        self.add_group_of(None, at, weight).await
+    }
+
+    /// The same, with a `core` that need not be the serving group's.
+    pub async fn add_group_of(&mut self, core: Option<Core>, at: &[String], weight: Weight) -> Result<Group> {
         let groups = self.undrained_groups()?;
         let one_serves =
             |survey: &Self| groups.is_empty() || groups.iter().any(|group| survey.is_ready(group.id));
@@ -59,15 +65,20 @@ impl Survey {
             is_unlisted && is_bare
                 || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
         };
-        let id = match self.undrained_groups()?.into_iter().find(is_unfinished) {
+        let is_alike = |group: &Group| core.is_none_or(|core| core == group.core());
+        let id = match self.undrained_groups()?.into_iter().filter(is_alike).find(is_unfinished) {
             Some(interrupted) => interrupted.id,
             None => {
                 let (like, binary) = self.newest_serving_group().await?;
                 let (at, beside) =
                     if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
+                let core = core.unwrap_or(like.core());
+                if core == Core::Segments && self.config.document.triples.is_empty() {
+                    self.deployment.ready_keepers(&editing).await?;
+                }
                 let id = self.claim_id(&editing, &at).await?;
                 platform::replace_file(self.unfinished_note(id), request.as_bytes())?;
-                editing.add_group(id, weight, &at, &binary, beside)?;
+                editing.add_group(id, weight, core, &at, &binary, beside)?;
                 id
             }
         };
@@ -252,6 +263,9 @@ impl Survey {
         self.require_finished(group).await?;
         self.amend(|config| {
             config.document.groups.remove(&group);
+            // Its stores may still be named by segments of other shards.
+            let gone = config.document.triples.remove(&group).unwrap_or_default();
+            config.document.lost_nodes.extend(gone.nodes.into_keys());
             config.document.removed.insert(group);
         })
         .await?;
@@ -433,7 +447,7 @@ impl Survey {
         for group in places.iter().skip(new.len()) {
             let id = self.claim_id(editing, &group.addresses()).await?;
             self.finish_adding(id)?;
-            editing.add_group(id, group.weight, &group.addresses(), binary, Some(group.id))?;
+            editing.add_group(id, group.weight, group.core(), &group.addresses(), binary, Some(group.id))?;
         }
         self.list_groups().await?;
         self.upgrade_to(build)
@@ -453,7 +467,7 @@ impl Survey {
                 .fold(config.document.last_group, |last, id| last.max(id.0));
             let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
             // A request that is refused uses up no number.
-            editing.with_group(id, Weight::default(), at, Hash::default())?;
+            editing.with_group(id, Weight::default(), Core::default(), at, Hash::default())?;
             config.document.last_group = id.0;
             Ok(id)
         })
@@ -467,10 +481,14 @@ impl Survey {
 
     /// Puts into the configuration each group that this folder has made, and that has never been there.
     async fn list_groups(&mut self) -> Result<()> {
-        let made = groups_of(&self.deployment.topology()?);
+        let topology = self.deployment.topology()?;
+        let (made, triples) = (groups_of(&topology), triples_of(&topology)?);
         self.amend(|Configuration { document, .. }| {
             for (id, group) in made.iter().filter(|(id, _)| !document.removed.contains(id)) {
                 document.groups.entry(*id).or_insert_with(|| group.clone());
+                if let Some(triple) = triples.get(id) {
+                    document.triples.entry(*id).or_insert_with(|| triple.clone());
+                }
             }
         })
         .await
@@ -486,6 +504,11 @@ impl Survey {
 }
 
 impl Group {
+    /// How its aggregators save uploads.
+    pub fn core(&self) -> Core {
+        self.machines.iter().find_map(|machine| machine.aggregator).expect("a group has aggregators").core
+    }
+
     fn addresses(&self) -> Vec<String> {
         self.machines.iter().map(|machine| machine.address.clone()).collect()
     }

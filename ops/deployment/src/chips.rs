@@ -3,20 +3,23 @@
 //! An aggregator shows its chip's endorsements to its peers, who otherwise refuse it. Trial endorsers sign for a chip
 //! as it is made. Other parties sign once the ledger has logged it, and [`admit_chip`] then hands it their word.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use aggregator_host::HostConfig;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use endorsing::Signer;
-use platform::{Clock, replace_file};
+use platform::Clock;
 use protocol::{Catalog, ChipEvidence, Endorsement, Hash, Slot, Subject, Trust, chip_id, encode};
+use serde_json::{Map, Value, json};
 use tee_emulator::{Chip, Vendor};
 
 use crate::{
-    Binaries, Deployment, MachineFolder, Role,
+    Binaries, Core, Deployment, MachineFolder, Role,
     files::{SECRET, write},
     read_toml,
 };
+
+/// In a host's file.
+const ENDORSEMENTS: &str = "chip_endorsements";
 
 /// What it takes to make a chip for a deployment.
 pub(crate) struct ChipMaker {
@@ -60,15 +63,16 @@ impl EndorsedChip {
         self,
         folder: &MachineFolder,
         trust: &Trust,
-        host: HostConfig,
+        core: Core,
+        mut host: Value,
     ) -> Result<tee_emulator::Config> {
         let config = tee_emulator::Config {
             chip: self.chip,
             binary: Binaries::beside("tally").aggregator,
             trust: "aggregator-trust.bin".into(),
-            host: "aggregator-host.json".into(),
+            host: core.host_file().into(),
         };
-        let host = HostConfig { chip_endorsements: self.endorsements, ..host };
+        host[ENDORSEMENTS] = json!(self.endorsements);
         write(&folder.path().join(&config.trust), SECRET, encode(trust))?;
         write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(&host)?)?;
         Ok(config)
@@ -84,20 +88,13 @@ impl MachineFolder {
 
     pub(crate) fn chip(&self) -> Result<EndorsedChip> {
         let chip = read_toml::<tee_emulator::Config>(&self.config(Role::Aggregator))?.chip;
-        Ok(EndorsedChip { chip, endorsements: self.aggregator_host()?.1.chip_endorsements })
+        let shown = self.read_host::<Map<_, _>>()?.remove(ENDORSEMENTS).unwrap_or(json!([]));
+        Ok(EndorsedChip { chip, endorsements: serde_json::from_value(shown)? })
     }
 
     /// Takes effect when the aggregator next starts.
-    pub(crate) fn set_chip_endorsements(&self, chip_endorsements: Vec<Endorsement>) -> Result<()> {
-        let (path, host) = self.aggregator_host()?;
-        replace_file(&path, &serde_json::to_vec_pretty(&HostConfig { chip_endorsements, ..host })?)
-    }
-
-    fn aggregator_host(&self) -> Result<(PathBuf, HostConfig)> {
-        let path = self.path().join(read_toml::<tee_emulator::Config>(&self.config(Role::Aggregator))?.host);
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-        let host = read().with_context(|| format!("cannot read {}", path.display()))?;
-        Ok((path, host))
+    pub(crate) fn set_chip_endorsements(&self, endorsements: Vec<Endorsement>) -> Result<()> {
+        self.edit_host(json!({ ENDORSEMENTS: endorsements }))
     }
 }
 

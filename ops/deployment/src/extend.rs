@@ -5,16 +5,22 @@ use std::{
     fs::{self, File},
 };
 
+use aggregator_host::HostConfig;
 use anyhow::{Context, Result};
 use protocol::{GroupId, Hash, Weight};
+use serde::de::DeserializeOwned;
+use serde_json::json;
 use transport::{MOVES_FILE, Party};
+use witness_client::WatermarkKey;
 
 use crate::{
     AggregatorPort, Core, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
     chips::{ChipMaker, EndorsedChip},
     files::{PROGRAM, SECRET, write, write_toml},
     folder::TOPOLOGY,
+    host::Common,
     moves::Moves,
+    triples::node_config,
 };
 
 /// The right to change the topology and the groups, which one command has at a time.
@@ -44,6 +50,7 @@ impl Editing {
         &mut self,
         group: GroupId,
         weight: Weight,
+        core: Core,
         addresses: &[String],
         binary: &[u8],
         beside: Option<GroupId>,
@@ -57,11 +64,11 @@ impl Editing {
             .map(|it| self.deployment.machine(&it.name))
             .collect();
         let before = self.topology.machines.len();
-        self.topology = self.with_group(group, weight, addresses, Hash::of(binary))?;
+        self.topology = self.with_group(group, weight, core, addresses, Hash::of(binary))?;
         let maker = ChipMaker::of(&self.deployment)?;
         for (place, machine) in self.topology.machines[before..].iter().enumerate() {
             let chip = hosts.get(place).map_or_else(|| Ok(maker.make()), MachineFolder::chip)?;
-            self.write_folder(machine, binary, chip)?;
+            self.write_folder(machine, binary, chip, maker.clock_plan.is_some())?;
         }
         // Commit point. Folders that the topology does not name have never run, and are made again.
         self.save()
@@ -72,6 +79,7 @@ impl Editing {
         &self,
         group: GroupId,
         weight: Weight,
+        core: Core,
         addresses: &[String],
         build: Hash,
     ) -> Result<Topology> {
@@ -86,7 +94,7 @@ impl Editing {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
                 listen: here().find_map(|machine| machine.listen.clone()),
-                aggregator: Some(AggregatorPort { group, port, core: Core::Raft }),
+                aggregator: Some(AggregatorPort { group, port, core }),
                 build: Some(build),
                 ..Machine::default()
             };
@@ -124,61 +132,53 @@ impl Editing {
         platform::replace_file(self.deployment.path().join(TOPOLOGY), text.as_bytes())
     }
 
-    /// The configuration of any aggregator's host, for the secrets that they all share.
-    fn any_host(&self) -> Result<aggregator_host::HostConfig> {
-        let of_machine = |node: &Node| -> Result<aggregator_host::HostConfig> {
-            let folder = self.deployment.machine(&node.machine);
-            let path = folder
-                .path()
-                .join(crate::read_toml::<tee_emulator::Config>(&folder.config(Role::Aggregator))?.host);
-            Ok(serde_json::from_slice(&fs::read(path)?)?)
-        };
-        let nodes = self.topology.nodes();
-        let found =
-            nodes.iter().filter(|node| node.role == Role::Aggregator).find_map(|node| of_machine(node).ok());
-        anyhow::Context::context(
-            found,
-            "no aggregator's folder is here; put one back under machines/, and try again",
-        )
+    /// The settings of any aggregator's host that has them, for the secrets that they all share.
+    fn any_host<T: DeserializeOwned>(&self) -> Option<T> {
+        let mut machines = self.topology.machines.iter().filter(|machine| machine.aggregator.is_some());
+        machines.find_map(|machine| self.deployment.machine(&machine.name).read_host().ok())
     }
 
-    fn write_folder(&self, machine: &Machine, binary: &[u8], chip: EndorsedChip) -> Result<()> {
+    pub fn common_to_hosts(&self) -> Result<Common> {
+        self.any_host().context("no aggregator's folder is here; put one back under machines/, and try again")
+    }
+
+    fn write_folder(
+        &self,
+        machine: &Machine,
+        binary: &[u8],
+        chip: EndorsedChip,
+        has_test_clock: bool,
+    ) -> Result<()> {
         let (deployment, nodes) = (&self.deployment, self.topology.nodes());
         let (folder, node) = (deployment.machine(&machine.name), &machine.nodes()[0]);
         if folder.path().exists() && !folder.data(Role::Aggregator).exists() {
             fs::remove_dir_all(folder.path())?;
         }
         let listen = |service| machine.listens_at(node, service);
-        let peer =
-            |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
         let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
         let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
-        let (operator, fellow) = (deployment.operator_token()?, self.any_host()?);
+        let (operator, fellow) = (deployment.operator_token()?, self.common_to_hosts()?);
         // While the roles' tokens are being rotated, the others accept a second set.
         let mut callers = operator.callers_of(Party::Aggregator);
         callers.extend(fellow.callers);
-        let host = aggregator_host::HostConfig {
-            group: node.group.expect("an aggregator has a group"),
-            machine: node.machine.clone(),
-            machines: nodes.iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
-            chip_endorsements: Vec::new(),
-            folder: MachineFolder::relative_data(node.role),
-            listen_host: listen(Service::Main),
-            listen_peers: listen(Service::Peers),
-            listen_partials: listen(Service::Partials),
-            peer_seed: fellow.peer_seed,
-            witnesses: witnesses.map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
-            keepers: fellow.keepers,
-            watermark_key: fellow.watermark_key,
+        let common = Common {
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
-            groups: groups_of(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
+            witnesses: witnesses.map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
             token: operator.for_role(Party::Aggregator),
             callers,
-            checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
-            outage_after_ms: 0,
-            standstill_after_ms: 0,
+            ..fellow
         };
-        let chip = chip.install(&folder, &deployment.trust()?, host)?;
+        let core = node.core.expect("an aggregator has a core");
+        let host = match core {
+            Core::Raft => {
+                let fellow: HostConfig = self.any_host().context(
+                    "no folder of an aggregator that runs Raft is here; put one back under machines/, or give --core segments",
+                )?;
+                json!(replica_config(&self.topology, node, listen, common, fellow.watermark_key))
+            }
+            Core::Segments => json!(node_config(&self.topology, node, listen, common, has_test_clock)?),
+        };
+        let chip = chip.install(&folder, &deployment.trust()?, core, host)?;
         write_toml(&folder.config(node.role), &chip)?;
         write_toml(&folder.description(), machine)?;
         write(&folder.path().join(MOVES_FILE), SECRET, Moves::read(deployment)?.text())?;
@@ -186,11 +186,45 @@ impl Editing {
     }
 }
 
-/// Where every group listens, and its first weight.
+/// The file of a new replica, which dials every other where it listens.
+pub(crate) fn replica_config(
+    topology: &Topology,
+    node: &Node,
+    listen: impl Fn(Service) -> String,
+    Common { ledger, witnesses, keepers, token, callers, peer_seed }: Common,
+    watermark_key: WatermarkKey,
+) -> HostConfig {
+    let peer = |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
+    let groups = groups_of(topology).into_iter().filter(|(_, at)| !at.hosts.is_empty());
+    HostConfig {
+        group: node.group.expect("an aggregator has a group"),
+        machine: node.machine.clone(),
+        machines: topology.nodes().iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
+        chip_endorsements: Vec::new(),
+        folder: MachineFolder::relative_data(node.role),
+        listen_host: listen(Service::Main),
+        listen_peers: listen(Service::Peers),
+        listen_partials: listen(Service::Partials),
+        groups: groups.map(|(id, at)| (id, at.partials)).collect(),
+        checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
+        outage_after_ms: 0,
+        standstill_after_ms: 0,
+        ledger,
+        witnesses,
+        keepers,
+        token,
+        callers,
+        peer_seed,
+        watermark_key,
+    }
+}
+
+/// Where every group listens, unless it is a shard, and its first weight.
 pub(crate) fn groups_of(topology: &Topology) -> BTreeMap<GroupId, configuration::Group> {
     let nodes = topology.nodes();
     let of = |group, service| {
-        nodes.iter().filter(|node| node.group == Some(group)).map(|node| node.address(service)).collect()
+        let replicas = nodes.iter().filter(|node| node.group == Some(group) && !node.writes_segments());
+        replicas.map(|node| node.address(service)).collect()
     };
     let entry = |id| {
         let (hosts, partials) = (of(id, Service::Main), of(id, Service::Partials));

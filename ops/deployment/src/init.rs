@@ -11,22 +11,25 @@ use configuration::{Access, Document, Gateway, TokenGrant};
 use front::api;
 use platform::Seed;
 use protocol::{Endorsers, GroupId, RunLength, Trust};
+use serde_json::json;
 use tee_emulator::Vendor;
 use tlog::{Policy, Signer};
 use transport::{BearerToken, Party, RoleToken};
 use witness_client::{Seat, StockWitness};
 
 use crate::{
-    Deployment, Machine, MachineFolder, Node, Placement, Role, Service, Topology,
+    Core, Deployment, Machine, MachineFolder, Node, Placement, Role, Service, Topology,
     authority::Authority,
     chips::ChipMaker,
     endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
-    extend::groups_of,
+    extend::{groups_of, replica_config},
     files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
+    host::Common,
     outside_witness::Witnesses,
     segments_key::{SEGMENTS_KEY, segments_key},
     topology::WITNESS_QUORUM,
+    triples::{node_config, triples_of},
 };
 
 /// What a deployment may change. The default is production.
@@ -90,7 +93,7 @@ pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>)
     );
     let nodes = topology.nodes();
     let secrets = Secrets::generate(topology, &options)?;
-    let mut writer = Writer { topology, secrets: &secrets, nodes: &nodes, options };
+    let mut writer = Writer { topology, secrets: &secrets, nodes: &nodes, options, links: BTreeMap::new() };
     for machine in topology.machines.iter().filter(|machine| machine.witness_key.is_none()) {
         writer.write_machine(machine, &deployment.machine(&machine.name))?;
     }
@@ -128,6 +131,8 @@ struct Writer<'a, 'o> {
     secrets: &'a Secrets,
     nodes: &'a [Node],
     options: Options<'o>,
+    /// What [`Options::dial`] has answered.
+    links: BTreeMap<(Node, &'a Node, Service), String>,
 }
 
 impl Secrets {
@@ -270,6 +275,7 @@ impl<'a> Writer<'a, '_> {
         crate::probes::write_files(folder, entrances, &self.secrets.authority.certificate_pem())?;
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
+            dial: self.detours(node, &[Service::Main]),
             probe_hour_ms: self.options.probe_hour_ms,
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
@@ -288,7 +294,7 @@ impl<'a> Writer<'a, '_> {
             checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
             groups: groups.map(|(id, addresses)| ledger::Group { id, weight: None, addresses }).collect(),
             trust: self.secrets.trust.clone(),
-            first_config: Some(self.first_config()),
+            first_config: Some(self.first_config()?),
             tokens: None,
             gateway: None,
             gateway_replaces: None,
@@ -304,26 +310,26 @@ impl<'a> Writer<'a, '_> {
         folder: &MachineFolder,
     ) -> Result<tee_emulator::Config> {
         let keepers = self.keepers(node);
-        let host = aggregator_host::HostConfig {
-            group: node.group.expect("an aggregator has a group"),
-            machine: node.machine.clone(),
-            machines: self.peers(node),
-            chip_endorsements: Vec::new(),
-            folder: MachineFolder::relative_data(node.role),
-            listen_host: listen(Service::Main),
-            listen_peers: listen(Service::Peers),
-            listen_partials: listen(Service::Partials),
+        let common = Common {
             ledger: self.ledger_replicas(node),
-            groups: self.groups(node, Service::Partials),
-            token: self.secrets.operator.for_role(Party::Aggregator),
-            peer_seed: self.secrets.aggregator_peers.clone(),
             witnesses: if keepers.is_empty() { self.witnesses(node) } else { BTreeMap::new() },
             keepers,
-            watermark_key: self.secrets.watermark_key.clone(),
+            token: self.secrets.operator.for_role(Party::Aggregator),
             callers: self.secrets.operator.callers_of(Party::Aggregator),
-            checkpoint_every_bytes: self.options.checkpoint_every_bytes,
-            outage_after_ms: 0,
-            standstill_after_ms: 0,
+            peer_seed: self.secrets.aggregator_peers.clone(),
+        };
+        let core = node.core.expect("an aggregator has a core");
+        let host = match core {
+            Core::Raft => json!(aggregator_host::HostConfig {
+                machines: self.peers(node),
+                groups: self.groups(node, Service::Partials),
+                checkpoint_every_bytes: self.options.checkpoint_every_bytes,
+                ..replica_config(self.topology, node, listen, common, self.secrets.watermark_key.clone())
+            }),
+            Core::Segments => json!(node::NodeConfig {
+                dial: self.detours(node, &[Service::Main, Service::Partials]),
+                ..node_config(self.topology, node, listen, common, self.options.clock_plan.is_some())?
+            }),
         };
         if let Some(binary) = &self.options.build {
             write(&folder.own_build(), PROGRAM, binary)?;
@@ -335,7 +341,7 @@ impl<'a> Writer<'a, '_> {
             trial_endorsers: trial_endorsers.signers(),
             clock_plan: self.clock_plan()?,
         };
-        maker.make().install(folder, trust, host)
+        maker.make().install(folder, trust, core, host)
     }
 
     fn front(
@@ -347,6 +353,7 @@ impl<'a> Writer<'a, '_> {
         let certificates = self.secrets.authority.issue(node, folder)?;
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(front::Config {
+            dial: self.detours(node, &[Service::Main]),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
@@ -368,10 +375,11 @@ impl<'a> Writer<'a, '_> {
         })
     }
 
-    fn first_config(&self) -> Document {
+    fn first_config(&self) -> Result<Document> {
         let (Secrets { endorsers, tokens, gateway, accounts, .. }, groups) =
             (self.secrets, groups_of(self.topology));
-        Document {
+        Ok(Document {
+            triples: triples_of(self.topology)?,
             last_group: groups.keys().last().map_or(0, |last| last.0),
             groups,
             endorsers: endorsers.clone(),
@@ -384,7 +392,7 @@ impl<'a> Writer<'a, '_> {
             }),
             schema: self.options.schema.clone(),
             ..Document::default()
-        }
+        })
     }
 
     fn issuer(
@@ -490,6 +498,17 @@ impl<'a> Writer<'a, '_> {
         groups
     }
 
+    /// Where `from` dials in place of the addresses that the configuration gives for aggregators.
+    fn detours(&mut self, from: &Node, services: &[Service]) -> BTreeMap<String, String> {
+        let mut detours = BTreeMap::new();
+        for &service in services {
+            let links = self.dial(from, service, |to| to.role == Role::Aggregator).into_iter();
+            detours.extend(links.map(|(to, address)| (to.address(service), address)));
+        }
+        detours.retain(|logged, dialled| logged != dialled);
+        detours
+    }
+
     /// The `wanted` nodes, and where `from` dials each for `service`.
     fn dial(
         &mut self,
@@ -498,7 +517,10 @@ impl<'a> Writer<'a, '_> {
         wanted: impl Fn(&Node) -> bool,
     ) -> Vec<(&'a Node, String)> {
         let address = |to: &'a Node| match &mut self.options.dial {
-            Some(dial) if to != from => (to, dial(Link { from, to, service })),
+            Some(dial) if to != from => {
+                let link = self.links.entry((from.clone(), to, service));
+                (to, link.or_insert_with(|| dial(Link { from, to, service })).clone())
+            }
             _ => (to, to.address(service)),
         };
         self.nodes.iter().filter(|to| wanted(to)).map(address).collect()

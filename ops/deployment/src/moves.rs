@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use platform::replace_file;
+use serde_json::json;
 use transport::{MOVES_FILE, WRITTEN_OFF};
 
 use crate::{
@@ -19,7 +20,6 @@ use crate::{
     files::{PUBLIC, edit},
     folder::{CA_KEY, MOVES},
     init::public_addresses,
-    read_toml,
 };
 
 /// Each `host:port` that was left, and where its service is now.
@@ -58,7 +58,9 @@ pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool
     let (editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
     let before = moves.text();
     let nodes = editing.topology.nodes().into_iter();
-    for node in nodes.filter(|node| node.machine == name && node.role.is_replicated()) {
+    for node in
+        nodes.filter(|node| node.machine == name && node.role.is_replicated() && !node.writes_segments())
+    {
         let address = node.address(Service::Peers);
         _ = if is_written_off {
             moves.0.insert(address, WRITTEN_OFF.into())
@@ -167,14 +169,12 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
             Ok(relay::Config { listen, listen_status, ..old })
         }),
         Role::Aggregator => {
-            let path = folder.path().join(read_toml::<tee_emulator::Config>(&path)?.host);
-            let host = aggregator_host::HostConfig {
-                listen_host: at(Service::Main),
-                listen_peers: at(Service::Peers),
-                listen_partials: at(Service::Partials),
-                ..serde_json::from_slice(&fs::read(&path)?)?
-            };
-            replace_file(&path, &serde_json::to_vec_pretty(&host)?)
+            let mut changes =
+                json!({ "listen_host": at(Service::Main), "listen_partials": at(Service::Partials) });
+            if !node.writes_segments() {
+                changes["listen_peers"] = json!(at(Service::Peers));
+            }
+            folder.edit_host(changes)
         }
     }
 }

@@ -98,14 +98,8 @@ fn configure(
                 edit(&path, |old| Ok(issuer::Config { token, callers, ..old }))?;
             }
             Role::Aggregator => {
-                let path = folder.path().join(read_toml::<tee_emulator::Config>(&path)?.host);
                 let (token, callers) = of(Party::Aggregator);
-                let host = aggregator_host::HostConfig {
-                    token,
-                    callers,
-                    ..serde_json::from_slice(&fs::read(&path)?)?
-                };
-                replace_file(&path, &serde_json::to_vec_pretty(&host)?)?;
+                folder.edit_host(serde_json::json!({ "token": token, "callers": callers }))?;
             }
         }
     }

@@ -1,10 +1,14 @@
 //! The key by which keepers know the aggregators' segments.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use protocol::Hash;
 
-use crate::{Deployment, files::read};
+use crate::{
+    Deployment, Operator, Placement, Role,
+    extend::Editing,
+    files::{PUBLIC, edit, read, write},
+};
 
 pub(crate) const SEGMENTS_KEY: &str = "public/segments-key.txt";
 
@@ -18,6 +22,36 @@ pub(crate) fn segments_key(peer_seed: &Seed) -> Hash {
 }
 
 impl Deployment {
+    /// Fails unless every keeper has the key, since one without it could not copy the others' registers when it next starts.
+    /// Release 0.1 gave it to none, so this first writes it into `public/` and the operator's own keepers' folders.
+    pub(crate) async fn ready_keepers(&self, editing: &Editing) -> Result<()> {
+        let (topology, key) = (&editing.topology, segments_key(&editing.common_to_hosts()?.peer_seed));
+        if self.segments_key()?.is_none() {
+            for node in topology.own_nodes() {
+                let (path, segments_key) = (self.machine(&node.machine).config(node.role), Some(key));
+                match node.role {
+                    Role::Witness => edit(&path, |old| Ok(witness::Config { segments_key, ..old }))?,
+                    Role::Keeper => edit(&path, |old| Ok(keeper::Config { segments_key, ..old }))?,
+                    _ => {}
+                }
+            }
+            write(&self.path().join(SEGMENTS_KEY), PUBLIC, format!("{key}\n"))?;
+        }
+        let role = if topology.placement() == Placement::AtWitnesses { Role::Witness } else { Role::Keeper };
+        let keepers = Vec::from_iter(topology.nodes().into_iter().filter(|node| node.role == role));
+        let answers = keepers.iter().zip(Operator::new(self)?.patient_statuses(&keepers).await);
+        let unready =
+            answers.filter(|(_, answer)| !answer.as_ref().is_ok_and(|it| it.segments_key == Some(key)));
+        let unready = Vec::from_iter(unready.map(|(node, _)| node.name.as_str()));
+        ensure!(
+            unready.is_empty(),
+            "every {role} must be running with the aggregators' key, and these are not: {}. Put this line first in the \
+             {role}.toml of each that lacks it, restart them one at a time, and try again:\n  segments_key = \"{key}\"",
+            unready.join(", ")
+        );
+        Ok(())
+    }
+
     /// A deployment that release 0.1 made has published none until it first needs one.
     pub(crate) fn segments_key(&self) -> Result<Option<Hash>> {
         let path = self.path().join(SEGMENTS_KEY);

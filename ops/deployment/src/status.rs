@@ -52,6 +52,8 @@ pub struct NodeStatus {
     /// The logged builds whose binaries a ledger replica lacks.
     #[serde(default)]
     pub missing_builds: Vec<Hash>,
+    /// The key by which a keeper knows segments.
+    pub segments_key: Option<Hash>,
     /// Of a front.
     pub front: Option<FrontStatus>,
     /// How many receipts an aggregator with no leader has just given.

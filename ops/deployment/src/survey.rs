@@ -265,10 +265,17 @@ impl Survey {
 
     /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
     async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
-        let hosts = groups_of(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
+        let hosts = self
+            .group(group)?
+            .machines
+            .iter()
+            .flat_map(Machine::nodes)
+            .filter(|node| node.group == Some(group))
+            .map(|node| node.address(crate::Service::Main))
+            .collect();
         let client =
             Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
-        let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts.unwrap_or_default());
+        let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts);
         let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
         let held = answer.ok().and_then(|answer| decode::<Unpublished>(&answer.ok().ok()?.body).ok());
         let index = self.catalog.index_of(&Entry::Release(*entry).id());

@@ -66,7 +66,7 @@ pub fn update_machine(
 
 fn settings_file(folder: &MachineFolder, role: Role) -> Result<PathBuf> {
     Ok(match role {
-        Role::Aggregator => folder.path().join(read_toml::<tee_emulator::Config>(&folder.config(role))?.host),
+        Role::Aggregator => folder.host_file()?,
         _ => folder.config(role),
     })
 }

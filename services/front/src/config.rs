@@ -1,6 +1,6 @@
 //! A front's file: who it is, its secrets, and where it dials the others.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use configuration::{OidcConfig, TokenGrant, v0_1::Powers};
 use platform::Seed;
@@ -47,6 +47,9 @@ pub struct Config {
     pub relay_tokens: Option<Vec<Hash>>,
     /// Where this front dials the first groups. The configuration says which groups there are.
     pub groups: Vec<Group>,
+    /// For a node's address in the configuration, the one that this machine dials in its place.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<String, String>,
     /// Release 0.1's setting. It and the four below are read only to bring them into the configuration, once.
     pub schema: Option<String>,
     /// Release 0.1's.

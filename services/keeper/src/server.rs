@@ -85,7 +85,8 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
 
     let health = health_routes(Arc::new(Shown(problems.clone())), None);
     let status = async move || {
-        let body = json!({ "seat": name, "problems": problems.in_words() }).to_string();
+        let body = json!({ "seat": name, "segments_key": segments_key, "problems": problems.in_words() })
+            .to_string();
         ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
     };
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };

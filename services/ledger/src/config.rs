@@ -67,6 +67,9 @@ pub struct Config {
     pub machines: Vec<Machine>,
     /// Where this replica dials the first groups. The configuration says which groups there are.
     pub groups: Vec<Group>,
+    /// For a node's address in the configuration, the one that this machine dials in its place.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<String, String>,
     /// The deployment's roots of trust.
     pub trust: Trust,
     /// The configuration that the deployment begins with. It is not read once the log has one.

@@ -162,11 +162,13 @@ impl Node {
     /// The groups that are running, drained or not. A log that has lost its configuration is refilled from the file's.
     pub fn groups(&self, state: &State) -> Vec<Group> {
         let Ok(config) = state.configuration() else { return self.config.groups.clone() };
-        let dialled = |(&id, group): (_, &configuration::Group)| {
-            let own = self.config.groups.iter().find(|own| own.id == id).cloned();
-            own.unwrap_or_else(|| Group { id, weight: None, addresses: group.hosts.clone() })
+        let dialled = |&id| {
+            let own = self.config.groups.iter().find(|own| own.id == id && !config.document.is_shard(id));
+            let hosts = config.document.hosts_of(id).into_iter();
+            let hosts = hosts.map(|host| self.config.dial.get(&host).cloned().unwrap_or(host));
+            own.cloned().unwrap_or_else(|| Group { id, weight: None, addresses: hosts.collect() })
         };
-        config.document.groups.iter().map(dialled).collect()
+        config.document.groups.keys().map(dialled).collect()
     }
 
     /// Waits until `look` finds something in the committed state. It looks again after each change.

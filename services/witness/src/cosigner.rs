@@ -27,6 +27,7 @@ pub struct Shown {
     log: VerifierKey,
     report_key: Ed25519KeyPair,
     clock: SteadyClock,
+    segments_key: Option<Hash>,
     progress: watch::Sender<Progress>,
     pub problems: DiskProblems,
 }
@@ -59,6 +60,7 @@ impl Cosigner {
             clock: SteadyClock::new(Clock::new(config.clock_plan.as_deref())?),
             progress: watch::Sender::new(Progress { last, ready: judge.is_ready(), caught_up: false }),
             problems: DiskProblems::default(),
+            segments_key: config.segments_key,
             log,
         });
         Ok(Self { cosigned: watch::Sender::new(judge.checkpoint().clone()), judge, signer, folder, shown })
@@ -123,7 +125,15 @@ impl Shown {
         let (clock, problems) = (self.clock.read(), self.problems.in_words());
         let Progress { last, ready, caught_up } = &*self.progress.borrow();
         let (size, time) = last.as_ref().map_or((0, 0), |last| (last.signed.checkpoint().size, last.time));
-        Status { ready: *ready, caught_up: *caught_up, size, time, clock, problems }
+        Status {
+            ready: *ready,
+            caught_up: *caught_up,
+            size,
+            time,
+            clock,
+            problems,
+            segments_key: self.segments_key,
+        }
     }
 
     fn last<T>(&self, look: impl FnOnce(&Cosigned) -> T) -> Option<T> {

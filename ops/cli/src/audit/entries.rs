@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
 use configuration::v0_1::is_marker;
 use protocol::{Catalog, Endorsement, Entry, Hash, Slots, Withdrawal, decode};
-use serde_json::{Value, json};
+use segment::{Record, Round};
+use serde_json::json;
 
 use super::{
     Verdict,
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     files::write,
-    output::{period, table},
+    output::{date, period, table},
 };
 
 /// A number with fewer digits than this is an index, and anything else is the start of an id.
@@ -27,7 +28,10 @@ pub async fn list(mut auditor: Auditor, printer: &Printer) -> Result<Verdict> {
     let (catalog, mut rows, mut documents) = (auditor.catalog(), Vec::new(), Vec::new());
     for (index, bytes) in (0..).zip(catalog.entries()) {
         let (id, no_effect) = (Hash::leaf(bytes), why_no_effect(catalog, index));
-        let (kind, about) = decode(bytes).map_or(("malformed", String::new()), |entry| summary(&entry));
+        let (kind, about) = match round_in(bytes) {
+            Some(round) => ("segments", Vec::from_iter(round.records.iter().map(in_words)).join(", ")),
+            None => decode(bytes).map_or(("malformed", String::new()), |entry| summary(&entry)),
+        };
         documents.push(json!({ "index": index, "id": id, "kind": kind, "no_effect": no_effect }));
         let about = no_effect.map_or(about, |why| format!("has no effect: {why}"));
         rows.push(vec![index.to_string(), id.short(), kind.to_owned(), harmless(&about)]);
@@ -51,7 +55,7 @@ pub async fn show(mut auditor: Auditor, wanted: &str, printer: &Printer) -> Resu
         .get(index as usize)
         .with_context(|| format!("the log has {} entries, numbered from 0", entries.len()))?;
     let (id, no_effect) = (Hash::leaf(bytes), why_no_effect(catalog, index));
-    let entry = decode::<Entry>(bytes).map_or(Value::Null, |entry| json!(entry));
+    let entry = decode::<Entry>(bytes).map_or_else(|_| json!(round_in(bytes)), |entry| json!(entry));
     let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
     let effect = no_effect.as_ref().map(|why| format!("\nIt has no effect: {}", harmless(why)));
     let contents = if entry.is_null() { hex.clone() } else { format!("{entry:#}") };
@@ -99,7 +103,22 @@ fn only_match(mut hashes: impl Iterator<Item = Hash>, start: &str, what: &str) -
 }
 
 fn why_no_effect(catalog: &Catalog, index: u64) -> Option<String> {
-    catalog.ignored().get(&index).map(ToString::to_string)
+    let why = catalog.ignored().get(&index)?;
+    round_in(&catalog.entries()[index as usize]).is_none().then(|| why.to_string())
+}
+
+fn round_in(entry: &[u8]) -> Option<Round> {
+    Round::decode(entry).ok().flatten()
+}
+
+fn in_words(record: &Record) -> String {
+    match record {
+        Record::Open(open) => format!("node {} opens one", open.node.0),
+        Record::Seal(_, Some(_)) => "a seal".to_owned(),
+        Record::Seal(_, None) => "a loss".to_owned(),
+        Record::Mark(..) => "a mark".to_owned(),
+        Record::Floor(slot) => format!("the floor is {}", date(slot.time())),
+    }
 }
 
 /// An entry's kind, and a few words that tell it from others of that kind.

@@ -39,6 +39,7 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.hung_disks()),
             self.mixed_builds(),
             self.no_leaders(),
+            Vec::from_iter(self.no_writer()),
             Vec::from_iter(self.too_few(Role::Keeper)),
             Vec::from_iter(self.too_few(Role::Witness)),
             Vec::from_iter(self.too_few_stock_witnesses()),
@@ -114,8 +115,21 @@ impl<'a> Findings<'a> {
             });
             see("TallyNoLeader", format!("{what}: {why}"))
         };
-        let replicated = [None].into_iter().chain(self.groups().into_iter().map(Some));
+        let replicated = self.groups().into_iter().filter(|group| !self.is_shard(*group));
+        let replicated = [None].into_iter().chain(replicated.map(Some));
         replicated.filter(|group| self.leader(*group).is_none()).map(describe).collect()
+    }
+
+    fn no_writer(&self) -> Option<String> {
+        let shards =
+            self.groups().into_iter().filter(|it| self.is_shard(*it) && self.leader(Some(*it)).is_none());
+        let why = self.all().filter(|(node, _)| node.writes_segments()).map(|(node, answer)| {
+            match answer.as_ref().ok().and_then(NodeStatus::waiting_for) {
+                Some(what) => format!("{} waits for {what}", node.name),
+                None => format!("{} does not answer", node.name),
+            }
+        });
+        Some(format!("no aggregator of group(s) {} is serving: {}", list(shards)?, list(why)?))
     }
 
     fn too_few(&self, role: Role) -> Option<String> {
@@ -198,7 +212,8 @@ impl<'a> Findings<'a> {
             let names = list(self.fronts().filter(|(_, front)| misses(front)).map(|(name, _)| name))?;
             let target = group.map_or("the ledger".to_owned(), |group| format!("group {group}"));
             self.leader(group)?;
-            Some(see("TallyFrontCutOff", format!("{names} cannot reach {target}, although it has a leader")))
+            let state = if group.is_some_and(|it| self.is_shard(it)) { "is serving" } else { "has a leader" };
+            Some(see("TallyFrontCutOff", format!("{names} cannot reach {target}, although it {state}")))
         };
         [None].into_iter().chain(self.groups().into_iter().map(Some)).filter_map(describe).collect()
     }
@@ -211,8 +226,9 @@ impl<'a> Findings<'a> {
         let describe = |group: GroupId| {
             let now = ledgers().filter_map(|status| status.witnessed_time).max()?;
             let behind = now.saturating_sub(self.leader(Some(group))?.witnessed_time?);
+            let state = if self.is_shard(group) { "is serving" } else { "has a leader" };
             let what = format!(
-                "group {group} has a leader, but it cannot reach the ledger, and is {} minutes behind",
+                "group {group} {state}, but it cannot reach the ledger, and is {} minutes behind",
                 behind / 60
             );
             (behind > BEHIND_SECONDS.max(2 * tolerance)).then(|| see("TallyGroupBehind", what))
@@ -283,8 +299,17 @@ impl<'a> Findings<'a> {
         self.nodes.iter().filter_map(|node| node.group).collect()
     }
 
-    /// Of `group`, or with `None` of the ledger.
+    fn is_shard(&self, group: GroupId) -> bool {
+        self.nodes.iter().any(|node| node.group == Some(group) && node.writes_segments())
+    }
+
+    /// Of `group`, or with `None` of the ledger. For a shard it is the serving node that has read furthest.
     fn leader(&self, group: Option<GroupId>) -> Option<&'a NodeStatus> {
+        if group.is_some_and(|group| self.is_shard(group)) {
+            let writers = self.up(Role::Aggregator).filter(|(node, _)| node.writes_segments());
+            let serving = writers.map(|(_, status)| status).filter(|status| status.waiting_for().is_none());
+            return serving.max_by_key(|status| status.witnessed_time);
+        }
         let replicas = self.all().filter(|(node, _)| node.group == group);
         replicas.filter_map(|(_, answer)| answer.as_ref().ok()).find(|status| status.is_leader())
     }

@@ -95,11 +95,21 @@ impl Stage {
         Self::shaped(options, false, Topology::with_local_keepers).await
     }
 
+    /// The same as [`Stage::start`], with aggregators that write segments.
+    #[allow(dead_code, reason = "only the tests of nodes use it")]
+    pub async fn on_nodes() -> Self {
+        Self::shaped(Options::default(), false, with_nodes).await
+    }
+
     async fn new(chosen: Options<'_>, are_disks_volatile: bool) -> Self {
         Self::shaped(chosen, are_disks_volatile, |topology| topology).await
     }
 
-    async fn shaped(chosen: Options<'_>, are_disks_volatile: bool, shape: fn(Topology) -> Topology) -> Self {
+    pub async fn shaped(
+        chosen: Options<'_>,
+        are_disks_volatile: bool,
+        shape: fn(Topology) -> Topology,
+    ) -> Self {
         let (folder, loopback) = (TempDir::new().unwrap(), Loopback::reserve().unwrap());
         let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
         ClockPlan::starting_now(slot(0).time(), 1.0).write(&clock).unwrap();
@@ -375,6 +385,12 @@ fn options_with_grace() -> Options<'static> {
 pub fn cut_power<'a>(processes: impl IntoIterator<Item = &'a Process> + Clone) {
     processes.clone().into_iter().for_each(Process::pause);
     processes.into_iter().for_each(Process::kill);
+}
+
+pub fn with_nodes(mut topology: Topology) -> Topology {
+    let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
+    aggregators.for_each(|aggregator| aggregator.core = deployment::Core::Segments);
+    topology
 }
 
 pub fn slot(hour: u32) -> Slot {

@@ -156,6 +156,7 @@ impl Cluster {
             (it.id, configuration::Group { weight: it.weight.unwrap_or_default(), ..Default::default() })
         };
         Config {
+            dial: Default::default(),
             machine: format!("ledger-{n}"),
             folder: self.path(&format!("disks/{n}")),
             listen: self.ports[n].address.clone(),

@@ -1,0 +1,1 @@
+//! Simulated phones and faults, judged against each promise.

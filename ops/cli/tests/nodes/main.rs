@@ -1,0 +1,12 @@
+//! The core that stores, commits and then counts, on the real binaries.
+
+mod fleets;
+#[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
+#[path = "../fleet/run.rs"]
+mod run;
+#[allow(dead_code, reason = "the tests of accidents use the rest")]
+#[path = "../accidents/stage.rs"]
+mod stage;
+#[allow(dead_code, reason = "likewise")]
+#[path = "../accidents/tap.rs"]
+mod tap;

@@ -1,0 +1,121 @@
+//! Aggregators of the core that writes segments: their numbers, their files, and their places in the configuration.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use configuration::{Document, Triple};
+use node::NodeConfig;
+use protocol::GroupId;
+use segment::NodeId;
+use serde_json::json;
+
+use crate::{Deployment, MachineFolder, Node, Service, Topology, host::Common, segments_key::segments_seed};
+
+/// Group 2's nodes are 2001 and so on. So two copies of `admin/` cannot give out one number.
+const NUMBERS_PER_GROUP: u32 = 1000;
+/// Under a test's clock an hour lasts seconds, and disks are small.
+const TEST_SILENCE_MS: u64 = 3000;
+const TEST_RESERVE_BYTES: u64 = 4 << 20;
+
+/// The triples as they were first made.
+pub(crate) fn triples_of(topology: &Topology) -> Result<BTreeMap<GroupId, Triple>> {
+    let mut triples = BTreeMap::<_, Triple>::new();
+    for node in topology.nodes().into_iter().filter(Node::writes_segments) {
+        let group = node.group.expect("an aggregator has a group");
+        let (host, partials) = (node.address(Service::Main), node.address(Service::Partials));
+        let triple = triples.entry(group).or_default();
+        let id = next_number(group, triple)?;
+        triple.nodes.insert(id, configuration::Node { machine: node.machine, host, partials });
+    }
+    Ok(triples)
+}
+
+/// The file of a new `node`, which dials every other where it listens.
+pub(crate) fn node_config(
+    topology: &Topology,
+    node: &Node,
+    listen: impl Fn(Service) -> String,
+    Common { ledger, witnesses, keepers, token, callers, peer_seed }: Common,
+    has_test_clock: bool,
+) -> Result<NodeConfig> {
+    let (_, id) = find(&triples_of(topology)?, &node.machine)?;
+    Ok(NodeConfig {
+        id: NodeId(id),
+        machine: node.machine.clone(),
+        chip_endorsements: Vec::new(),
+        folder: MachineFolder::relative_data(node.role),
+        listen_host: listen(Service::Main),
+        listen_partials: listen(Service::Partials),
+        dial: BTreeMap::new(),
+        ballot_seed: segments_seed(&peer_seed),
+        reserve_bytes: if has_test_clock { TEST_RESERVE_BYTES } else { node::RESERVE_BYTES },
+        silence_ms: if has_test_clock { TEST_SILENCE_MS } else { node::SILENCE_MS },
+        ledger,
+        witnesses,
+        keepers,
+        token,
+        callers,
+        peer_seed,
+    })
+}
+
+impl Deployment {
+    /// Logs that the store on `machine` is gone for good, so that no seal or count waits for it.
+    pub async fn declare_node_lost(&self, machine: &str) -> Result<()> {
+        self.configure(|config| {
+            config.document.lost_nodes.insert(find(&config.document.triples, machine)?.1);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Gives `machine` a number that has not been declared lost, in the configuration and then in its folder.
+    pub async fn renumber_lost_node(&self, machine: &str) -> Result<()> {
+        let id = self.configure(|config| renumber(&mut config.document, machine)).await?;
+        self.machine(machine).edit_host(json!({ "id": id }))
+    }
+}
+
+fn renumber(document: &mut Document, machine: &str) -> Result<u32> {
+    let (group, old) = find(&document.triples, machine)?;
+    if !document.lost_nodes.contains(&old) {
+        return Ok(old);
+    }
+    let triple = document.triples.get_mut(&group).expect("it was just found");
+    let new = next_number(group, triple)?;
+    let node = triple.nodes.remove(&old).expect("it was just found");
+    triple.nodes.insert(new, node);
+    Ok(new)
+}
+
+fn find(triples: &BTreeMap<GroupId, Triple>, machine: &str) -> Result<(GroupId, u32)> {
+    let in_triple = |(group, triple): (&GroupId, &Triple)| {
+        triple.nodes.iter().find(|(_, node)| node.machine == machine).map(|(id, _)| (*group, *id))
+    };
+    triples.iter().find_map(in_triple).with_context(|| format!("the configuration has no node on {machine}"))
+}
+
+fn next_number(group: GroupId, triple: &Triple) -> Result<u32> {
+    let last = triple.nodes.keys().last().copied().or(group.0.checked_mul(NUMBERS_PER_GROUP));
+    let next = last.and_then(|last| last.checked_add(1)).unwrap_or_default();
+    ensure!(next % NUMBERS_PER_GROUP != 0, "group {group} has no number left for another node");
+    Ok(next)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Core, Shape};
+
+    #[test]
+    fn a_number_that_was_declared_lost_is_never_given_again() {
+        let topology = Topology::local(Shape { groups: 2, core: Core::Segments, ..Shape::default() }, "::1");
+        let mut document = Document { triples: triples_of(&topology).unwrap(), ..Document::default() };
+        assert_eq!(renumber(&mut document, "aggregator-1-3").unwrap(), 1003);
+        for lost in [1003, 1004] {
+            document.lost_nodes.insert(lost);
+            assert_eq!([(); 2].map(|()| renumber(&mut document, "aggregator-1-3").unwrap()), [lost + 1; 2]);
+        }
+        assert_eq!(Vec::from_iter(document.nodes().map(|(id, _)| id)), [1, 2, 3, 1001, 1002, 1005]);
+    }
+}
