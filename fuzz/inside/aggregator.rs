@@ -18,6 +18,7 @@ use crate::{
     Enclave, Host, Request,
     api::{Ask, PartName, PartialId, Refusal, SealingKeyId, Setup},
     draft::{Draft, Drawn, reveal},
+    log::Log,
     scratch::SealedScratch,
     seal::{Secret, parse},
     snapshot::Part,
@@ -56,7 +57,7 @@ impl Opener {
         let setup = Setup { group: GroupId(0), keyring: None, chip_endorsements: Vec::new() };
         let (enclave, _) = Enclave::start(hardware, setup).unwrap();
         enclave.answer(Request::NewState(0), &mut Absent).unwrap();
-        enclave.change(0, |state| state.catalog = catalog).unwrap();
+        enclave.change(0, |state| state.log = Log(Arc::new(catalog.into()))).unwrap();
         let (key, day, secret) = (terms.public, terms.slots.start.day(), UploadSecret::new(&seed));
         enclave.keyring().upload_keys.insert(key, Arc::new(UploadKey { terms, seed: seed.into(), secret }));
         enclave.keyring().note_time(0, true);
@@ -82,18 +83,16 @@ impl Opener {
 
 impl Counter {
     pub fn new(catalog: Catalog) -> Self {
-        let mut state = State::new(catalog.trust().clone());
-        state.catalog = catalog;
-        Self(state)
+        Self(State::new(Log(Arc::new(catalog.into()))))
     }
 
-    pub fn catalog(&self) -> &Catalog {
-        &self.0.catalog
+    pub fn catalog(&self) -> impl std::ops::Deref<Target = Catalog> {
+        self.0.log.catalog()
     }
 
     /// Takes in the entries that are new, under a witnessed checkpoint.
     pub fn follow(&mut self, checkpoint: String, entries: &[Bytes]) {
-        let new = entries[self.0.catalog.position().size() as usize..].to_vec();
+        let new = entries[self.catalog().position().size() as usize..].to_vec();
         self.0.follow(protocol::LogUpdate { checkpoint, size: entries.len() as u64, entries: new }).unwrap();
     }
 

@@ -109,7 +109,8 @@ impl Run {
             }
             Step::Restart => {
                 let saved = self.snapshot();
-                self.state = Counter::restore(self.state.catalog().clone(), &saved).unwrap();
+                let catalog = self.state.catalog().clone();
+                self.state = Counter::restore(catalog, &saved).unwrap();
                 assert_eq!(self.state.save().parts, saved.parts);
             }
             Step::BackUp => {
@@ -131,7 +132,7 @@ impl Run {
 
     /// Only what an enclave would open is counted.
     fn upload(&mut self, header: Header, id: u8, mut record: Vec<u8>) {
-        let Some(offer) = self.state.catalog().offer(&header.offer) else { return };
+        let Some(offer) = self.state.catalog().offer(&header.offer).cloned() else { return };
         if !offer.slots().contains(header.slot) || !offer.keys().iter().any(|key| key.public == header.key) {
             return;
         }

@@ -5,13 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use attest::ChipCertificate;
 use bytes::Bytes;
-use protocol::{Day, Endorsement, GroupId, Hash, LogUpdate, PublicKey, ReleaseEntry, Slot, Slots};
+use protocol::{
+    Day, Endorsement, GroupId, Hash, Header, LogUpdate, PublicKey, Receipt, ReleaseEntry, Slot, Slots,
+};
 use serde::{Deserialize, Serialize};
+
+pub use crate::groups::{Counted, Opened, StateSummary};
+
+/// The [`Setup::group`] of a node's enclave, which serves every shard.
+pub const NODES: GroupId = GroupId(u32::MAX);
+/// The state with which a node's enclave is born. It counts nothing, and all other states share its catalog.
+pub const LOG: StateId = 0;
+/// The first byte of a checkpoint's **root**. Then comes the [`Sealed`] manifest, and then whatever the host likes.
+/// The root's hash is the `mark` of the closes that it stands for.
+pub const ROOT_VERSION: u8 = 1;
 
 /// The host's first message. It is answered with [`Started`].
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
-    /// The group that this replica belongs to. It only keeps an honest host from mixing up two groups' keys.
+    /// The group that this replica belongs to, or [`NODES`]. No key passes between enclaves that differ in this.
     pub group: GroupId,
     /// What [`Request::SaveKeyring`] last returned on this machine, if anything.
     pub keyring: Option<Bytes>,
@@ -99,6 +111,25 @@ pub enum Request {
     /// Says which uploads of one of [`Opened::commands`] a state had counted when their slots closed. It changes nothing.
     /// Answered with [`Sealed`] verdicts, of which an upload for an open slot has none.
     LookUp(StateId, Sealed),
+
+    // Only a node's enclave answers these. It refuses those that `groups` answers.
+    /// Takes in the ledger's next entries, for every state, if the witnesses cosigned them.
+    FollowLog(LogUpdate),
+    /// Draws an upload key for `slots`, which this build and `readers` may read, and its two secrets. Answered with its `KeyTerms`.
+    GenerateShardKey { shard: GroupId, slots: Slots, readers: BTreeSet<Hash> },
+    /// Drops these sealing keys from the keyring.
+    EraseSecrets(BTreeSet<SealingKeyId>),
+    /// Opens the `uploads` that are for one of `keys`, and seals the records of those from `first_slot` on.
+    /// Answered with [`Sections`].
+    OpenSections { keys: BTreeSet<PublicKey>, first_slot: Slot, uploads: Vec<Bytes> },
+    /// Makes a state from a checkpoint's [root](ROOT_VERSION), and the parts that it names.
+    /// With no root it makes an empty one, whose mark is all zeros.
+    Load(StateId, Option<Bytes>),
+    /// Counts sealed sections, in order. Answered with [`Uses`]. After a refusal, the state may hold some of them.
+    CountSections(StateId, Vec<(Header, Bytes)>),
+    /// Closes some slots, captures the state, and gives the host its parts, by [`Ask::Listed`] and [`Ask::Store`].
+    /// Answered with the [`Sealed`] manifest.
+    Checkpoint { state: StateId, secret: SealingKeyId, close: Vec<(PublicKey, Slot)> },
 }
 
 /// What the enclave says while it works on a request.
@@ -148,6 +179,8 @@ pub enum Source {
     Peer,
     /// Nowhere, at present.
     Nowhere,
+    /// In another of this enclave's states.
+    In(StateId),
 }
 
 /// Why a request has no answer. It never depends on a phone's counts.
@@ -198,43 +231,46 @@ pub struct KeyringSummary {
     pub stale: BTreeMap<PublicKey, Hash>,
 }
 
-/// What is public about a state.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct StateSummary {
-    /// How many of the ledger's entries it holds.
-    pub log_size: u64,
-    /// How many uploads it remembers, of the days that it has not forgotten.
-    pub remembered_ids: usize,
-    /// How many it has found too late since it was made or restored. Those that share a token count as one.
-    pub late_uploads: u64,
-    /// Whether some closed slot has records that are not counted yet. Its releases wait for them.
-    pub has_leftovers: bool,
-    /// Whether the request made it drop chunks, whose files only the next snapshot will delete.
-    pub dropped_chunks: bool,
-}
-
-/// A batch of uploads that has been opened.
+/// A batch of uploads that a node has opened.
 #[derive(Serialize, Deserialize)]
-pub struct Opened {
-    /// One for each upload. Those that are left to count say `Retry`, until they have a receipt.
+pub struct Sections {
+    /// One for each upload. Those that are in a section say `Retry`.
     pub outcomes: Vec<protocol::service::Outcome>,
-    /// What counts those, in as many pieces as it takes to keep each pause short.
-    pub commands: Vec<Sealed>,
-    /// The upload keys that they are for.
-    pub keys: BTreeSet<PublicKey>,
-    /// The keys to their receipts, sealed to this process.
-    pub receipt_keys: Bytes,
+    /// The uploads that passed every check.
+    pub sections: Vec<OpenedSection>,
+    /// How many this process has found too late. Those that share a token count as one.
+    pub late_uploads: u64,
 }
 
-/// The result of counting one command.
+/// Some uploads that share a header.
 #[derive(Serialize, Deserialize)]
-pub struct Counted {
-    /// Each upload's verdict, sealed together with the command's hash.
-    pub verdicts: Sealed,
-    /// How many uploads were new, for each open slot that was sent any.
-    pub new_uploads: Vec<(PublicKey, Slot, usize)>,
-    /// The state afterwards.
-    pub summary: StateSummary,
+pub struct OpenedSection {
+    /// What they had in the clear.
+    pub header: Header,
+    /// Each one's place in the batch, and its receipts.
+    pub uploads: Vec<(usize, Receipts)>,
+    /// Their records, unless they are late.
+    pub sealed: Option<Bytes>,
+}
+
+/// All that a phone can be told of one upload. Only the host can know which is true, so it chooses.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Receipts {
+    /// It counts once.
+    pub saved: Receipt,
+    /// It does not count, and never will.
+    pub not_counted: Receipt,
+    /// It is late, and nobody can tell whether an earlier copy was counted.
+    pub closed: Receipt,
+}
+
+/// What some sections held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uses {
+    /// Uploads that were counted: the day's first with each token, or with each id if they need no token.
+    pub first: u64,
+    /// The others.
+    pub repeats: u64,
 }
 
 /// What a part of a snapshot is.
@@ -260,6 +296,21 @@ pub struct PartialId {
 }
 
 impl SealingKeyId {
+    /// The secret that seals the sections of the upload key `key`, whose slots are on `day`.
+    pub fn of_batches(key: &PublicKey, day: Day) -> Self {
+        Self::of(b"btch", key, day)
+    }
+
+    /// The secret that travels with that key for sealing checkpoints. It outlives the other.
+    pub fn of_checkpoints(key: &PublicKey, day: Day) -> Self {
+        Self::of(b"ckpt", key, day)
+    }
+
+    fn of(kind: &[u8; 4], key: &PublicKey, day: Day) -> Self {
+        let random = *[&key.0[..12], kind].concat().first_chunk().expect("there are 16 bytes");
+        Self { day: Day(day.0.saturating_sub(1)), random }
+    }
+
     /// The last day whose uploads may be sealed under it, in any form, and so the day through which a chip must be
     /// endorsed to hold it. It is the day after its own, so that nothing waits for the next key at midnight.
     pub fn last_day(self) -> Day {

@@ -11,10 +11,11 @@ use protocol::{Endorsement, Entry, Hash, Key, Trust, decode, encode};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    api::{Ask, Refusal, Request, Setup, Started, StateId},
+    api::{Ask, LOG, NODES, Refusal, Request, Setup, Started, StateId},
     keyring::Keyring,
+    log::Log,
     seal::{Secret, parse, random},
-    state::State,
+    state::{Late, State},
 };
 
 /// One running enclave.
@@ -27,7 +28,11 @@ pub struct Enclave {
     /// The id of the ledger entry that holds this process's nonce.
     nonce_entry: Hash,
     keyring: Mutex<Keyring>,
-    /// There is usually one, and a second while a snapshot is restored. More give the host nothing that a clone would not.
+    pub(crate) is_node: bool,
+    /// What all of a node's states know of the ledger.
+    pub(crate) log: Log,
+    pub(crate) late: Mutex<Late>,
+    /// Any number of them give the host nothing that clones would not.
     states: Mutex<BTreeMap<StateId, Arc<RwLock<State>>>>,
 }
 
@@ -62,7 +67,7 @@ impl dyn Host + '_ {
 }
 
 impl Enclave {
-    /// Starts an enclave, with no state yet.
+    /// Starts an enclave, which has counted nothing yet.
     pub fn start(hardware: Hardware, setup: Setup) -> Result<(Self, Started), Refusal> {
         let trust: Arc<Trust> = Arc::new(decode(hardware.trust_configuration()).map_err(Refusal::because)?);
         trust.ledger.check().map_err(Refusal::because)?;
@@ -73,6 +78,9 @@ impl Enclave {
         let certificate = hardware.certificate().map_err(Refusal::because)?;
         let started = Started { measurement, certificate, nonce, kept_keyring, host_key: keyring.host_key() };
         let enclave = Self {
+            is_node: setup.group == NODES,
+            log: Log::new(trust.clone()),
+            late: Mutex::default(),
             hardware,
             trust,
             tls,
@@ -81,6 +89,9 @@ impl Enclave {
             keyring: Mutex::new(keyring),
             states: Mutex::default(),
         };
+        if enclave.is_node {
+            enclave.add_state(LOG, State::new(enclave.log.clone()));
+        }
         Ok((enclave, started))
     }
 
@@ -89,10 +100,6 @@ impl Enclave {
         let answer = match request {
             Request::DescribeKeyring => encode(&self.keyring().summary()),
             Request::GenerateSealingKey(day) => encode(&self.keyring().generate_sealing_key(day)),
-            Request::GenerateUploadKey { slots, mut readers } => {
-                readers.insert(self.measurement());
-                encode(&self.keyring().generate_upload_key(slots, readers)?)
-            }
             Request::QuoteKey(public) => {
                 let key = self.keyring().upload_key(&public).ok_or(Refusal::because("no such upload key"))?;
                 let quote = self.hardware.quote(&key.terms.digest()).map_err(Refusal::because)?;
@@ -107,43 +114,15 @@ impl Enclave {
             Request::GiveKeys => encode(&self.give_keys(host)?),
             Request::TakeKeys => encode(&self.take_keys(host)?),
 
-            Request::NewState(id) => encode(&self.add_state(id, State::new(self.trust.clone()))),
             Request::DropState(id) => {
                 // A large state takes a while to free, so that happens after the lock is released.
                 let state = self.states.lock().expect("no holder panics").remove(&id);
                 encode(&drop(state))
             }
-            Request::Follow(id, update) => encode(&self.change(id, |state| {
-                let summary = state.follow(update)?;
-                self.note_time_of(state);
-                Ok::<_, Refusal>(summary)
-            })??),
-            Request::Close { state, slots, forget_before } => {
-                encode(&self.change(state, |state| state.close(slots, forget_before))?)
-            }
-
-            Request::Open { state, keys, sealing_key, uploads } => {
-                encode(&self.open(state, &keys, sealing_key, &uploads)?)
-            }
-            Request::Count(id, command) => encode(&self.count(id, &command)?),
-            Request::WriteReceipts { receipt_keys, verdicts } => {
-                encode(&self.write_receipts(&receipt_keys, verdicts)?)
-            }
-
-            Request::Snapshot(id, sealing_key) => encode(&self.snapshot(id, sealing_key, host)?),
-            Request::Restore(id, manifest) => {
-                let state = self.restore(&manifest, host)?;
-                let summary = state.summary(false);
-                self.add_state(id, state);
-                encode(&summary)
-            }
             Request::IndexChunk(id, name, sealed) => {
                 encode(&self.read(id, |state| state.ids.index(name, &sealed))??)
             }
             Request::ChunksStored(id, names) => encode(&self.change(id, |state| state.free_chunks(&names))?),
-            Request::SealChunk(id, name) => {
-                encode(&self.read(id, |state| state.chunk_of_cells(name))?.and_then(|chunk| chunk.seal()))
-            }
 
             Request::GivePartial(id, partial) => encode(&self.give_partial(id, partial, host)?),
             Request::PrepareRelease { state, job, slots, sort_memory_bytes } => {
@@ -151,7 +130,8 @@ impl Enclave {
             }
             Request::Reveal(id, entry, numbers) => encode(&self.reveal(id, entry, &numbers)?),
 
-            Request::LookUp(id, command) => encode(&self.look_up(id, &command)?),
+            request if self.is_node => self.answer_as_node(request, host)?,
+            request => self.answer_as_replica(request, host)?,
         };
         Ok(answer.into())
     }
@@ -186,17 +166,18 @@ impl Enclave {
         state.ok_or(Refusal::because("the enclave no longer holds that state"))
     }
 
-    fn add_state(&self, id: StateId, state: State) {
-        self.note_time_of(&state);
+    pub(crate) fn add_state(&self, id: StateId, state: State) {
+        self.note_time_of(&state.log);
         self.states.lock().expect("no holder panics").insert(id, Arc::new(RwLock::new(state)));
     }
 
     /// Freshness. A catalog moves only from one witnessed checkpoint to another. So if it holds our nonce, its time is
     /// newer than our start, however old the disks that we were started from.
-    fn note_time_of(&self, state: &State) {
-        let is_fresh = state.catalog.index_of(&self.nonce_entry).is_some();
+    pub(crate) fn note_time_of(&self, log: &Log) {
+        let catalog = log.catalog();
+        let is_fresh = catalog.index_of(&self.nonce_entry).is_some();
         let mut keyring = self.keyring();
-        keyring.note_time(state.catalog.position().time(), is_fresh);
-        keyring.note_nonces(|nonce| state.catalog.index_of(&Entry::Nonce(nonce).id()).is_some());
+        keyring.note_time(catalog.position().time(), is_fresh);
+        keyring.note_nonces(|nonce| catalog.index_of(&Entry::Nonce(nonce).id()).is_some());
     }
 }

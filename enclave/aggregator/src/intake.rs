@@ -1,54 +1,92 @@
-//! A batch of uploads, from ciphertext to receipts, in three steps.
+//! Opening uploads and checking their tokens. That changes no state, so it can use every core.
 //!
-//! 1. One replica opens the uploads and checks their tokens. That changes nothing, so it can use every core.
-//! 2. Every replica counts the sealed commands that come of it. Only this step deduplicates.
-//! 3. The first replica writes receipts from those verdicts, and from nothing else.
-//!
-//! Where step 2 says `closed`, the host may have the command looked up, which gives other verdicts for step 3.
+//! The records leave sealed, in sections. Retries and reused tokens are found only when those are counted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter::zip,
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use constant_time::classify;
 use counting::Block;
 use protocol::{
-    CheckedOffer, CheckedToken, Hash, Header, Opener, PublicKey, Receipt, ReceiptKey, Upload, Verdict,
+    CheckedOffer, CheckedToken, Header, Opener, PublicKey, ReceiptKey, Slot, Upload, Verdict,
     service::Outcome,
 };
 use zeroize::Zeroizing;
 
 use crate::{
     Enclave,
-    api::{Counted, Opened, Refusal, Sealed, SealingKeyId, StateId},
+    api::{OpenedSection, Receipts, Refusal, SealingKeyId, Sections},
     keyring::UploadKey,
-    seal::Purpose,
-    state::{Budget, Records, work_of},
+    log::Log,
+    seal::{Purpose, Secret},
+    state::Records,
 };
 
 /// For each upload of one [`Records`]: its place in the batch, and the key to its receipt.
-type Senders = Vec<(usize, ReceiptKey)>;
+pub(crate) type Senders = Vec<(usize, ReceiptKey)>;
+/// Up to a block of uploads that passed every check, and at least one.
+type OpenedBlock = (Arc<CheckedOffer>, Records, Senders);
 
 impl Enclave {
-    pub(crate) fn open(
+    pub(crate) fn open_sections(
         &self,
-        state: StateId,
         keys: &BTreeSet<PublicKey>,
-        sealing_key: SealingKeyId,
+        first_slot: Slot,
         batch: &[Bytes],
-    ) -> Result<Opened, Refusal> {
+    ) -> Result<Sections, Refusal> {
+        let is_taken = |header: &Header| header.slot < first_slot || self.secret_of_section(header).is_ok();
+        let (outcomes, blocks) = self.open_blocks(&self.log, keys, is_taken, batch)?;
+        let mut sections = Vec::new();
+        for (offer, records, senders) in blocks {
+            let header = records.header;
+            let sealed = if header.slot < first_slot {
+                let mut late = self.late.lock().expect("no holder panics");
+                records.names(&offer).for_each(|name| late.note(name));
+                None
+            } else {
+                Some(self.secret_of_section(&header)?.seal_value(Purpose::Section, &records))
+            };
+            let receipts = |(place, key): (usize, ReceiptKey)| {
+                let [saved, not_counted, closed] =
+                    [Verdict::Saved, Verdict::Refused, Verdict::Closed].map(|verdict| key.write(verdict));
+                (place, Receipts { saved, not_counted, closed })
+            };
+            sections.push(OpenedSection {
+                header,
+                uploads: senders.into_iter().map(receipts).collect(),
+                sealed,
+            });
+        }
+        Ok(Sections { outcomes, sections, late_uploads: self.late.lock().expect("no holder panics").total })
+    }
+
+    /// The header's own day names the secret. So a retired chip, which knows older ones, cannot speak for a later day.
+    pub(crate) fn secret_of_section(&self, header: &Header) -> Result<Secret, Refusal> {
+        self.keyring().sealing_key(SealingKeyId::of_batches(&header.key, header.slot.day()))
+    }
+
+    /// Opens the uploads that are for one of `keys`. Returns an outcome for each, and those that are left to count.
+    /// Those whose header `is_taken` refuses are to be sent again.
+    pub(crate) fn open_blocks(
+        &self,
+        log: &Log,
+        keys: &BTreeSet<PublicKey>,
+        is_taken: impl Fn(&Header) -> bool,
+        batch: &[Bytes],
+    ) -> Result<(Vec<Outcome>, Vec<OpenedBlock>), Refusal> {
         let mut by_header = BTreeMap::<Header, Vec<_>>::new();
         for (place, bytes) in batch.iter().enumerate() {
             if let Ok(upload) = Upload::parse(bytes) {
                 by_header.entry(upload.header).or_default().push((place, upload));
             }
         }
-        let (mut outcomes, mut opened_keys) = (vec![Outcome::Invalid; batch.len()], BTreeSet::new());
-        let (mut commands, mut budget) = (Vec::<(Vec<Records>, Vec<Senders>)>::new(), Budget::default());
+        let (mut outcomes, mut blocks) = (vec![Outcome::Invalid; batch.len()], Vec::new());
         for (header, mut uploads) in by_header {
-            let offer = self.read(state, |state| state.catalog.offer(&header.offer).cloned())?;
+            let offer = log.catalog().offer(&header.offer).cloned();
             if offer.as_ref().is_some_and(|offer| !covers(offer, &header)) {
                 continue;
             }
@@ -59,79 +97,17 @@ impl Enclave {
                 uploads.iter().for_each(|(place, _)| outcomes[*place] = Outcome::Unknown);
                 continue;
             };
-            if header.slot.day() > sealing_key.last_day() {
+            if !is_taken(&header) {
                 uploads.iter().for_each(|(place, _)| outcomes[*place] = Outcome::Retry);
                 continue;
             }
             while !uploads.is_empty() {
                 let block = uploads.drain(..uploads.len().min(Block::RECORDS)).collect();
                 let (records, senders) = self.open_block(header, block, &offer, &key, &mut outcomes);
-                if senders.is_empty() {
-                    continue;
-                }
-                let work = work_of(&offer, senders.len());
-                if !budget.take(work) || commands.is_empty() {
-                    budget = Budget::beginning_with(work);
-                    commands.push(Default::default());
-                }
-                let command = commands.last_mut().expect("one has been begun");
-                command.0.push(records);
-                command.1.push(senders);
-                opened_keys.insert(header.key);
+                blocks.extend((!senders.is_empty()).then(|| (offer.clone(), records, senders)));
             }
         }
-
-        let secret = self.keyring().sealing_key(sealing_key)?;
-        let seal = |(records, senders)| {
-            let bytes = secret.seal_value(Purpose::Command, &records);
-            ((Hash::of(&bytes), senders), Sealed { key: sealing_key, bytes })
-        };
-        let (senders, commands): (Vec<_>, _) = commands.into_iter().map(seal).unzip();
-        let receipt_keys = self.process_secret.seal_value(Purpose::ReceiptKeys, &senders);
-        Ok(Opened { outcomes, commands, keys: opened_keys, receipt_keys })
-    }
-
-    pub(crate) fn count(&self, state: StateId, command: &Sealed) -> Result<Counted, Refusal> {
-        let secret = self.keyring().sealing_key(command.key)?;
-        let all: Vec<Records> = secret.open_value(Purpose::Command, &command.bytes)?;
-        // Records name their key's readers. A retired chip knows old sealing keys, and must not speak for a later day.
-        all.iter().try_for_each(|records| command.key.require_for(records.header.slot.day()))?;
-        let mut new_uploads = Vec::new();
-        let (verdicts, summary) = self.change(state, |state| {
-            let verdicts = all.into_iter().map(|records| state.count(records, &mut new_uploads));
-            (verdicts.collect::<Result<Vec<_>, _>>(), state.summary(false))
-        })?;
-        let bytes = secret.seal_value(Purpose::Verdicts(Hash::of(&command.bytes)), &verdicts?);
-        Ok(Counted { verdicts: Sealed { key: command.key, bytes }, new_uploads, summary })
-    }
-
-    pub(crate) fn look_up(&self, state: StateId, command: &Sealed) -> Result<Sealed, Refusal> {
-        let secret = self.keyring().sealing_key(command.key)?;
-        let all: Vec<Records> = secret.open_value(Purpose::Command, &command.bytes)?;
-        // A retired chip must not learn whether an id of its choosing was counted on a later day.
-        all.iter().try_for_each(|records| command.key.require_for(records.header.slot.day()))?;
-        let verdicts: Result<Vec<_>, _> =
-            self.read(state, |state| all.into_iter().map(|records| state.look_up(records)).collect())?;
-        let bytes = secret.seal_value(Purpose::Verdicts(Hash::of(&command.bytes)), &verdicts?);
-        Ok(Sealed { key: command.key, bytes })
-    }
-
-    pub(crate) fn write_receipts(
-        &self,
-        receipt_keys: &[u8],
-        verdicts: Vec<Option<Sealed>>,
-    ) -> Result<Vec<(usize, Receipt)>, Refusal> {
-        let commands: Vec<(Hash, Vec<Senders>)> =
-            self.process_secret.open_value(Purpose::ReceiptKeys, receipt_keys)?;
-        let mut receipts = Vec::new();
-        for ((command, senders), verdicts) in zip(commands, verdicts) {
-            let Some(Sealed { key, bytes }) = verdicts else { continue };
-            let secret = self.keyring().sealing_key(key)?;
-            let verdicts: Vec<Vec<Verdict>> = secret.open_value(Purpose::Verdicts(command), &bytes)?;
-            let decided = zip(verdicts, senders).flat_map(|(verdicts, senders)| zip(verdicts, senders));
-            receipts.extend(decided.map(|(verdict, (place, key))| (place, key.write(verdict))));
-        }
-        Ok(receipts)
+        Ok((outcomes, blocks))
     }
 
     /// Opens up to a block of uploads that share `header`, and checks their tokens. Returns those that are left to count.

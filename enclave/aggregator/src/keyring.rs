@@ -29,7 +29,7 @@ pub(crate) struct Keyring {
     chip_secret: Secret,
     /// Drawn when the keyring was begun, and never shared.
     identity: Secret,
-    group: GroupId,
+    pub group: GroupId,
     /// The latest witnessed time that we, or a peer, have verified. It never falls.
     time: u64,
     is_fresh: bool,
@@ -146,6 +146,7 @@ impl Keyring {
 
     pub fn generate_upload_key(
         &mut self,
+        group: GroupId,
         slots: Slots,
         readers: BTreeSet<Hash>,
     ) -> Result<KeyTerms, Refusal> {
@@ -154,11 +155,28 @@ impl Keyring {
         }
         let seed = Secret::generate();
         let secret = UploadSecret::new(seed.bytes());
-        let terms =
-            KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), group: self.group, slots, readers };
+        let terms = KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), group, slots, readers };
         self.upload_keys.insert(terms.public, Arc::new(UploadKey { terms: terms.clone(), seed, secret }));
         self.erase_expired_keys();
         Ok(terms)
+    }
+
+    /// The two secrets are drawn apart from the key and from each other, so that each can be erased in its own time.
+    pub fn generate_shard_key(
+        &mut self,
+        shard: GroupId,
+        slots: Slots,
+        readers: BTreeSet<Hash>,
+    ) -> Result<KeyTerms, Refusal> {
+        let terms = self.generate_upload_key(shard, slots, readers)?;
+        for id in [SealingKeyId::of_batches, SealingKeyId::of_checkpoints] {
+            self.sealing_keys.entry(id(&terms.public, slots.start.day())).or_insert_with(Secret::generate);
+        }
+        Ok(terms)
+    }
+
+    pub fn erase(&mut self, ids: &BTreeSet<SealingKeyId>) {
+        self.sealing_keys.retain(|id, _| !ids.contains(id));
     }
 
     pub fn upload_key(&self, public: &PublicKey) -> Option<Arc<UploadKey>> {

@@ -10,6 +10,7 @@ use crate::{
     Enclave, Host,
     api::{Ask, PartialId, Refusal, Source, StateId},
     peer,
+    state::{Partial, State},
 };
 
 impl Enclave {
@@ -25,7 +26,7 @@ impl Enclave {
                 if state.day_of(&id.key).is_some_and(|day| day > requester.endorsed_until) {
                     return Err(Refusal::because("the chip that asks is not endorsed for the key's day"));
                 }
-                state.partial(id, requester.build)
+                self.partial_of(state, id, requester.build)
             });
             Ok(partial??.to_bytes())
         })
@@ -42,9 +43,8 @@ impl Enclave {
         let mut failure = Refusal::because("none of its replicas can give it yet");
         loop {
             let fetched = match host.ask(Ask::Connect(id))? {
-                Source::Here => {
-                    self.partial_for(state, id, self.measurement()).map(|it| (self.measurement(), it))
-                }
+                Source::Here => self.own_partial(state, id),
+                Source::In(state) => self.own_partial(state, id),
                 Source::Peer => {
                     peer::take(&self.tls().any_build, host, &label(id)).and_then(|(sender, partial)| {
                         match sender.endorsed_until >= key.slots.start.day() {
@@ -67,14 +67,18 @@ impl Enclave {
         }
     }
 
-    fn partial_for(
-        &self,
-        state: StateId,
-        id: PartialId,
-        requester: Hash,
-    ) -> Result<Zeroizing<Vec<u8>>, Refusal> {
+    fn partial_of(&self, state: &State, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
+        if self.is_node {
+            state.require_named_for(id)?;
+        }
+        state.partial(id, requester)
+    }
+
+    /// Returns our own build, and the partial.
+    fn own_partial(&self, state: StateId, id: PartialId) -> Result<(Hash, Zeroizing<Vec<u8>>), Refusal> {
+        let build = self.measurement();
         // Summing takes a while, so it happens after the state's lock is released.
-        Ok(self.read(state, |state| state.partial(id, requester))??.to_bytes())
+        Ok((build, self.read(state, |state| self.partial_of(state, id, build))??.to_bytes()))
     }
 }
 

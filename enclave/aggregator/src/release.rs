@@ -25,9 +25,9 @@ impl Enclave {
         host: &mut dyn Host,
     ) -> Result<(ReleaseEntry, Sealed), Refusal> {
         let ready = self.read(state, |state| {
-            let logged = state.catalog.jobs().get(&job)?;
-            let ReleaseStatus::Ready(keys) = state.catalog.standing(logged, &logged.job.scheduled(slots)?)
-            else {
+            let catalog = state.log.catalog();
+            let logged = catalog.jobs().get(&job)?;
+            let ReleaseStatus::Ready(keys) = catalog.standing(logged, &logged.job.scheduled(slots)?) else {
                 return None;
             };
             Some((logged.job.clone(), keys))
@@ -81,7 +81,8 @@ impl Enclave {
         numbers: &Sealed,
     ) -> Result<Bytes, Refusal> {
         let job = self.read(state, |state| {
-            let logged = state.catalog.jobs().get(&entry.job)?;
+            let catalog = state.log.catalog();
+            let logged = catalog.jobs().get(&entry.job)?;
             (logged.releases.get(&entry.slots) == Some(&entry)).then(|| logged.job.clone())
         })?;
         let job =

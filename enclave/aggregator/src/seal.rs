@@ -38,6 +38,8 @@ pub(crate) enum Purpose {
     Tile(u64),
     /// The numbers that this entry names.
     PendingRelease(ReleaseEntry),
+    Section,
+    CheckpointManifest,
 }
 
 impl Secret {

@@ -7,14 +7,14 @@
 //! arrived, never from what they held.
 
 use bytes::Bytes;
-use protocol::{Hash, LogUpdate};
-use serde::{Deserialize, Serialize};
+use protocol::{Hash, PublicKey, Slot};
+use serde::Serialize;
 use zeroize::Zeroizing;
 
 use crate::{
     Enclave, Host,
-    api::{Ask, PartName, Refusal, Sealed, SealingKeyId, StateId},
-    seal::{Purpose, encode_secret},
+    api::{Ask, PartName, ROOT_VERSION, Refusal, Sealed, SealingKeyId, StateId},
+    seal::{Purpose, Secret, encode_secret, parse},
     state::{Chunk, State},
 };
 
@@ -28,80 +28,82 @@ pub(crate) enum Part {
 /// Gives a snapshot's mutable parts in turn, each checked against the manifest.
 pub(crate) type NextPart<'a> = &'a mut dyn FnMut() -> Result<Zeroizing<Vec<u8>>, Refusal>;
 
-const NOTE_PADDED_TO: usize = 2048;
-
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    /// The ledger's entries are public, and the host has them. These fix which they are.
-    log_size: u64,
-    /// A signed note, padded so that its size does not show how many witnesses answered.
-    checkpoint: String,
-    time: u64,
-    /// The hash of each mutable part, as it was sealed.
-    parts: Vec<Hash>,
-}
-
 impl Enclave {
-    pub(crate) fn snapshot(
+    pub(crate) fn checkpoint(
         &self,
         state: StateId,
         key: SealingKeyId,
+        close: Vec<(PublicKey, Slot)>,
         host: &mut dyn Host,
     ) -> Result<Sealed, Refusal> {
         let secret = self.keyring().sealing_key(key)?;
-        let (position, mut checkpoint, last_day, parts) = self.read(state, |state| {
-            (state.catalog.position().clone(), state.checkpoint.clone(), state.last_day(), state.capture())
-        })?;
-        key.require_for(last_day)?;
-        checkpoint += &" ".repeat(checkpoint.len().next_multiple_of(NOTE_PADDED_TO) - checkpoint.len());
-        let mut manifest =
-            Manifest { log_size: position.size(), checkpoint, time: position.time(), parts: Vec::new() };
-
-        let mut wanted: usize = host.ask(Ask::Listed(parts.iter().map(Part::name).collect()))?;
-        for (place, part) in parts.into_iter().enumerate() {
-            let sealed = match part {
-                Part::Chunk(..) if place < wanted => continue,
-                Part::Chunk(_, chunk) => {
-                    chunk.seal().ok_or(Refusal::because("the host has that chunk already"))?
-                }
-                Part::Mutable(encode) => {
-                    let sealed = secret.seal(Purpose::SnapshotPart, &encode());
-                    manifest.parts.push(Hash::of(&sealed));
-                    sealed
-                }
-            };
-            wanted = host.ask(Ask::Store(sealed))?;
-        }
-        Ok(Sealed { key, bytes: secret.seal_value(Purpose::SnapshotManifest, &manifest) })
+        let parts = self.change(state, |state| {
+            state.finish(close);
+            key.require_for(state.last_day()).map(|()| state.capture())
+        })??;
+        let manifest = store_parts(parts, &secret, host)?;
+        Ok(Sealed { key, bytes: secret.seal_value(Purpose::CheckpointManifest, &manifest) })
     }
 
-    pub(crate) fn restore(&self, manifest: &Sealed, host: &mut dyn Host) -> Result<State, Refusal> {
-        let (key, secret) = (manifest.key, self.keyring().sealing_key(manifest.key)?);
-        let manifest: Manifest = secret.open_value(Purpose::SnapshotManifest, &manifest.bytes)?;
-        let mismatch = || Refusal::Unsealing("a snapshot whose parts are not those of its manifest".into());
-
-        let mut state = State::new(self.trust.clone());
-        let entries: Vec<Bytes> = host.ask(Ask::Entries(manifest.log_size))?;
-        // A retired chip knows old sealing keys, and so can forge a manifest. It must not be able to make up a log with it,
-        // nor counts of a later day whose readers it chose.
-        if manifest.log_size > 0 {
-            let (checkpoint, size) =
-                (manifest.checkpoint.trim_end_matches(' ').to_owned(), manifest.log_size);
-            state.follow(LogUpdate { checkpoint, size, entries }).map_err(|_| mismatch())?;
-        }
-        state.catalog.witness(manifest.time);
-
-        let mut hashes = manifest.parts.into_iter();
-        state.restore(&mut || {
-            let sealed: Bytes = host.ask(Ask::Part)?;
-            if hashes.next() != Some(Hash::of(&sealed)) {
-                return Err(mismatch());
-            }
-            secret.open(Purpose::SnapshotPart, &sealed)
-        })?;
+    pub(crate) fn load(&self, root: Option<Bytes>, host: &mut dyn Host) -> Result<State, Refusal> {
+        let mut state = State::new(self.log.clone());
+        state.mark = Some(root.as_deref().map(Hash::of).unwrap_or_default());
+        let Some(root) = root else { return Ok(state) };
+        let fields = root.strip_prefix(&[ROOT_VERSION]);
+        let Sealed { key, bytes } =
+            parse(fields.ok_or(Refusal::because("this build does not know the checkpoint's version"))?)?;
+        let secret = self.keyring().sealing_key(key)?;
+        restore_parts(&mut state, secret.open_value(Purpose::CheckpointManifest, &bytes)?, &secret, host)?;
+        // A retired chip knows old secrets. It must not make up counts of a later day, whose readers it would choose.
         key.require_for(state.last_day())?;
         Ok(state)
     }
+}
+
+/// Gives the host the parts that it lacks. Returns the hash of each mutable one, as it was sealed.
+pub(crate) fn store_parts(
+    parts: Vec<Part>,
+    secret: &Secret,
+    host: &mut dyn Host,
+) -> Result<Vec<Hash>, Refusal> {
+    let mut hashes = Vec::new();
+    let mut wanted: usize = host.ask(Ask::Listed(parts.iter().map(Part::name).collect()))?;
+    for (place, part) in parts.into_iter().enumerate() {
+        let sealed = match part {
+            Part::Chunk(..) if place < wanted => continue,
+            Part::Chunk(_, chunk) => {
+                chunk.seal().ok_or(Refusal::because("the host has that chunk already"))?
+            }
+            Part::Mutable(encode) => {
+                let sealed = secret.seal(Purpose::SnapshotPart, &encode());
+                hashes.push(Hash::of(&sealed));
+                sealed
+            }
+        };
+        wanted = host.ask(Ask::Store(sealed))?;
+    }
+    Ok(hashes)
+}
+
+/// The inverse of [`store_parts`], for a state that has only its catalog.
+pub(crate) fn restore_parts(
+    state: &mut State,
+    hashes: Vec<Hash>,
+    secret: &Secret,
+    host: &mut dyn Host,
+) -> Result<(), Refusal> {
+    let mut hashes = hashes.into_iter();
+    state.restore(&mut || {
+        let sealed: Bytes = host.ask(Ask::Part)?;
+        if hashes.next() != Some(Hash::of(&sealed)) {
+            return Err(mismatch());
+        }
+        secret.open(Purpose::SnapshotPart, &sealed)
+    })
+}
+
+pub(crate) fn mismatch() -> Refusal {
+    Refusal::Unsealing("a snapshot whose parts are not those of its manifest".into())
 }
 
 impl Part {

@@ -39,7 +39,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route(STATUS_PATH, get(status));
     let for_the_ledger = Router::new()
         .route(KEYS_PATH, post(key))
-        .route(CHIP_PATH, get(async |State(node): State<Arc<Node>>| encode(&node.chip)))
+        .route(CHIP_PATH, get(async |State(node): State<Arc<Node>>| encode(&node.chip.evidence)))
         .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries));
     let for_the_operator = Router::new().route("/v1/machines/{name}/lost", post(declare_lost));
     callers
@@ -144,7 +144,7 @@ async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "log_size": position.as_ref().map(|position| position.size()),
         "witnessed_time": position.as_ref().map(|position| position.time()),
         "lacks": node.lacks(),
-        "problems": Vec::from_iter(crate::endorsements::problem(&node).into_iter().chain(lack_of_room)),
+        "problems": Vec::from_iter(node.chip.problem().into_iter().chain(lack_of_room)),
         "open_ids": node.replica.read(|state| state.open_ids()).ok(),
     });
     ([(CONTENT_TYPE, "application/json")], status.to_string())

@@ -7,6 +7,7 @@ use aggregator::{
     Request,
     api::{Opened, Refusal},
 };
+use enclave_host::{Enclave, is_refusal};
 use futures_util::future::try_join_all;
 use protocol::{
     Receipt,
@@ -16,7 +17,6 @@ use replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 
 use crate::{
-    enclave::{Enclave, is_refusal},
     register::Register,
     rounds::Answer,
     state::{Command, State},

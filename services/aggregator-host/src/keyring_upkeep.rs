@@ -125,7 +125,7 @@ async fn drop_unneeded_keys(
     *noted = Some(if is_deleted { now } else { earlier });
     let drop_before = if is_deleted { earlier.first_day.min(first_day) } else { Day(0) };
     if node.keyring.has_sealing_key_before(drop_before) || *day_saved != Some(today) {
-        node.keyring.save(drop_before).await?;
+        node.keyring.file.save(drop_before).await?;
         *day_saved = Some(today);
     }
     Ok(())
@@ -159,7 +159,7 @@ async fn rotate_if_due(node: &Node, drawn: &mut Option<SealingKeyId>) -> Result<
     let (in_use, today) = node.replica.read(|state| (state.sealing_key(), state.today()))?;
     // Today's key also seals tomorrow, so it does not pass on a chip's last endorsed day, or later. An earlier one does, and a group
     // that has been down needs it to take that day's uploads and to make their releases.
-    let latest = node.endorsed_until.borrow().map_or(today, |last| today.min(Day(last.0.saturating_sub(1))));
+    let latest = node.chip.endorsed_until().map_or(today, |last| today.min(Day(last.0.saturating_sub(1))));
     let day = if in_use.is_some_and(|key| key.day < latest) { latest } else { today };
     if in_use.is_some_and(|key| key.day >= day) {
         return Ok(());

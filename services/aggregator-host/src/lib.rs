@@ -12,8 +12,6 @@
 //! - a release: `releasing` → `preparing` → [Raft] → the ledger → the blob store.
 
 mod config;
-pub mod enclave;
-mod endorsements;
 mod floor;
 mod following;
 mod health;
@@ -23,7 +21,7 @@ mod keyring;
 mod keyring_upkeep;
 mod ledger_copy;
 mod node;
-pub mod peers;
+mod peers;
 mod preparing;
 mod register;
 mod releasing;

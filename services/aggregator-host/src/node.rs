@@ -2,32 +2,30 @@
 
 use std::{
     collections::BTreeMap,
-    error::Error,
     io,
     os::unix::net::UnixStream,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use aggregator::{
-    Request,
-    api::{Setup, Started},
-};
+use aggregator::{Request, api::Started};
 use anyhow::Context as _;
 use bytes::Bytes;
+pub(crate) use enclave_host::Setback;
+use enclave_host::{
+    Chip, Enclave, KeyringFile,
+    peers::{self, Pass},
+};
 use ledger_client::Ledger;
 use protocol::{ChipEvidence, Day, GroupId, Hash, Slot, Trust};
 use replica::Replica;
 use transport::{health_routes, listen, serve};
 
 use crate::{
-    HostConfig,
-    enclave::Enclave,
-    endorsements, floor, following, host_api,
+    HostConfig, floor, following, host_api,
     intake::Intake,
-    keyring::Keyring,
+    keyring::{self, Keyring},
     keyring_upkeep,
-    peers::{self, Pass},
     register::{self, Register},
     releasing,
     rounds::Rounds,
@@ -35,19 +33,12 @@ use crate::{
     watermarks,
 };
 
-/// Why a background step must be tried again.
-pub(crate) type Setback = Box<dyn Error + Send + Sync>;
-
 /// One running replica.
 pub(crate) struct Node {
     pub enclave: Enclave,
     /// The enclave's build, as its chip measured it.
     pub measurement: Hash,
-    pub chip: ChipEvidence,
-    /// For how many days the log vouches for that chip, once the ledger has said.
-    pub days_endorsed: tokio::sync::watch::Sender<Option<u32>>,
-    /// The last day for which the enclave can show that to its peers.
-    pub endorsed_until: tokio::sync::watch::Sender<Option<Day>>,
+    pub chip: Chip,
     pub keyring: Arc<Keyring>,
     pub drawn: keyring_upkeep::DrawnKeys,
     pub trust: Arc<Trust>,
@@ -83,8 +74,8 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     replica::check_folder(&replica_config)?;
     let (enclave, started, keyring) = start_enclave(&config, socket, pass).await?;
     let chip = ChipEvidence { certificate: started.certificate, endorsements: config.chip_endorsements };
-    let chip = endorsements::recall(chip, &config.folder, &trust, &enclave).await?;
-    if let Err(why) = chip.require_endorsed(&trust) {
+    let chip = Chip::recall(chip, &config.folder, &trust, vec![enclave.clone()]).await?;
+    if let Err(why) = chip.evidence.require_endorsed(&trust) {
         tracing::warn!(
             "no peer will give this replica its keys until the ledger has endorsements of its chip: {why}; see `tally machine admit {}`",
             config.machine
@@ -110,8 +101,6 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         ledger: Ledger::new(config.ledger, &config.token),
         groups: Mutex::new(config.groups),
         drawn: Default::default(),
-        days_endorsed: Default::default(),
-        endorsed_until: tokio::sync::watch::Sender::new(chip.require_endorsed(&trust).ok()),
         spare_bytes: config.checkpoint_every_bytes.saturating_mul(4),
         lack_of_room: Default::default(),
         news: tokio::sync::Notify::new(),
@@ -128,7 +117,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
 
     let health = health_routes(node.clone(), Some(&config.callers));
     tokio::spawn(serve(from_fronts, host_api::router(node.clone(), &config.callers).merge(health)));
-    tokio::spawn(peers::serve(from_groups, node.clone()));
+    tokio::spawn(peers::serve(from_groups, pass, node.clone()));
     let keeper = node.clone();
     tokio::spawn(async move { register::keep(&keeper).await });
     let duties = || async {
@@ -156,7 +145,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         () = stop => {}
         never = node.replica.lead(duties) => match never {},
         () = keyring_upkeep::run(&node) => {}
-        () = endorsements::keep_current(&node) => {}
+        () = node.chip.keep_current(&node.ledger, &node.trust) => {}
     }
     // Batches that are still in hand are not waited for: their fronts send them to another replica at once.
     node.replica.hand_over().await;
@@ -186,18 +175,12 @@ async fn start_enclave(
     pass: Pass,
 ) -> anyhow::Result<(Enclave, Started, Arc<Keyring>)> {
     let cannot_use = || format!("cannot use the keyring in {}; check the disk", config.folder.display());
-    let stored = Keyring::read(&config.folder).with_context(cannot_use)?;
-    let setup =
-        Setup { group: config.group, keyring: stored, chip_endorsements: config.chip_endorsements.clone() };
-    let (enclave, started) = Enclave::start(socket, &setup).context("cannot start the enclave")?;
-    enclave.watch()?;
-    if let Some(sealed) = setup.keyring.filter(|_| !started.kept_keyring) {
-        Keyring::set_aside(&config.folder, &sealed).with_context(cannot_use)?;
-    }
+    let (path, endorsements) = (config.folder.join(keyring::FILE), config.chip_endorsements.clone());
+    let (enclave, started) = KeyringFile::start_enclave(&path, socket, config.group, endorsements)?;
     let peers = config.groups.get(&config.group).cloned().unwrap_or_default();
     let keyring = Keyring::new(enclave.clone(), started.nonce, &config.folder, peers, pass);
     // Commit point. The replica's files are sealed under a key that belongs to this keyring, so it must be synced first.
-    keyring.save(Day(0)).await.with_context(cannot_use)?;
+    keyring.file.save(Day(0)).await.with_context(cannot_use)?;
     Ok((enclave, started, Arc::new(keyring)))
 }
 

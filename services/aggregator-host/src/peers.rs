@@ -1,191 +1,28 @@
-//! The connections on which hosts carry their enclaves' secrets to each other, as TLS records or as sealed chunks.
-//!
-//! The host that dials says what it [`Wanted`]. The other answers with one byte, to say whether it has that. Then they pass
-//! their enclaves' records, or the chunk, until the enclaves have finished.
+//! What a replica gives the other hosts that dial it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::io;
 
-use aggregator::{
-    Request,
-    api::{Ask, PartialId},
-};
-use bytes::Bytes;
-use platform::Seed;
-use protocol::{Hash, decode, encode};
-use serde::{Deserialize, Serialize};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-    task::JoinSet,
-    time::{sleep, timeout},
-};
-use transport::ACCEPT_PAUSE;
+use aggregator::Request;
+use enclave_host::peers::{Holder, Peer, Wanted};
 
-use crate::{
-    enclave::{Call, Step, out_of_turn},
-    keyring::KeyName,
-    node::Node,
-};
+use crate::node::Node;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest that a peer may be silent.
-const TIMEOUT: Duration = Duration::from_secs(3);
-/// A chunk has 4 MiB, and may have to be read from a busy disk.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_CHUNK_BYTES: usize = 8 << 20;
-const MAX_HELLO_BYTES: usize = 512;
-const MAX_CONNECTIONS: usize = 256;
-const READ_BYTES: usize = 256 << 10;
-
-/// What a host dials another for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Wanted {
-    /// The keyring of another enclave than the one with this nonce, if it holds the key. With no key, if its time is fresh.
-    Keys(Hash, Option<KeyName>),
-    /// A partial aggregate.
-    Partial(PartialId),
-    /// A sealed chunk of a large job's cells.
-    Chunk(Hash),
-    /// To give the keyring of the enclave with this nonce to another enclave.
-    ToGiveKeys(Hash),
-    /// The word of another host than that of the enclave with this nonce, that it has the key on its disk.
-    Synced(Hash, KeyName),
-}
-
-/// Shows that a caller is the host of an aggregator. It keeps strangers from wasting our time, and protects no secret.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Pass(Hash);
-
-/// One connection.
-pub struct Peer(TcpStream);
-
-impl Pass {
-    /// The pass that goes with the hosts' shared secret.
-    pub fn of(peer_seed: &Seed) -> Self {
-        Self(Hash::of_parts(&[b"tally aggregator hosts' pass v1\n", peer_seed.bytes()]))
-    }
-}
-
-impl Peer {
-    /// Connects to a host that has what is `wanted`.
-    pub async fn dial(address: &str, pass: Pass, wanted: Wanted) -> io::Result<Self> {
-        let mut peer = Self::new(within(CONNECT_TIMEOUT, transport::connect(address)).await?)?;
-        peer.write_message(&encode(&(pass, wanted))).await?;
-        let patience = if matches!(wanted, Wanted::Chunk(_)) { CHUNK_TIMEOUT } else { TIMEOUT };
-        match within(patience, peer.0.read_u8()).await? {
-            1 => Ok(peer),
-            _ => Err(io::Error::other("it does not hold it, or not yet")),
-        }
-    }
-
-    /// The connection itself, for a test that speaks for an enclave.
-    pub fn into_stream(self) -> TcpStream {
-        self.0
-    }
-
-    pub(crate) async fn read_chunk(mut self) -> io::Result<Bytes> {
-        within(CHUNK_TIMEOUT, self.read_message(MAX_CHUNK_BYTES)).await
-    }
-
-    /// Carries the enclave's records, until it has finished with this peer and its request.
-    pub(crate) async fn carry(&mut self, mut call: Call) -> io::Result<()> {
-        loop {
-            match call.next().await? {
-                Step::Ask(ask) => self.answer(&call, ask).await?,
-                Step::Done(()) => return Ok(()),
+impl Holder for Node {
+    async fn answer(&self, wanted: Wanted, mut peer: Peer) -> io::Result<()> {
+        let keyring = &self.keyring;
+        let request = match wanted {
+            Wanted::Keys(asker, key) => keyring.can_give(asker, key).await?.then_some(Request::GiveKeys),
+            Wanted::ToGiveKeys(giver) => (giver != keyring.nonce).then_some(Request::TakeKeys),
+            Wanted::Synced(asker, key) => {
+                return peer.say(asker != keyring.nonce && keyring.sync_if_held(key).await?).await;
             }
-        }
-    }
-
-    /// Waits until the other host hangs up, which it does once its enclave has finished.
-    pub(crate) async fn finish(mut self) -> io::Result<()> {
-        within(TIMEOUT, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await.map(drop)
-    }
-
-    /// Does what the enclave asks. If the connection fails, the enclave finds that out as it does the end of any stream.
-    pub(crate) async fn answer(&mut self, call: &Call, ask: Ask) -> io::Result<()> {
-        match ask {
-            Ask::Send(records) => {
-                _ = within(TIMEOUT, self.0.write_all(&records)).await;
-                call.answer(&())
+            Wanted::Partial(id) => {
+                let state = self.replica.read(|state| state.holder_of_partial(id)).ok().flatten();
+                state.map(|state| Request::GivePartial(state, id))
             }
-            Ask::Receive => {
-                let mut records = Vec::with_capacity(READ_BYTES);
-                _ = within(TIMEOUT, self.0.read_buf(&mut records)).await;
-                call.answer(&Bytes::from(records))
-            }
-            _ => Err(out_of_turn()),
-        }
+            Wanted::Chunk(name) => return peer.give_bytes(self.sealed_chunk(name).await?).await,
+            Wanted::OfNode { .. } => None,
+        };
+        peer.put_through(request.map(|request| self.enclave.begin(request)).transpose()?).await
     }
-
-    fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        Ok(Self(socket))
-    }
-
-    async fn write_message(&mut self, message: &[u8]) -> io::Result<()> {
-        self.0.write_all(&[&(message.len() as u32).to_be_bytes(), message].concat()).await
-    }
-
-    async fn read_message(&mut self, limit: usize) -> io::Result<Bytes> {
-        let length = self.0.read_u32().await? as usize;
-        if length > limit {
-            return Err(io::Error::other("a peer's message is too long"));
-        }
-        let mut message = vec![0; length];
-        self.0.read_exact(&mut message).await?;
-        Ok(message.into())
-    }
-}
-
-/// Answers other hosts, for ever.
-pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>) {
-    let mut connections = JoinSet::new();
-    loop {
-        tokio::select! {
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(answer(socket, node.clone()))),
-                Err(_) => sleep(ACCEPT_PAUSE).await,
-            },
-            Some(ended) = connections.join_next() => if let Ok(Err(why)) = ended {
-                tracing::debug!("a peer was not served: {why}");
-            },
-        }
-    }
-}
-
-async fn answer(socket: TcpStream, node: Arc<Node>) -> io::Result<()> {
-    let mut peer = Peer::new(socket)?;
-    let hello = within(TIMEOUT, peer.read_message(MAX_HELLO_BYTES)).await?;
-    let (pass, wanted): (Pass, Wanted) = decode(&hello).map_err(io::Error::other)?;
-    // Hashes are compared, so the time taken says nothing of use about the pass.
-    if Hash::of(&pass.0.0) != Hash::of(&node.pass.0.0) {
-        return Err(io::Error::other("it is not an aggregator of this deployment"));
-    }
-    let request = match wanted {
-        Wanted::Keys(asker, key) => node.keyring.can_give(asker, key).await?.then_some(Request::GiveKeys),
-        Wanted::ToGiveKeys(giver) => (giver != node.keyring.nonce).then_some(Request::TakeKeys),
-        Wanted::Synced(asker, key) => {
-            let is_synced = asker != node.keyring.nonce && node.keyring.sync_if_held(key).await?;
-            return peer.0.write_u8(is_synced.into()).await;
-        }
-        Wanted::Partial(id) => {
-            let state = node.replica.read(|state| state.holder_of_partial(id)).ok().flatten();
-            state.map(|state| Request::GivePartial(state, id))
-        }
-        Wanted::Chunk(name) => {
-            let chunk = node.sealed_chunk(name).await?;
-            peer.0.write_u8(chunk.is_some().into()).await?;
-            return within(CHUNK_TIMEOUT, peer.write_message(&chunk.unwrap_or_default())).await;
-        }
-    };
-    peer.0.write_u8(request.is_some().into()).await?;
-    match request {
-        Some(request) => peer.carry(node.enclave.begin(request)?).await,
-        None => Ok(()),
-    }
-}
-
-async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    timeout(limit, work).await?
 }

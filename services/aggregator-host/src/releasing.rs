@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use aggregator::{Request, api::Sealed};
 use bytes::Bytes;
+use enclave_host::preparing::Due;
 use futures_util::{StreamExt, stream};
 use ledger_client::Visibility;
 use protocol::{Entry, Hash, Subject, chip_id};
@@ -21,7 +22,7 @@ use tokio::{
 use crate::{
     node::{Node, Setback},
     preparing::prepare,
-    state::{Command, Due, HeldDraft, Piece, State},
+    state::{Command, HeldDraft, Piece, State},
 };
 
 /// Releases that are worked on side by side.
@@ -164,7 +165,7 @@ async fn require_readable(node: &Node, due: &Due) -> Result<(), Setback> {
     for key in &due.keys {
         require(Subject::Build(key.build()))?.map_err(refusal)?;
     }
-    let chip = Subject::Chip(chip_id(&node.chip.certificate));
+    let chip = Subject::Chip(chip_id(&node.chip.evidence.certificate));
     if require(chip)?.is_err() {
         sleep(CHIP_LOGGED_WITHIN).await;
     }

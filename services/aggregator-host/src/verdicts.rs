@@ -11,12 +11,10 @@ use aggregator::{
     api::{Opened, Sealed, StateId},
 };
 use bytes::Bytes;
+use enclave_host::{Enclave, is_unknown_request};
 use protocol::{Header, Receipt, Slot, Upload, Verdict, service::Outcome};
 
-use crate::{
-    enclave::{Enclave, is_unknown_request},
-    state::{CloseStatus, State},
-};
+use crate::state::{CloseStatus, State};
 
 /// The uploads of a batch that were told `closed`, and of which a state knows more.
 pub(crate) struct LateUploads {

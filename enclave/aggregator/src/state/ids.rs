@@ -4,6 +4,8 @@
 //! The table is in memory. Its fingerprints also go, in order of arrival, into a log whose chunks are kept only on disk.
 //! A snapshot writes each chunk once, and a restore builds the table from them again.
 
+mod replica;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Mutex,
@@ -70,18 +72,6 @@ impl Ids {
         }))
     }
 
-    /// Whether that very upload was counted on `day`, unless the day has been forgotten.
-    pub fn holds(
-        &self,
-        day: Day,
-        id: &UploadId,
-        nullifier: Option<&Nullifier>,
-    ) -> Result<Option<bool>, Refusal> {
-        self.require_every_chunk()?;
-        let is_in = |ids: &DayIds| ids.table.contains(ids.fingerprint(id, nullifier));
-        Ok((!self.has_forgotten(day)).then(|| self.days.get(&day).is_some_and(is_in)))
-    }
-
     /// A table with a chunk left out would take that chunk's uploads for new ones.
     fn require_every_chunk(&self) -> Result<(), Refusal> {
         let is_whole = self.unindexed.lock().expect("no holder panics").is_empty();
@@ -146,32 +136,67 @@ impl Ids {
 }
 
 impl DayIds {
-    /// Remembers each of `uploads`, with its token's nullifier if it has one. Says of each, in order, whether it is the
-    /// first use of its token, a retry of that, or a second use. Without a token, an upload can only be new or a retry.
-    pub fn insert<'a>(
+    /// Remembers each upload's token, or its id if it has none. Says of each, in order, whether that was new.
+    ///
+    /// Nobody needs to tell a retry from a second use, so all 108 bits of a fingerprint name the token. Two tokens that passed for
+    /// one would lose an acknowledged upload, unseen.
+    pub fn spend<'a>(
         &mut self,
         uploads: impl Iterator<Item = (&'a UploadId, Option<&'a Nullifier>)>,
-    ) -> Vec<Use> {
+    ) -> Vec<bool> {
         // All the hashing comes first, so that the processor can overlap the table's cache misses.
-        let fingerprints: Vec<_> = uploads.map(|(id, nullifier)| self.fingerprint(id, nullifier)).collect();
-        let uses: Vec<_> = fingerprints.iter().map(|fingerprint| self.table.insert(*fingerprint)).collect();
-        let new = fingerprints.iter().zip(&uses).filter(|(_, known)| **known == Use::First);
-        let new: Vec<_> = new.map(|(fingerprint, _)| fingerprint.to_bytes()).collect();
+        let names: Vec<_> = uploads.map(|(id, nullifier)| self.name(id, nullifier)).collect();
+        let taken: Vec<_> = names.into_iter().map(|name| self.take(name)).collect();
+        self.remember(taken.iter().flatten().map(|fingerprint| fingerprint.to_bytes()).collect());
+        taken.iter().map(Option::is_some).collect()
+    }
+
+    /// The fingerprint under which `name` is now remembered, unless it was already.
+    fn take(&mut self, mut name: [u8; 32]) -> Option<Fingerprint> {
+        loop {
+            let fingerprint = Fingerprint::from_hashes(&name, &name[8..]);
+            match self.table.insert(fingerprint) {
+                Use::First => return Some(fingerprint),
+                Use::Retry => return None,
+                // Another name begins with the same 64 bits, and the table has one place for those.
+                Use::Second => name = Hash::of(&name).0,
+            }
+        }
+    }
+
+    fn remember(&mut self, new: Vec<[u8; Fingerprint::BYTES]>) {
         // A clone that took other uploads gives its chunks other names, so they cannot pass for ours (A26).
         self.log.append(&Hash::of(new.as_flattened()), &new, |bytes, page| page.extend_from_slice(bytes));
         self.count += new.len();
-        uses
     }
 
-    fn fingerprint(&self, id: &UploadId, nullifier: Option<&Nullifier>) -> Fingerprint {
-        let hash = |label: u8, id: &[u8; 16]| {
-            Sha256::new().chain_update(self.key.bytes()).chain_update([label]).chain_update(id).finalize()
-        };
-        let name = nullifier.map_or_else(|| hash(b'u', id), |nullifier| hash(b't', nullifier));
-        Fingerprint::from_hashes(&name, &hash(b'c', id))
+    fn name(&self, id: &UploadId, nullifier: Option<&Nullifier>) -> [u8; 32] {
+        nullifier.map_or_else(|| self.hash(b'u', id), |nullifier| self.hash(b't', nullifier))
+    }
+
+    fn hash(&self, label: u8, id: &[u8; 16]) -> [u8; 32] {
+        Sha256::new().chain_update(self.key.bytes()).chain_update([label]).chain_update(id).finalize().into()
     }
 }
 
 fn fingerprints(bytes: &[u8]) -> impl Iterator<Item = Fingerprint> {
     bytes.as_chunks().0.iter().map(Fingerprint::from_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_share_their_first_64_bits_are_each_taken_once() {
+        let mut ids = Ids::default();
+        let day = ids.on(Day(1), &Secret::generate()).unwrap();
+        let names = [1, 2, 3].map(|tail| std::array::from_fn(|place| if place < 8 { 7 } else { tail }));
+        let taken = names.map(|name| day.take(name).expect("it is new"));
+        assert_eq!(names.map(|name| day.take(name)), [None; 3]);
+
+        day.table = IdTable::default();
+        day.table.restore(taken.into_iter().rev(), 3);
+        assert_eq!(names.map(|name| day.take(name)), [None; 3]);
+    }
 }

@@ -1,11 +1,10 @@
-//! A state: what one history of commands has counted. Honest hosts give every replica the same commands in the same order,
-//! so that all hold the same state. Privacy does not depend on that.
+//! A state: what one history of requests has counted. A node makes one for each count of a shard's slot, and for each partial.
 
-mod budget;
 mod chunks;
 mod counts;
 mod ids;
 mod late;
+mod replica;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,33 +13,25 @@ use std::{
 
 use bytes::Bytes;
 use constant_time::classify;
-use id_table::Use;
-use protocol::{
-    Catalog, CheckedOffer, Day, Hash, Header, LogUpdate, Nullifier, PublicKey, Slot, Slots, Trust, UploadId,
-    Verdict,
-};
+use protocol::{CheckedOffer, Closing, Day, Hash, Header, Nullifier, PublicKey, Slot, Slots, UploadId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-pub(crate) use self::{
-    budget::{Budget, work_of},
-    chunks::Chunk,
-};
-use self::{
-    counts::{Counts, Partial},
-    ids::Ids,
-    late::Late,
-};
+pub(crate) use self::{chunks::Chunk, counts::Partial, late::Late};
+use self::{counts::Counts, ids::Ids};
 use crate::{
-    api::{PartialId, Refusal, StateSummary},
+    api::{PartialId, Refusal, Uses},
     intake::covers,
+    log::Log,
     seal::{Secret, parse},
     snapshot::{NextPart, Part},
 };
 
 pub(crate) struct State {
-    pub catalog: Catalog,
-    /// The witnessed checkpoint of the catalog's entries, as a signed note. It is empty at first.
+    pub log: Log,
+    /// The hash of the root from which a node loaded it, for as long as it is unchanged.
+    pub mark: Option<Hash>,
+    /// For a replica: the witnessed checkpoint of the catalog's entries, as a signed note. It is empty at first.
     pub checkpoint: String,
     pub ids: Ids,
     /// For each upload key that has been sent anything that a release may still need.
@@ -63,9 +54,10 @@ pub(crate) struct Records {
 }
 
 impl State {
-    pub fn new(trust: Arc<Trust>) -> Self {
+    pub fn new(log: Log) -> Self {
         Self {
-            catalog: Catalog::new(trust),
+            log,
+            mark: None,
             checkpoint: String::new(),
             ids: Ids::default(),
             keys: BTreeMap::new(),
@@ -74,105 +66,52 @@ impl State {
         }
     }
 
-    pub fn summary(&self, dropped_chunks: bool) -> StateSummary {
-        let has_leftovers = |(key, counts): (_, &Counts)| {
-            counts.waiting_slots().any(|slot| is_closed(&self.closed, &self.ids, key, slot))
-        };
-        StateSummary {
-            log_size: self.catalog.position().size(),
-            remembered_ids: self.ids.len(),
-            late_uploads: self.late.total,
-            has_leftovers: self.keys.iter().any(has_leftovers),
-            dropped_chunks,
-        }
-    }
-
-    /// Every replica checks the witnesses' signatures for itself, so the host cannot make up an entry or a time.
-    pub fn follow(&mut self, update: LogUpdate) -> Result<StateSummary, Refusal> {
-        let checked = self.catalog.position().clone().check(update, &self.catalog.trust().ledger);
-        let (advance, witnessed) = checked.map_err(Refusal::because)?;
-        self.checkpoint = witnessed.note().to_owned();
-        let has_entries = !advance.entries().is_empty();
-        self.catalog.advance(advance);
-        let dropped_chunks = has_entries && self.forget_what_no_release_needs();
-        Ok(self.summary(dropped_chunks))
-    }
-
-    /// The host decides when to close. Closing early or late only changes which uploads are counted, as dropping them would.
-    pub fn close(&mut self, slots: Vec<(PublicKey, Slot)>, forget_before: Option<Day>) -> StateSummary {
-        for (key, slot) in slots {
-            self.closed.insert((slot, key));
-            self.keys.get_mut(&key).into_iter().for_each(|counts| counts.close(slot));
-        }
-        let dropped_chunks = forget_before.is_some_and(|day| self.ids.forget_before(day));
-        self.closed.retain(|(slot, _)| !self.ids.has_forgotten(slot.day()));
-        let mut budget = Budget::default();
-        for (key, counts) in &mut self.keys {
-            counts.count_leftovers(|slot| is_closed(&self.closed, &self.ids, key, slot), &mut budget);
-        }
-        self.summary(dropped_chunks)
-    }
-
-    /// Counts each upload that is new to its day and whose token, if it needs one, is too. Adds how many to `new_uploads`.
-    /// Returns each upload's verdict, or none at all if this state has not seen their offer.
-    pub fn count(
-        &mut self,
-        records: Records,
-        new_uploads: &mut Vec<(PublicKey, Slot, usize)>,
-    ) -> Result<Vec<Verdict>, Refusal> {
+    /// Counts each upload whose token, or whose id if it needs none, is new to its day.
+    ///
+    /// Their receipts have left already. So what cannot be counted is an error, and is never passed over.
+    pub fn count_section(&mut self, records: Records, uses: &mut Uses) -> Result<(), Refusal> {
         let Records { header, readers, storage_secret, bytes } = records;
-        let offer = self.catalog.offer(&header.offer).filter(|offer| covers(offer, &header));
-        let Some(offer) = offer else { return Ok(Vec::new()) };
+        let offer =
+            self.offer_of(&header).ok_or(Refusal::because("the enclave's ledger lacks a section's offer"))?;
+        if is_closed(&self.closed, &self.ids, &header.key, header.slot) {
+            return Err(Refusal::because("a section is of a slot that this state has closed"));
+        }
         let mut bytes = Zeroizing::new(Vec::from(bytes));
         let uploads: Vec<_> =
-            bytes.chunks_exact_mut(Records::stride(offer)).map(|it| Records::split(offer, it)).collect();
-        if is_closed(&self.closed, &self.ids, &header.key, header.slot) {
-            for (id, nullifier, _) in &uploads {
-                self.late.note(nullifier.map_or(&id[..], |nullifier| &nullifier[..]));
-            }
-            return Ok(vec![Verdict::Closed; uploads.len()]);
-        }
+            bytes.chunks_exact_mut(Records::stride(&offer)).map(|it| Records::split(&offer, it)).collect();
         let ids = self.ids.on(header.slot.day(), &storage_secret)?;
-        let uses = ids.insert(uploads.iter().map(|(id, nullifier, _)| (*id, *nullifier)));
-        let mut verdicts = Vec::with_capacity(uploads.len());
-        let mut fresh = Vec::with_capacity(uploads.len());
-        for ((id, _, record), known) in uploads.into_iter().zip(uses) {
-            // Exactly once: a retry is acknowledged again, but not counted again.
-            if known == Use::First {
-                fresh.push((id, record));
-            }
-            verdicts.push(if known == Use::Second { Verdict::Refused } else { Verdict::Saved });
-        }
+        let are_new = ids.spend(uploads.iter().map(|(id, nullifier, _)| (*id, *nullifier)));
+        let fresh = uploads.iter().zip(are_new).filter(|(_, is_new)| *is_new);
+        let fresh: Vec<_> = fresh.map(|((id, _, record), _)| (*id, *record)).collect();
+        self.mark = None;
         let counts = self.keys.entry(header.key).or_insert_with(|| Counts::new(readers));
-        counts.add(offer, &header, &storage_secret, &fresh);
-        new_uploads.push((header.key, header.slot, fresh.len()));
-        Ok(verdicts)
+        counts.add(&offer, &header, &storage_secret, &fresh);
+        uses.first += fresh.len() as u64;
+        uses.repeats += (uploads.len() - fresh.len()) as u64;
+        Ok(())
     }
 
-    /// Says of each upload whether it was counted, if their slot is closed. `Closed` means that their day's ids are forgotten.
-    pub fn look_up(&self, Records { header, bytes, .. }: Records) -> Result<Vec<Verdict>, Refusal> {
-        let mut bytes = Zeroizing::new(Vec::from(bytes));
-        let offer = self.catalog.offer(&header.offer).filter(|offer| covers(offer, &header));
-        let offer = offer.filter(|_| is_closed(&self.closed, &self.ids, &header.key, header.slot));
-        let Some(offer) = offer else { return Ok(Vec::new()) };
-        let verdict = |upload| {
-            let (id, nullifier, _) = Records::split(offer, upload);
-            Ok(match self.ids.holds(header.slot.day(), id, nullifier)? {
-                Some(true) => Verdict::Saved,
-                Some(false) => Verdict::Refused,
-                None => Verdict::Closed,
-            })
-        };
-        bytes.chunks_exact_mut(Records::stride(offer)).map(verdict).collect()
+    /// Closes `slots`. The host decides when: closing early or late only changes which uploads count, as dropping them would.
+    pub fn finish(&mut self, slots: Vec<(PublicKey, Slot)>) {
+        for (key, slot) in slots {
+            self.closed.insert((slot, key));
+            if let Some(counts) = self.keys.get_mut(&key) {
+                counts.close(slot);
+                counts.count_leftovers(|waiting, _| waiting == slot);
+            }
+        }
+        self.mark = None;
+        self.forget_what_no_release_needs();
     }
 
     /// The partial aggregate `id`, if the build `requester` may have it.
     pub fn partial(&self, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
         let not_ready = || Refusal::because("by this group's ledger, that release cannot be computed now");
-        let logged = self.catalog.jobs().get(&id.job).ok_or_else(not_ready)?;
+        let catalog = self.log.catalog();
+        let logged = catalog.jobs().get(&id.job).ok_or_else(not_ready)?;
         let release = logged.job.scheduled(id.slots).ok_or_else(not_ready)?;
         // Counts are erased only when no release needs them, so these are all still here.
-        if !self.catalog.standing(logged, &release).needs_counts() {
+        if !catalog.standing(logged, &release).needs_counts() {
             return Err(not_ready());
         }
         match self.keys.get(&id.key) {
@@ -184,19 +123,33 @@ impl State {
         }
     }
 
+    /// Fails unless this is the checkpoint that the key's last frozen close in the range names, and that builds on the earlier
+    /// ones. Any other state may lack uploads that were acknowledged. This guards against accidents: privacy does not need it.
+    pub fn require_named_for(&self, id: PartialId) -> Result<(), Refusal> {
+        let (catalog, mut is_named, mut is_whole) = (self.log.catalog(), false, true);
+        for slot in catalog.key(&id.key).into_iter().flat_map(|(key, _)| key.slots.within(id.slots).iter()) {
+            if let Some(Closing::Frozen { mark, uploads }) = catalog.closing(&id.key, slot) {
+                is_named = self.mark == Some(mark);
+                is_whole &= uploads == 0 || self.closed.contains(&(slot, id.key));
+            }
+        }
+        let other = || Refusal::because("that is not the checkpoint which the key's closes name");
+        (is_named && is_whole).then_some(()).ok_or_else(other)
+    }
+
+    fn offer_of(&self, header: &Header) -> Option<Arc<CheckedOffer>> {
+        self.log.catalog().offer(&header.offer).filter(|offer| covers(offer, header)).cloned()
+    }
+
     /// The day of a logged upload key. A state counts only for those.
     pub fn day_of(&self, key: &PublicKey) -> Option<Day> {
-        Some(self.catalog.key(key)?.0.slots.start.day())
+        Some(self.log.catalog().key(key)?.0.slots.start.day())
     }
 
     /// The latest day of which it holds anything secret. Counts for a key that is not logged might be of any day.
     pub fn last_day(&self) -> Day {
         let of_keys = self.keys.keys().map(|key| self.day_of(key).unwrap_or(Day(u32::MAX)));
         of_keys.chain(self.ids.last_day()).max().unwrap_or(Day(0))
-    }
-
-    pub fn chunk_of_cells(&self, name: Hash) -> Option<Chunk> {
-        self.keys.values().flat_map(Counts::chunks).find(|chunk| chunk.name == name).cloned()
     }
 
     /// Frees the memory of the chunks that the host says it has stored. If it lies, it only loses them.
@@ -219,16 +172,17 @@ impl State {
         (self.closed, keys) = parse(&next()?)?;
         self.ids = Ids::restore(next)?;
         for key in keys {
-            self.keys.insert(key, Counts::restore(&self.catalog, next)?);
+            self.keys.insert(key, Counts::restore(&self.log, next)?);
         }
         Ok(())
     }
 
     /// Returns whether any chunk on the host's disk was dropped.
     fn forget_what_no_release_needs(&mut self) -> bool {
-        let catalog = &self.catalog;
+        let catalog = self.log.catalog();
         let is_needed = |job: &Hash, window: &Slots| {
-            let logged = &catalog.jobs()[job];
+            // The catalog may be behind the one under which a checkpoint was made.
+            let Some(logged) = catalog.jobs().get(job) else { return true };
             logged
                 .job
                 .schedule_during(*window)
@@ -254,6 +208,12 @@ impl Records {
     pub fn stride(offer: &CheckedOffer) -> usize {
         let token = if offer.needs_token() { size_of::<Nullifier>() } else { 0 };
         size_of::<UploadId>() + token + offer.layout().bytes()
+    }
+
+    /// What each upload spends: its token's nullifier, or its id if it needs no token.
+    pub fn names(&self, offer: &CheckedOffer) -> impl Iterator<Item = &[u8]> {
+        let end = Self::stride(offer) - offer.layout().bytes();
+        self.bytes.chunks_exact(Self::stride(offer)).map(move |it| &it[end - size_of::<UploadId>()..end])
     }
 
     /// One upload's id, nullifier and record. The record is marked as secret again, for the taint check.

@@ -45,7 +45,8 @@ impl Machine {
     pub fn new(world: &mut World, group: GroupId) -> Self {
         let (enclave, started) = start(world, group);
         let sealing_key = enclave.keyring().generate_sealing_key(TODAY);
-        let key = enclave.keyring().generate_upload_key(TODAY.slots(), [GENUINE].into()).unwrap().public;
+        let key =
+            enclave.keyring().generate_upload_key(group, TODAY.slots(), [GENUINE].into()).unwrap().public;
         let mut machine = Self { enclave, group, sealing_key, key, key_entry: Hash::default() };
         machine.ask::<()>(Request::NewState(STATE));
         world.log(Entry::Nonce(started.nonce));
@@ -72,7 +73,7 @@ impl Machine {
     }
 
     pub fn follow(&self, world: &World) {
-        let known = self.enclave.read(STATE, |state| state.catalog.position().size()).unwrap();
+        let known = self.enclave.read(STATE, |state| state.log.catalog().position().size()).unwrap();
         self.ask::<StateSummary>(Request::Follow(STATE, world.update(known, 3)));
     }
 

@@ -50,7 +50,10 @@ fn empty_keyring() -> Keyring {
 fn an_upload_key_is_unguessable() {
     assert_unguessable("an upload key", || {
         let mut keyring = empty_keyring();
-        (keyring.host_key(), keyring.generate_upload_key(TODAY.slots(), [GENUINE].into()).unwrap().public)
+        (
+            keyring.host_key(),
+            keyring.generate_upload_key(GroupId(0), TODAY.slots(), [GENUINE].into()).unwrap().public,
+        )
     });
 }
 

@@ -6,9 +6,9 @@ use std::{
 };
 
 use aggregator::api::PartialId;
-use aggregator_host::peers::{Pass, Peer, Wanted};
 use attest::{Peers, RaTls};
 use deployment::{Service, Shape};
+use enclave_host::peers::{Pass, Peer, Wanted};
 use platform::Seed;
 use protocol::service::{KeyRequest, Outcome};
 use protocol::{

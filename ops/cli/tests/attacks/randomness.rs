@@ -11,12 +11,12 @@ use std::{
 };
 
 use aggregator::api::KeyringSummary;
-use aggregator_host::enclave::Enclave;
 use attest::{
     Identity, Peers, RaTls,
     bus::{self, Launch, Request},
 };
 use deployment::{Options, Shape, Topology, init};
+use enclave_host::Enclave;
 use entropy::{Tape, assert_unguessable, hidden_bytes};
 use num_bigint::BigUint;
 use platform::Seed;

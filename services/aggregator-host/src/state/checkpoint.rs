@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
+use enclave_host::KeyName;
 use protocol::{PublicKey, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -13,7 +14,6 @@ use super::{
     outages::StoredOutages,
     releases::HeldDraft,
 };
-use crate::keyring::KeyName;
 
 const ENTRIES_PER_PART: usize = 1024;
 /// The outline's role ends with the keys that the checkpoint needs, so that a replica can fetch them before it accepts it.

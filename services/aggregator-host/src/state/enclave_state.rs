@@ -13,11 +13,10 @@ use aggregator::{
     api::{Ask, PartName, Sealed, SealingKeyId, StateId, StateSummary},
 };
 use bytes::Bytes;
+use enclave_host::{Call, Enclave, Step, out_of_turn};
 use protocol::{Hash, decode, encode};
 use replica::Part;
 use serde::de::DeserializeOwned;
-
-use crate::enclave::{Call, Enclave, Step, out_of_turn};
 
 const IDS: &str = "chunk of ids ";
 const CELLS: &str = "chunk of cells ";

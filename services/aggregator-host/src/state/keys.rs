@@ -10,11 +10,11 @@ use std::{
 };
 
 use aggregator::api::SealingKeyId;
+use enclave_host::KeyName;
 use protocol::{Closing, Day, Generation, GroupId, Hash, KeyTerms, PublicKey, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use super::{EnclaveState, State};
-use crate::keyring::KeyName;
 
 /// A group needs one key a day, and one more for each change of readers. Each leaves a trace for good, so there is a limit.
 pub(crate) const MAX_MINTS_PER_DAY: u32 = 64;

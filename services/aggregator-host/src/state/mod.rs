@@ -23,6 +23,7 @@ use std::{
 
 use aggregator::{Request, api::Sealed};
 use bytes::Bytes;
+use enclave_host::Enclave;
 use protocol::{
     Advance, Catalog, Day, Entry, Generation, GroupId, Hash, LogUpdate, PublicKey, ReleaseEntry, Slot, Slots,
     Trust, Watermark, decode,
@@ -34,7 +35,7 @@ pub(crate) use self::{
     closing::CloseStatus,
     enclave_state::role_of_cells,
     keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
-    releases::{Due, HeldDraft, Piece},
+    releases::{HeldDraft, Piece},
 };
 use self::{
     closing::Doubt,
@@ -43,7 +44,7 @@ use self::{
     kept::Kept,
     keys::{HeldKey, SealingKeys},
 };
-use crate::{enclave::Enclave, keyring::Keyring};
+use crate::keyring::Keyring;
 
 pub(crate) struct State {
     group: GroupId,
@@ -287,7 +288,7 @@ impl StateMachine for State {
     }
 
     fn writing_since(context: &Context) -> Option<std::time::Instant> {
-        context.keyring.writing_since()
+        context.keyring.file.writing_since()
     }
 
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {

@@ -1,28 +1,14 @@
 //! Which releases are due, and the pending releases that the group holds until the ledger has charged them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use aggregator::api::{PartialId, Sealed, SealingKeyId, StateId};
 use bytes::Bytes;
-use protocol::{
-    Catalog, CheckedJob, CheckedKey, GroupId, Hash, LoggedJob, ReleaseEntry, ReleaseStatus, Slot, Slots,
-    coordinator,
-};
+use enclave_host::preparing::Due;
+use protocol::{Catalog, GroupId, Hash, LoggedJob, ReleaseEntry, ReleaseStatus, Slot, Slots, coordinator};
 use serde::{Deserialize, Serialize};
 
 use super::{CloseStatus, HeldKey, State};
-
-/// A release that this group coordinates and has no draft of.
-pub(crate) struct Due {
-    /// The enclave's state by whose catalog it is due.
-    pub state: StateId,
-    pub job: Arc<CheckedJob>,
-    pub slots: Slots,
-    pub keys: Vec<Arc<CheckedKey>>,
-}
 
 /// Part `number` of the `of` parts of a draft's sealed numbers.
 #[derive(Clone, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use aws_lc_rs::{
     hkdf::{HKDF_SHA256, Prk},
 };
 use bytes::Bytes;
+use enclave_host::Enclave;
 use protocol::{Day, GroupId, Hash, Header, UploadId, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ use super::{
     group::{File, Group},
     world::{World, random},
 };
-use crate::{enclave::Enclave, state::Command};
+use crate::state::Command;
 
 /// The numbers of the enclave's purposes for sealing.
 const KEYRING: u8 = 0;

@@ -15,6 +15,8 @@ use aggregator::{
     api::{self, Opened, Setup},
 };
 use bytes::Bytes;
+use enclave_host::Enclave;
+use enclave_host::preparing::Due;
 use protocol::{
     Entry, GroupId, Hash, KeyTerms, Receipt, Slot, Slots, Verdict, Watermark, decode, encode,
     service::Outcome,
@@ -28,9 +30,8 @@ use super::{
     world::{GENUINE, Sealed, TODAY, World, random},
 };
 use crate::{
-    enclave::Enclave,
     keyring::Keyring,
-    state::{Command, Context, Due, HeldDraft, NewKey, State},
+    state::{Command, Context, HeldDraft, NewKey, State},
     verdicts::{LateUploads, withhold_expired},
 };
 

@@ -11,14 +11,13 @@ use aggregator::{
 };
 use attest::{Peers, RaTls};
 use bytes::Bytes;
+use enclave_host::preparing::Due;
+use enclave_host::{Call, Step};
 use protocol::{Hash, ReleaseEntry, encode};
 use rustls::{ClientConnection, Stream};
 
 use super::{broken_chip::Chunk, group::Group, world::World};
-use crate::{
-    enclave::{Call, Step},
-    state::{Command, Due, Piece, role_of_cells},
-};
+use crate::state::{Command, Piece, role_of_cells};
 
 /// Small, so that every draft has several pieces.
 const PIECE_BYTES: usize = 64;

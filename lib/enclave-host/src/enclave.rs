@@ -217,12 +217,13 @@ pub fn is_refusal(error: &io::Error, why: &Refusal) -> bool {
 }
 
 /// Whether the enclave's build is older than the request that it refused.
-pub(crate) fn is_unknown_request(error: &io::Error) -> bool {
+pub fn is_unknown_request(error: &io::Error) -> bool {
     let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
     matches!(refusal, Some(Refusal::Other(why)) if why.starts_with("a message is malformed"))
 }
 
-pub(crate) fn out_of_turn() -> io::Error {
+/// The error for a message that the request under way does not call for.
+pub fn out_of_turn() -> io::Error {
     io::Error::other(
         "the enclave and its host do not understand each other; run the `tally` that belongs to this build",
     )

@@ -1,0 +1,18 @@
+//! What every host does for an aggregator's enclave, which has no network, disk or clock of its own.
+//!
+//! A host sees no phone's counts, and nothing here protects privacy.
+
+mod enclave;
+mod endorsements;
+mod keyring;
+pub mod peers;
+pub mod preparing;
+mod shard_state;
+
+pub use enclave::{Call, Enclave, Step, is_refusal, is_unknown_request, out_of_turn};
+pub use endorsements::Chip;
+pub use keyring::{KeyName, KeyringFile};
+pub use shard_state::{Checkpoint, ShardState};
+
+/// Why a background step must be tried again.
+pub type Setback = Box<dyn std::error::Error + Send + Sync>;
