@@ -5,9 +5,11 @@
 mod changes;
 mod command;
 mod faults;
+mod operator;
 mod outages;
 mod overtime;
 mod phones;
+mod random;
 mod rollbacks;
 mod rolling;
 mod run;

@@ -1,6 +1,11 @@
 //! The core that stores, commits and then counts, on the real binaries.
 
 mod fleets;
+mod operating;
+#[path = "../fleet/operator.rs"]
+mod operator;
+#[path = "../fleet/random.rs"]
+mod random;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;
