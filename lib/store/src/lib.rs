@@ -1,4 +1,4 @@
-//! Keeps immutable bytes on a disk: batches by [name](BatchName), and all else, the *blobs*, by hash.
+//! Keeps immutable bytes on a disk: batches by [name](BatchName), and all else by hash. That is a *blob*, or with a label a [*file*](FileName).
 //!
 //! - A put returns once the bytes would survive a power cut. After an error they may still be stored: send them again.
 //! - A get gives what was put, or nothing, or an error. What it finds damaged is absent from then on, until it is put again.
@@ -30,6 +30,7 @@ use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::{blobs::Blobs, files::Folder, log::Log, queue::Queue};
 pub use crate::{
+    blobs::{FileName, MAX_LABEL_BYTES},
     error::Error,
     remote::{Remote, RemoteError},
     routes::routes,
@@ -49,7 +50,8 @@ pub struct Store(Arc<Inner>);
 struct Inner {
     batches: Arc<Folder>,
     segments: Mutex<BTreeMap<SegmentId, Arc<Queue>>>,
-    blobs: Blobs,
+    blobs: Blobs<Hash>,
+    files: Blobs<FileName>,
     reserve_bytes: u64,
     room: Arc<Semaphore>,
     threads: Arc<Semaphore>,
@@ -69,6 +71,7 @@ impl Store {
                 segments: Mutex::new(Log::find_all(&batches)?.into_iter().map(queue).collect()),
                 batches,
                 blobs: Blobs::open(Folder::open(&folder, "blobs")?)?,
+                files: Blobs::open(Folder::open(&folder, "files")?)?,
                 reserve_bytes,
                 room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
                 threads: Arc::new(Semaphore::new(MAX_THREADS)),
@@ -121,6 +124,11 @@ impl Store {
         self.on_thread(move |store| store.blobs.get(hash)).await
     }
 
+    /// How many bytes a blob's file has, if it is here. They are not checked.
+    pub async fn blob_length(&self, hash: Hash) -> Result<Option<u64>, Error> {
+        self.on_thread(move |store| store.blobs.length(hash)).await
+    }
+
     /// The blobs that are here, in order.
     pub fn list_blobs(&self) -> Vec<Hash> {
         self.0.blobs.list()
@@ -131,9 +139,36 @@ impl Store {
         self.on_thread(move |store| store.blobs.delete(hash)).await
     }
 
+    /// Stores a file.
+    pub async fn put_file(&self, name: FileName, bytes: Bytes) -> Result<(), Error> {
+        Error::demand_at_most(MAX_LABEL_BYTES, &name.label)?;
+        Error::demand_at_most(MAX_BLOB_BYTES, &bytes)?;
+        self.on_thread(move |store| store.files.put(|_| name, &bytes).map(drop)).await
+    }
+
+    /// A file, if it is here.
+    pub async fn get_file(&self, name: FileName) -> Result<Option<Bytes>, Error> {
+        self.on_thread(move |store| store.files.get(name)).await
+    }
+
+    /// The files that are here, in order.
+    pub fn list_files(&self) -> Vec<FileName> {
+        self.0.files.list()
+    }
+
+    /// Deletes a file. It works on a full disk.
+    pub async fn delete_file(&self, name: FileName) -> Result<(), Error> {
+        self.on_thread(move |store| store.files.delete(name)).await
+    }
+
+    /// How many bytes of its disk are free.
+    pub async fn free_bytes(&self) -> Result<u64, Error> {
+        self.on_thread(|store| Ok(store.batches.free_bytes()?)).await
+    }
+
     async fn put_blob_as(&self, name: Option<Hash>, bytes: Bytes) -> Result<Hash, Error> {
         Error::demand_at_most(MAX_BLOB_BYTES, &bytes)?;
-        self.on_thread(move |store| store.blobs.put(name, &bytes)).await
+        self.on_thread(move |store| store.blobs.put(|hash| name.unwrap_or(hash), &bytes)).await
     }
 
     /// A segment that was never put gives the default.

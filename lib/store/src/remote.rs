@@ -9,7 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{CallError, Client, Method, Problem};
 
 use crate::{
-    MAX_BLOB_BYTES,
+    FileName, MAX_BLOB_BYTES,
     files::to_hex,
     routes::{ABSENT, root},
 };
@@ -83,10 +83,7 @@ impl Remote {
 
     /// A blob, checked against its hash.
     pub async fn get_blob(&self, hash: Hash) -> Result<Option<Bytes>, RemoteError> {
-        match self.get(&named("blobs", &hash)).await? {
-            Some(bytes) if Hash::of(&bytes) != hash => Err(RemoteError::Garbled),
-            found => Ok(found),
-        }
+        self.get_checked(&named("blobs", &hash), hash).await
     }
 
     /// The blobs that it has.
@@ -97,6 +94,28 @@ impl Remote {
     /// Deletes a blob.
     pub async fn delete_blob(&self, hash: Hash) -> Result<(), RemoteError> {
         self.call(Method::DELETE, &named("blobs", &hash), Bytes::new()).await.map(drop)
+    }
+
+    /// Returns once the file is durable there.
+    pub async fn put_file(&self, name: FileName, bytes: Bytes) -> Result<(), RemoteError> {
+        self.call(Method::PUT, &named("files", &name), bytes).await.map(drop)
+    }
+
+    /// A file, checked against its hash.
+    pub async fn get_file(&self, name: FileName) -> Result<Option<Bytes>, RemoteError> {
+        self.get_checked(&named("files", &name), name.hash).await
+    }
+
+    /// The files that it has.
+    pub async fn list_files(&self) -> Result<Vec<FileName>, RemoteError> {
+        self.list("files").await
+    }
+
+    async fn get_checked(&self, path: &str, hash: Hash) -> Result<Option<Bytes>, RemoteError> {
+        match self.get(path).await? {
+            Some(bytes) if Hash::of(&bytes) != hash => Err(RemoteError::Garbled),
+            found => Ok(found),
+        }
     }
 
     async fn get(&self, path: &str) -> Result<Option<Bytes>, RemoteError> {

@@ -14,7 +14,7 @@ use segment::{MAX_BATCH_BYTES, NodeId, Purpose};
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{Callers, Party, Problem, read_body};
 
-use crate::{MAX_BLOB_BYTES, Store, files::from_hex};
+use crate::{FileName, MAX_BLOB_BYTES, Store, files::from_hex};
 
 /// The code with which a store says that it lacks something. No other 404 means that.
 pub(crate) const ABSENT: &str = "absent";
@@ -32,7 +32,9 @@ pub fn routes(store: Store, node: NodeId, callers: &Callers, allowed: &'static [
         .route(&at("segments"), get(async |State(store): State<Store>| encode(&store.list_segments())))
         .route(&at("segments/{segment}"), get(list_batches).delete(delete_segment))
         .route(&at("blobs"), get(async |State(store): State<Store>| encode(&store.list_blobs())))
-        .route(&at("blobs/{hash}"), put(put_blob).get(get_blob).delete(delete_blob));
+        .route(&at("blobs/{hash}"), put(put_blob).get(get_blob).delete(delete_blob))
+        .route(&at("files"), get(async |State(store): State<Store>| encode(&store.list_files())))
+        .route(&at("files/{name}"), put(put_file).get(get_file));
     callers.guard(allowed, router).with_state(store)
 }
 
@@ -76,6 +78,15 @@ async fn get_blob(store: State<Store>, hash: Path<String>) -> Answer {
 
 async fn delete_blob(store: State<Store>, hash: Path<String>) -> Result<(), Problem> {
     Ok(store.delete_blob(parse(&hash)?).await?)
+}
+
+async fn put_file(store: State<Store>, name: Path<String>, body: Body) -> Result<(), Problem> {
+    let name: FileName = parse(&name)?;
+    Ok(store.put_file(name, read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT).await?).await?)
+}
+
+async fn get_file(store: State<Store>, name: Path<String>) -> Answer {
+    present(store.get_file(parse(&name)?).await?)
 }
 
 fn parse<T: Serialize + DeserializeOwned>(text: &str) -> Result<T, Problem> {

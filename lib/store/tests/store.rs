@@ -18,7 +18,7 @@ use platform::DataFolder;
 use power_cut::{Disk, Survivors, Syncs};
 use protocol::{Hash, Slot};
 use segment::{Ballot, BatchName, Listing, MAX_BATCH_BYTES, NodeId, ProcessId, Purpose, SegmentId};
-use store::{Error, Remote, RemoteError, Store, record::BLOCK};
+use store::{Error, FileName, MAX_LABEL_BYTES, Remote, RemoteError, Store, record::BLOCK};
 use tempfile::tempdir;
 use tokio::runtime::Builder;
 use transport::{Client, Method, Party, RoleToken};
@@ -73,6 +73,24 @@ fn flip(file: &Path, offset: usize) {
     let (file, mut byte) = (fs::File::options().read(true).write(true).open(file).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset as u64).unwrap();
     file.write_all_at(&[byte[0] ^ 1], offset as u64).unwrap();
+}
+
+#[test]
+fn equal_files_under_two_labels_are_kept_and_deleted_apart() {
+    let folder = tempdir().unwrap();
+    let file = |length| FileName { label: vec![7; length].into(), hash: Hash::of(b"same") };
+    run(folder.path(), async |store| {
+        for length in [1, MAX_LABEL_BYTES] {
+            store.put_file(file(length), "same".into()).await.unwrap();
+        }
+        let refusal = store.put_file(file(MAX_LABEL_BYTES + 1), "same".into()).await;
+        assert_eq!(refusal, Err(Error::TooLarge { limit: MAX_LABEL_BYTES }));
+        store.delete_file(file(1)).await.unwrap();
+    });
+    run(folder.path(), async |store| {
+        assert_eq!((store.list_files(), store.list_blobs()), (vec![file(MAX_LABEL_BYTES)], vec![]));
+        assert_eq!(store.get_file(file(MAX_LABEL_BYTES)).await, Ok(Some("same".into())));
+    });
 }
 
 #[test]
@@ -393,6 +411,12 @@ async fn over_http_only_the_named_store_answers_and_only_to_its_roles() {
         (vec![segment(1)], vec![hash])
     );
     assert_eq!(ours.get_blob(hash).await.unwrap(), Some("blob".into()));
+    let file = FileName { label: "label".into(), hash };
+    assert_eq!(ours.get_file(file.clone()).await.unwrap(), None);
+    assert_eq!(code(ours.put_file(file.clone(), "other".into()).await.unwrap_err()), "wrong_hash");
+    ours.put_file(file.clone(), "blob".into()).await.unwrap();
+    assert_eq!(ours.get_file(file.clone()).await.unwrap(), Some("blob".into()));
+    assert_eq!(ours.list_files().await.unwrap(), [file]);
     ours.delete_segment(segment(1)).await.unwrap();
     ours.delete_blob(hash).await.unwrap();
     assert_eq!((ours.get_batch(batch).await.unwrap(), ours.get_blob(hash).await.unwrap()), (None, None));

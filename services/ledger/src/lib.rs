@@ -31,6 +31,7 @@ mod reconcile;
 mod refill;
 mod registers;
 mod server;
+mod shards;
 mod state;
 mod status;
 mod timekeeping;

@@ -324,6 +324,12 @@ impl State {
             {
                 return false;
             }
+            Command::AppendFenced { group, read, entries }
+                if self.config.current().document.is_shard(group)
+                    && crate::shards::is_outdated(&self.catalog, group, read, &entries) =>
+            {
+                return false;
+            }
             Command::AppendFenced { entries, .. } => self.append(entries),
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
             Command::AppendPlanned { entries, .. } if self.is_overtaken(&entries) => return false,
