@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::GroupId;
+use protocol::{Catalog, Day, GroupId, Hash, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use crate::Document;
@@ -36,6 +36,19 @@ impl Document {
     /// Every group that [is a shard](Self::is_shard).
     pub fn shards(&self) -> impl Iterator<Item = GroupId> {
         self.groups.keys().copied().filter(|group| self.is_shard(*group))
+    }
+
+    /// The build that is to hold the keys of `shard` for `day`. `None` until a shard has been offered, or there has been an upgrade.
+    ///
+    /// Builds do not share the tokens that they have seen. So with tokens on, a shard keeps the build of the day's first offer.
+    pub fn build_for(&self, catalog: &Catalog, shard: GroupId, day: Day) -> Option<Hash> {
+        let first =
+            catalog.first_token_offer(day).and_then(|it| it.keys().iter().find(|key| key.group == shard));
+        let last_offered = || {
+            let offers = catalog.offers_during(Slots { start: Slot(0), ..day.slots() }).rev();
+            offers.flat_map(|offer| offer.keys()).find(|key| self.is_shard(key.group)).map(|key| key.build())
+        };
+        first.map(|key| key.build()).or(self.build).or_else(last_offered)
     }
 
     /// Every node that has not been declared lost, with its number.

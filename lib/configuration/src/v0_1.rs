@@ -159,6 +159,7 @@ impl Directory {
             Some((hash, Grant { name, role: role.parse().ok()? }))
         };
         let document = Document {
+            build: None,
             triples: Default::default(),
             lost_nodes: Default::default(),
             groups,

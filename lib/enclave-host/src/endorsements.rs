@@ -15,6 +15,7 @@ use endorsing::WARN_BELOW_DAYS;
 use ledger_client::Ledger;
 use protocol::{ChipEvidence, Day, Subject, Trust, chip_id, decode, encode};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use transport::Metrics;
 
 use crate::{Enclave, Setback};
 
@@ -32,6 +33,7 @@ pub struct Chip {
     /// Those that run on it.
     enclaves: Vec<Enclave>,
     path: PathBuf,
+    /// For how many days the log vouches for it, once the ledger has said.
     days_endorsed: watch::Sender<Option<u32>>,
     endorsed_until: watch::Sender<Option<Day>>,
 }
@@ -61,9 +63,12 @@ impl Chip {
         *self.endorsed_until.borrow()
     }
 
-    /// For how many days the log vouches for it, once the ledger has said.
-    pub fn days_endorsed(&self) -> Option<u32> {
-        *self.days_endorsed.borrow()
+    /// Adds its gauge, once the ledger has said how long it is endorsed.
+    pub fn measure(&self, metrics: &mut Metrics) {
+        if let Some(days) = *self.days_endorsed.borrow() {
+            let help = "For how long this replica's chip is endorsed, from the start of today.";
+            metrics.gauge("chip_endorsed_for_seconds", help, u64::from(days) * 24 * 3600);
+        }
     }
 
     /// Runs for ever.
@@ -91,7 +96,7 @@ impl Chip {
     pub fn problem(&self) -> Option<String> {
         let chip = Subject::Chip(chip_id(&self.evidence.certificate));
         let advice = "ask the endorsers to run `tally endorse chip` or `tally endorse renew`";
-        match self.days_endorsed().filter(|days| *days < WARN_BELOW_DAYS)? {
+        match (*self.days_endorsed.borrow()).filter(|days| *days < WARN_BELOW_DAYS)? {
             0 => Some(format!(
                 "the ledger has too few endorsements of its {chip} for today: see that the ledger can reach it, and {advice}"
             )),

@@ -24,7 +24,7 @@ use tokio::{
 use crate::Enclave;
 
 /// Names a key in a keyring.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyName {
     /// A sealing key.
     Sealing(SealingKeyId),

@@ -90,7 +90,7 @@ async fn run_node(config: tee_emulator::Config) -> Result<()> {
     let config = tee_emulator::Config { binary: build_for(&host.folder, config.binary)?, ..config };
     on_one_thread(async move || {
         let (trust, (_enclave, socket)) = (read_trust(&config)?, tee_emulator::launch(&config)?);
-        node::run(host, trust, vec![socket]).await
+        node::run(host, trust, vec![(Hash::of(&read(&config.binary)?), socket)]).await
     })
     .await
 }

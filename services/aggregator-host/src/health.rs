@@ -20,10 +20,7 @@ impl Health for Node {
             "1 while this replica can give no receipt, because too few witnesses keep its group's watermark.",
             self.awaits_witnesses().into(),
         );
-        if let Some(days) = self.chip.days_endorsed() {
-            let help = "For how long this replica's chip is endorsed, from the start of today.";
-            metrics.gauge("chip_endorsed_for_seconds", help, u64::from(days) * 24 * 3600);
-        }
+        self.chip.measure(metrics);
         _ = self.replica.read(|state| {
             metrics.log(state.catalog().position().size(), state.catalog().position().time());
             metrics.gauge(

@@ -12,7 +12,7 @@ use endorsing::Signer;
 use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::{
     GroupId, Hash, Key, Trust, Weight, decode, encode,
-    service::{KEYS_PATH, KeyRequest},
+    service::{GROUP_HEADER, KEYS_PATH, KeyRequest},
 };
 use tokio::{
     sync::watch,
@@ -106,7 +106,7 @@ impl Offering {
     }
 
     async fn keep_asking(&self, node: &Node, Group { id, addresses, .. }: Group, desk: &Desk) {
-        let group = &Replicas::new(self.client.clone(), addresses);
+        let group = &Replicas::new(self.client.clone().with_header(GROUP_HEADER, id.0), addresses);
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
         let mut duty = node.duty("reach a group of aggregators");
         loop {
@@ -156,7 +156,7 @@ impl Offering {
             let (body, is_accepted) = (&body, &is_accepted);
             let ask = |address| async move {
                 let answer =
-                    self.client.call(Method::POST, address, KEYS_PATH, body.clone(), ASK_TIMEOUT).await;
+                    group.client().call(Method::POST, address, KEYS_PATH, body.clone(), ASK_TIMEOUT).await;
                 decode::<Key>(&answer.ok()?.ok().ok()?.body).ok().filter(is_accepted)
             };
             let mut asking: FuturesUnordered<_> =

@@ -11,13 +11,16 @@ impl Node {
     /// What keeps it from doing its whole part, in words that follow "it waits for".
     fn lacks(&self) -> Option<String> {
         let is_named = self.configuration.borrow().document.nodes().any(|(id, _)| id == self.config.id.0);
-        (!is_named).then(|| "the ledger, to give it a configuration that names it".to_owned())
+        (!is_named)
+            .then(|| "the ledger, to give it a configuration that names it".to_owned())
+            .or_else(|| self.keys.lacks())
     }
 
     /// What a person should look at, though the node may be ready. Each is a sentence.
     fn problems(&self) -> Vec<String> {
         let is_cut_off = self.log.borrow().heard_at.is_none_or(|at| at.elapsed() > self.silence());
-        Vec::from_iter(is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned()))
+        let cut_off = is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned());
+        cut_off.into_iter().chain(self.keys.chip.problem()).collect()
     }
 }
 
@@ -29,6 +32,7 @@ impl Health for Node {
     fn measure(&self, metrics: &mut Metrics) {
         let position = self.log.borrow().catalog.position().clone();
         metrics.log(position.size(), position.time());
+        self.keys.chip.measure(metrics);
     }
 }
 
@@ -36,6 +40,8 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let position = node.log.borrow().catalog.position().clone();
     let status = serde_json::json!({
         "node": node.config.id,
+        "measurement": node.keys.measurements().last(),
+        "builds": node.keys.measurements(),
         "log_size": position.size(),
         "witnessed_time": position.time(),
         "lacks": node.lacks(),

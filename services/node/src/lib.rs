@@ -8,6 +8,8 @@ mod config;
 mod configured;
 mod counting;
 mod health;
+#[allow(dead_code, unused_imports, reason = "the writer and the counter are not wired in yet")]
+mod keys;
 mod log;
 mod node;
 mod routes;

@@ -72,7 +72,7 @@ impl Log {
     }
 
     /// The entries from number `from` on, with the checkpoint.
-    fn since(&self, from: u64) -> LogUpdate {
+    pub(crate) fn since(&self, from: u64) -> LogUpdate {
         let entries = self.catalog.entries()[from as usize..].to_vec();
         LogUpdate { checkpoint: self.note.clone(), size: self.catalog.position().size(), entries }
     }

@@ -6,14 +6,18 @@ use anyhow::Context as _;
 use configuration::Configuration;
 use ledger_client::Ledger;
 use platform::DataFolder;
-use protocol::Trust;
+use protocol::{Hash, Trust};
 use register::{Keepers, Owner};
 use store::Store;
 use tokio::sync::watch;
 use transport::{Client, Party, listen, serve};
 use witness_client::Seat;
 
-use crate::{Log, NodeConfig, configured, counting, log, routes};
+use crate::{
+    Log, NodeConfig, configured, counting,
+    keys::{self, Keys},
+    log, routes,
+};
 
 /// Why a background step must be tried again.
 pub(crate) type Setback = Box<dyn Error + Send + Sync>;
@@ -34,14 +38,15 @@ pub struct Node {
     pub ledger: Ledger,
     /// The keepers of segments' registers.
     pub keepers: Keepers,
+    pub(crate) keys: Keys,
     /// The witnessed log. After a start it is the disk's copy, which may be old or empty.
     pub log: watch::Sender<Log>,
     /// The last configuration that the ledger confirmed. It too may be old, or may not [exist](Configuration::exists).
     pub configuration: watch::Sender<Arc<Configuration>>,
 }
 
-/// Runs one node until SIGTERM or SIGINT. At the other end of each of the `sockets` is one build's enclave.
-pub async fn run(config: NodeConfig, trust: Trust, _sockets: Vec<UnixStream>) -> anyhow::Result<()> {
+/// Runs one node until SIGTERM or SIGINT. At the other end of each of the `sockets` is the enclave of the build beside it.
+pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStream)>) -> anyhow::Result<()> {
     let (stop, trust) = (platform::shutdown_signal(), Arc::new(trust));
     let listener = listen(&config.listen_host).await?;
     let folder = DataFolder::claim(&config.folder, &trust.deployment)?;
@@ -53,6 +58,7 @@ pub async fn run(config: NodeConfig, trust: Trust, _sockets: Vec<UnixStream>) ->
         client: Client::plain().with_token(config.token.shown_to(Party::Aggregator)),
         ledger: Ledger::new(config.ledger.clone(), &config.token),
         keepers: keepers(&config, &trust)?,
+        keys: Keys::start(&config, &trust, sockets).await?,
         log: watch::Sender::new(log),
         configuration: watch::Sender::new(Arc::new(configured::load(&folder)?)),
         config,
@@ -67,8 +73,10 @@ pub async fn run(config: NodeConfig, trust: Trust, _sockets: Vec<UnixStream>) ->
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
     tokio::spawn(counting::run(node.clone()));
-    stop.await;
-    Ok(())
+    tokio::select! {
+        () = stop => Ok(()),
+        ended = keys::run(node) => ended,
+    }
 }
 
 fn keepers(config: &NodeConfig, trust: &Trust) -> anyhow::Result<Keepers> {

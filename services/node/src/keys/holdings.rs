@@ -1,0 +1,91 @@
+//! What a node knows of its triple's keyrings, and what follows from that. No I/O.
+
+use std::collections::BTreeMap;
+
+use aggregator::api::KeyringSummary;
+use enclave_host::KeyName;
+use protocol::PublicKey;
+use segment::NodeId;
+
+use super::needs::Needs;
+
+/// One build's keyrings in one triple.
+#[derive(Default)]
+pub(super) struct Holdings {
+    pub needs: Needs,
+    /// What is in our own enclave.
+    pub held: KeyringSummary,
+    /// What each node last had on its disk, this one included.
+    pub synced: BTreeMap<NodeId, KeyringSummary>,
+    /// The nodes of our triple. There are none until the configuration names us.
+    pub triple: Vec<NodeId>,
+    /// What no node gave when all were last asked. One that was silent may still have it.
+    pub sought_in_vain: Vec<KeyName>,
+    /// Why a peer's keys could not be had, at the last attempt.
+    pub obstacle: Option<String>,
+}
+
+impl Holdings {
+    /// Whether a majority of the triple has all of `names` on its disks.
+    pub fn is_on_a_majority(&self, names: &[KeyName]) -> bool {
+        let has_all = |disk: &&KeyringSummary| names.iter().all(|name| name.is_settled_in(disk));
+        2 * self.disks().filter(has_all).count() > self.triple.len()
+    }
+
+    pub fn may_open(&self, key: &PublicKey) -> bool {
+        is_usable_in(&self.held, key) && self.needs.open.get(key).is_some_and(|it| self.is_on_a_majority(it))
+    }
+
+    pub fn keys_to_open_with(&self) -> impl Iterator<Item = PublicKey> {
+        self.held.upload_keys.iter().copied().filter(|key| self.may_open(key))
+    }
+
+    /// Whether an enclave that holds `theirs` could give ours a key that it needs, or vouch for its time.
+    pub fn would_gain_from(&self, theirs: &KeyringSummary) -> bool {
+        theirs.is_fresh && !self.held.is_fresh
+            || self.held.stale.keys().any(|key| is_usable_in(theirs, key))
+            || self.missing().any(|name| name.is_settled_in(theirs))
+    }
+
+    /// What the log needs, and our enclave lacks.
+    pub fn missing(&self) -> impl Iterator<Item = KeyName> {
+        self.needs.names.iter().copied().filter(|name| !name.is_settled_in(&self.held))
+    }
+
+    /// Whether our enclave's time is too old for some of its keys.
+    pub fn is_stale(&self) -> bool {
+        !self.held.is_fresh || !self.held.stale.is_empty()
+    }
+
+    /// Whether uploads wait, or soon will, for something that a peer might say.
+    pub fn is_waiting(&self) -> bool {
+        let is_held_up = |key| self.needs.open.contains_key(key) && !self.may_open(key);
+        self.is_stale() || self.held.upload_keys.iter().chain(&self.needs.current).any(is_held_up)
+    }
+
+    /// In words that follow "it waits for". A key that no peer has, and that is no longer on offer, is not waited for.
+    pub fn lacks(&self) -> Option<String> {
+        if self.missing().any(|name| self.disks().any(|disk| name.is_settled_in(disk))) {
+            let why = self.obstacle.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
+            return Some(format!("its triple's keys{why}"));
+        }
+        if !self.held.is_fresh {
+            return Some("the ledger or a running peer, to check that its keys are not from a backup".into());
+        }
+        let is_held_up = self.needs.current.iter().any(|key| !self.may_open(key))
+            || !self.needs.names.is_empty() && !self.is_on_a_majority(&[]);
+        is_held_up.then(|| "a majority of its triple, to hold the keys that are on offer".into())
+    }
+
+    fn disks(&self) -> impl Iterator<Item = &KeyringSummary> {
+        self.triple.iter().filter_map(|node| self.synced.get(node))
+    }
+}
+
+fn is_usable_in(keyring: &KeyringSummary, key: &PublicKey) -> bool {
+    keyring.is_fresh && keyring.upload_keys.contains(key) && !keyring.stale.contains_key(key)
+}
+
+pub(super) fn has_same_keys(one: &KeyringSummary, other: &KeyringSummary) -> bool {
+    one.upload_keys == other.upload_keys && one.sealing_keys == other.sealing_keys
+}

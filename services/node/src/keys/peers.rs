@@ -1,0 +1,176 @@
+//! Passing keys between nodes, and answering at the partials port. The secrets themselves go from enclave to enclave, over RA-TLS.
+
+use std::io;
+
+use aggregator::{
+    Request,
+    api::{KeyringSummary, SealingKeyId},
+};
+use enclave_host::{
+    KeyName,
+    peers::{Holder, KeyErrand, Peer, Wanted},
+};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use protocol::{Hash, decode, encode};
+use segment::NodeId;
+
+use super::{Build, keyring_of};
+use crate::{Node, node::Setback};
+
+/// What a search for a secret has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Found {
+    /// Our enclave holds it now.
+    Held,
+    /// Every node that has not been declared lost has said that it lacks it.
+    LackedByAll,
+}
+
+/// Another node's keyring of one build.
+pub(super) struct Other<'a> {
+    node: &'a Node,
+    build: &'a Build,
+    pub id: NodeId,
+    address: String,
+}
+
+impl<'a> Other<'a> {
+    /// That of every other node which has not been declared lost.
+    pub fn all(node: &'a Node, build: &'a Build) -> Vec<Self> {
+        let configuration = node.configuration.borrow();
+        let others = configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0);
+        let address = |it: &configuration::Node| node.config.dialled(&it.partials).to_owned();
+        others.map(|(id, it)| Self { node, build, id: NodeId(id), address: address(it) }).collect()
+    }
+
+    /// Those of our own triple.
+    pub fn in_triple(node: &'a Node, build: &'a Build) -> Vec<Self> {
+        let mut all = Self::all(node, build);
+        all.retain(|other| build.holdings.borrow().triple.contains(&other.id));
+        all
+    }
+
+    /// Asks what it has on its disk, and notes that.
+    pub async fn describe(&self) -> io::Result<KeyringSummary> {
+        let answer = self.dial(KeyErrand::Describe).await?.read_bytes().await?;
+        let theirs: KeyringSummary = decode(&answer).map_err(io::Error::other)?;
+        self.build.holdings.send_modify(|holdings| _ = holdings.synced.insert(self.id, theirs.clone()));
+        Ok(theirs)
+    }
+
+    /// Takes its keys, if they would be of use.
+    pub async fn learn_from(&self) -> io::Result<()> {
+        let theirs = self.describe().await?;
+        let would_gain = || self.build.holdings.borrow().would_gain_from(&theirs);
+        if would_gain() {
+            let obstacle = match self.take().await {
+                Ok(_) => {
+                    would_gain().then(|| "its chip, or its peer's, is not endorsed for their days".into())
+                }
+                Err(why) => Some(why.to_string()),
+            };
+            self.build.holdings.send_modify(|holdings| holdings.obstacle = obstacle);
+        }
+        Ok(())
+    }
+
+    /// Returns what our enclave holds afterwards.
+    async fn take(&self) -> io::Result<KeyringSummary> {
+        self.dial(KeyErrand::Take).await?.carry(self.build.enclave.begin(Request::TakeKeys)?).await?;
+        self.build.describe().await
+    }
+
+    async fn give(&self) -> io::Result<()> {
+        let mut peer = self.dial(KeyErrand::Give).await?;
+        peer.carry(self.build.enclave.begin(Request::GiveKeys)?).await?;
+        peer.finish().await?;
+        self.describe().await.map(drop)
+    }
+
+    async fn dial(&self, errand: KeyErrand) -> io::Result<Peer> {
+        let wanted = Wanted::OfNode { node: self.id.0, build: self.build.measurement, errand };
+        Peer::dial(&self.address, self.node.keys.pass, wanted).await
+    }
+}
+
+/// Returns once `names`, which our enclave holds, are on the disks of a majority of our triple.
+pub(super) async fn spread(node: &Node, build: &Build, names: &[KeyName]) -> Result<(), Setback> {
+    let peers = Other::in_triple(node, build);
+    let places = peers.iter().map(Some).chain([None]);
+    let mut syncing = FuturesUnordered::from_iter(places.map(|place| sync_at(build, place)));
+    let mut why = "their chips are not endorsed for its day".to_owned();
+    while !build.holdings.borrow().is_on_a_majority(names) {
+        match syncing.next().await {
+            Some(outcome) => why = outcome.err().map_or(why, |it| it.to_string()),
+            None => return Err(format!("too few nodes of its triple take a new key: {why}").into()),
+        }
+    }
+    Ok(())
+}
+
+async fn sync_at(build: &Build, peer: Option<&Other<'_>>) -> io::Result<()> {
+    match peer {
+        Some(peer) => peer.give().await,
+        None => build.sync().await.map(drop),
+    }
+}
+
+/// Gets the secret `id` into our enclave, from any node that has it. Fails if one that might have it does not give it.
+pub(crate) async fn secure(node: &Node, build: &Build, id: SealingKeyId) -> Result<Found, Setback> {
+    if build.describe().await?.sealing_keys.contains(&id) {
+        return Ok(Found::Held);
+    }
+    let (others, mut outcome) = (Other::all(node, build), Ok(Found::LackedByAll));
+    if build.holdings.borrow().triple.is_empty() {
+        return Err("it does not know the other nodes yet".into());
+    }
+    let mut asking = FuturesUnordered::from_iter(others.iter().map(|other| fetch(other, id)));
+    while let Some(answer) = asking.next().await {
+        match answer {
+            Ok(true) => return Ok(Found::Held),
+            Ok(false) => {}
+            Err(why) => outcome = Err(why),
+        }
+    }
+    // It may have been given to us meanwhile.
+    if build.describe().await?.sealing_keys.contains(&id) { Ok(Found::Held) } else { outcome }
+}
+
+/// Returns false only if `other` says that it lacks the secret.
+async fn fetch(other: &Other<'_>, id: SealingKeyId) -> Result<bool, Setback> {
+    let failed = |why: io::Error| format!("node {} may have a secret that is needed: {why}", other.id.0);
+    let has_it = other.describe().await.map_err(failed)?.sealing_keys.contains(&id);
+    if has_it && !other.take().await.map_err(failed)?.sealing_keys.contains(&id) {
+        return Err(failed(io::Error::other("its chip, or ours, is not endorsed for that day")).into());
+    }
+    Ok(has_it)
+}
+
+impl Holder for Node {
+    async fn answer(&self, wanted: Wanted, mut peer: Peer) -> io::Result<()> {
+        match wanted {
+            Wanted::OfNode { node, build, errand } if node == self.config.id.0 => {
+                run_errand(self, build, errand, peer).await
+            }
+            _ => peer.say(false).await,
+        }
+    }
+}
+
+async fn run_errand(node: &Node, build: Hash, errand: KeyErrand, mut peer: Peer) -> io::Result<()> {
+    let summary = match (node.keys.build(build), errand) {
+        (Some(build), KeyErrand::Describe) => build.sync().await?,
+        (Some(build), KeyErrand::Take) => {
+            return peer.put_through(Some(build.enclave.begin(Request::GiveKeys)?)).await;
+        }
+        (Some(build), KeyErrand::Give) => {
+            return peer.put_through(Some(build.enclave.begin(Request::TakeKeys)?)).await;
+        }
+        // With a keyring that it cannot read just now, a node must not say that it lacks anything.
+        (None, KeyErrand::Describe) if !keyring_of(&node.config.folder, build).try_exists()? => {
+            KeyringSummary::default()
+        }
+        (None, _) => return peer.say(false).await,
+    };
+    peer.give_bytes(Some(encode(&summary).into())).await
+}
