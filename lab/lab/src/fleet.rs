@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long)]
     replicas: Option<u8>,
     /// How the aggregators save uploads: raft or segments
-    #[arg(long, default_value = "raft")]
+    #[arg(long, default_value_t)]
     core: Core,
     /// Fronts [default: 1]
     #[arg(long)]

@@ -17,6 +17,7 @@ mod replicas;
 
 use std::{io, process::ExitCode, time::Duration};
 
+use ::deployment::Core;
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 use rand::{SeedableRng, seq::IndexedRandom};
@@ -65,6 +66,9 @@ struct Choices {
     // journal/bug-z2-what-the-simulator-missed.md.
     #[arg(long, requires = "round")]
     any_peers: bool,
+    /// How a deployment's aggregators save uploads: raft or segments. With segments, even seeds play deployments too
+    #[arg(long, default_value_t)]
+    core: Core,
 }
 
 /// What runs in a simulation.
@@ -80,7 +84,7 @@ enum Scenario {
     Replicas,
     /// A deployment in which one aggregator runs the wrong build. It has no faults
     AnotherBuild,
-    /// One store of batches, which no deployment has yet
+    /// One store of batches
     Store,
 }
 
@@ -104,7 +108,7 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
     let mut random = Random::seed_from_u64(!seed);
     let usual = match seed % 100 {
         25 => Scenario::LongDeployment,
-        _ if seed.is_multiple_of(2) => Scenario::Replicas,
+        _ if seed.is_multiple_of(2) && choices.core == Core::Raft => Scenario::Replicas,
         _ => Scenario::Deployment,
     };
     conclude(match choices.scenario.unwrap_or(usual) {
@@ -113,7 +117,7 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
         }
         Scenario::Replicas => replicas::play(choices, &mut random),
         Scenario::Store => lone_store::play(&mut random),
-        Scenario::AnotherBuild => deployment::play_with_another_build(&mut random),
+        Scenario::AnotherBuild => deployment::play_with_another_build(choices, &mut random),
     })
 }
 
@@ -150,6 +154,7 @@ impl Choices {
         ];
         let options = ["--scenario", "--round"].into_iter().zip(values);
         let options = options.filter_map(|(option, value)| Some(format!("{option}={}", value?.get_name())));
+        let options = options.chain([format!("--core={}", self.core)]);
         options.chain(self.any_peers.then(|| "--any-peers".into())).collect()
     }
 }

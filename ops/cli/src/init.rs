@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, default_value_t = Shape::default().replicas)]
     replicas: u8,
     /// How the aggregators save uploads: raft or segments
-    #[arg(long, default_value = "raft")]
+    #[arg(long, default_value_t)]
     core: Core,
     /// Fronts
     #[arg(long, default_value_t = Shape::default().fronts)]

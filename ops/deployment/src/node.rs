@@ -142,15 +142,21 @@ impl fmt::Display for Role {
     }
 }
 
+impl fmt::Display for Core {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Raft => "raft",
+            Self::Segments => "segments",
+        })
+    }
+}
+
 impl FromStr for Core {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "raft" => Ok(Self::Raft),
-            "segments" => Ok(Self::Segments),
-            _ => Err("a core is raft or segments"),
-        }
+        let core = [Self::Raft, Self::Segments].into_iter().find(|core| core.to_string() == text);
+        core.ok_or("a core is raft or segments")
     }
 }
 

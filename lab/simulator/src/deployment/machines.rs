@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use aggregator_host::HostConfig;
 use anyhow::{Result, ensure};
 use deployment::{Deployment, Node, Operator, Role, read_toml, replace_machine, set_written_off};
 use front::api;
@@ -15,6 +14,10 @@ pub async fn declare_lost(deployment: &Deployment, operator: &Operator, lost: &[
     }
     let nodes = deployment.topology()?.nodes();
     for node in lost {
+        if node.writes_segments() {
+            deployment.declare_node_lost(&node.machine).await?;
+            continue;
+        }
         for survivor in nodes.iter().filter(|other| other.is_peer_of(node) && !lost.contains(other)) {
             operator.declare_lost(survivor, &node.machine).await?;
         }
@@ -23,7 +26,10 @@ pub async fn declare_lost(deployment: &Deployment, operator: &Operator, lost: &[
 }
 
 /// `tally machine replace`, at the same address.
-pub fn replace(deployment: &Deployment, node: &Node, is_endorsed: bool) -> Result<()> {
+pub async fn replace(deployment: &Deployment, node: &Node, is_endorsed: bool) -> Result<()> {
+    if node.writes_segments() {
+        deployment.renumber_lost_node(&node.machine).await?;
+    }
     replace_machine(deployment, &node.machine)?;
     set_written_off(deployment, &node.machine, false)?;
     if !is_endorsed {
@@ -31,8 +37,8 @@ pub fn replace(deployment: &Deployment, node: &Node, is_endorsed: bool) -> Resul
         let machine = deployment.machine(&node.machine);
         let path =
             machine.path().join(read_toml::<tee_emulator::Config>(&machine.config(Role::Aggregator))?.host);
-        let config =
-            HostConfig { chip_endorsements: Vec::new(), ..serde_json::from_slice(&fs::read(&path)?)? };
+        let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&path)?)?;
+        config["chip_endorsements"] = serde_json::json!([]);
         platform::replace_file(&path, &serde_json::to_vec(&config)?)?;
     }
     Ok(())

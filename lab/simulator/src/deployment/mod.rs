@@ -61,7 +61,7 @@ struct Cluster {
 /// A long deployment lasts several days, and spends most of them in rounds that demand service while a fault lasts.
 pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result<String> {
     let (setting, is_long) =
-        (Setting::draw(scenario, choices.round, random)?, scenario == Scenario::LongDeployment);
+        (Setting::draw(scenario, choices, random)?, scenario == Scenario::LongDeployment);
     eprintln!("{setting}");
     let start_s = platform::real_ms() / 1000 + SET_UP_S;
     let until_start = Duration::from_millis(start_s * 1000 - platform::real_ms());
@@ -116,9 +116,9 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
 }
 
 /// Starts a group in which one replica runs another build. It cannot begin, and the others must say why.
-pub fn play_with_another_build(random: &mut Random) -> Result<String> {
+pub fn play_with_another_build(choices: Choices, random: &mut Random) -> Result<String> {
     let cluster = Cluster::new(
-        &Setting::draw(Scenario::AnotherBuild, None, random)?,
+        &Setting::draw(Scenario::AnotherBuild, choices, random)?,
         platform::real_ms() / 1000,
         Duration::ZERO,
     )?;
@@ -237,12 +237,15 @@ impl System for Cluster {
         let ask = |node: Node| {
             let soon =
                 async { tokio::time::timeout(Duration::from_millis(100), self.operator.status(&node)).await };
-            self.runtime.block_on(soon).ok()?.ok()?.replica.filter(|status| status.in_touch)?.leader
+            Some((self.runtime.block_on(soon).ok()?.ok()?, node))
         };
-        self.nodes()
-            .into_iter()
-            .filter(|node| node.role.is_replicated() && peers_of(node) == peers)
-            .find_map(ask)
+        let mut nodes = self.nodes();
+        nodes.retain(|node| node.role.is_replicated() && peers_of(node) == peers);
+        if nodes.iter().any(Node::writes_segments) {
+            let busiest = nodes.into_iter().filter_map(ask).max_by_key(|(status, _)| status.uploads_lately);
+            return busiest.map(|(_, node)| node.name);
+        }
+        nodes.into_iter().find_map(|node| ask(node)?.0.replica.filter(|status| status.in_touch)?.leader)
     }
 
     fn set_clock_error(&self, server: &Server, machine: MachineId, error_s: i64) -> Result<()> {
@@ -278,7 +281,7 @@ impl System for Cluster {
     }
 
     fn replace(&self, server: &Server, is_endorsed: bool) -> Result<()> {
-        machines::replace(&self.deployment, &self.node_of(server), is_endorsed)
+        self.runtime.block_on(machines::replace(&self.deployment, &self.node_of(server), is_endorsed))
     }
 
     fn endorse(&self, server: &Server) -> Result<()> {

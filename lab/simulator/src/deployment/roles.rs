@@ -3,7 +3,7 @@
 use std::{env, fs, os::unix::net::UnixStream, thread};
 
 use anyhow::Result;
-use deployment::{MachineFolder, Role, read_toml};
+use deployment::{Core, MachineFolder, Role, read_toml};
 use protocol::Hash;
 use tokio::runtime::Builder;
 
@@ -42,9 +42,12 @@ fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Res
     let hardware = config.chip.pretend(Hash::of(&binary), &trust)?;
     let (to_enclave, to_host) = UnixStream::pair()?;
     thread::spawn(move || aggregator::serve(hardware, to_host));
-    let host = serde_json::from_slice(&fs::read(&config.host)?)?;
-    run_to_exit(
-        Builder::new_current_thread(),
-        aggregator_host::run(host, protocol::decode(&trust)?, to_enclave),
-    )
+    let (host, trust) = (fs::read(&config.host)?, protocol::decode(&trust)?);
+    run_to_exit(Builder::new_current_thread(), async {
+        if config.host.ends_with(Core::Segments.host_file()) {
+            node::run(serde_json::from_slice(&host)?, trust, vec![to_enclave]).await
+        } else {
+            aggregator_host::run(serde_json::from_slice(&host)?, trust, to_enclave).await
+        }
+    })
 }

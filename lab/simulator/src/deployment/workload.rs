@@ -7,7 +7,7 @@ use deployment::Shape;
 use fleet::Workload;
 use rand::RngExt;
 
-use crate::{Scenario, faults::Round, kernel::Random, pick};
+use crate::{Choices, Scenario, faults::Round, kernel::Random, pick};
 
 /// How long phones check in, in simulated seconds.
 const LOAD_S: u32 = 32;
@@ -31,14 +31,16 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn draw(scenario: Scenario, only_round: Option<Round>, random: &mut Random) -> Result<Self> {
+    pub fn draw(scenario: Scenario, choices: Choices, random: &mut Random) -> Result<Self> {
         let (is_long, must_upgrade) = (scenario == Scenario::LongDeployment, scenario == Scenario::Upgrade);
         let shape = Shape {
-            core: deployment::Core::Raft,
+            core: choices.core,
             groups: if must_upgrade { 1 } else { pick(random, &[1, 1, 2]) },
             replicas: pick(random, &[3, 3, 3, 5]),
             fronts: pick(random, &[1, 2]),
-            tokens: random.random_ratio(1, 4) || must_upgrade || only_round == Some(Round::IssuerPowerCuts),
+            tokens: random.random_ratio(1, 4)
+                || must_upgrade
+                || choices.round == Some(Round::IssuerPowerCuts),
             relays: pick(random, &[0, 1]),
         };
         // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
