@@ -67,6 +67,8 @@ const TARGETS: &[Target] = &[
     ("segment-rounds", segments::round_seeds, segments::rounds),
     ("store-listings", segments::listing_seeds, segments::listings),
     ("store-files", disks::damage_seeds, segments::files),
+    ("counter-files", node::fuzzing::file_seeds, node::fuzzing::files),
+    ("counter-chains", node::fuzzing::chain_seeds, node::fuzzing::chains),
     ("state-machine", state_machine::seeds, state_machine::run),
 ];
 

@@ -6,7 +6,7 @@
 
 mod config;
 mod configured;
-mod counting;
+mod counter;
 mod health;
 #[allow(dead_code, unused_imports, reason = "the writer and the counter are not wired in yet")]
 mod keys;
@@ -16,6 +16,8 @@ mod routes;
 mod stores;
 
 pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
+#[cfg(fuzzing)]
+pub use counter::fuzzing;
 pub use log::Log;
 pub use node::{Node, run};
 pub use stores::AnyStore;

@@ -14,7 +14,7 @@ use transport::{Client, Party, listen, serve};
 use witness_client::Seat;
 
 use crate::{
-    Log, NodeConfig, configured, counting,
+    Log, NodeConfig, configured, counter,
     keys::{self, Keys},
     log, routes,
 };
@@ -43,6 +43,7 @@ pub struct Node {
     pub log: watch::Sender<Log>,
     /// The last configuration that the ledger confirmed. It too may be old, or may not [exist](Configuration::exists).
     pub configuration: watch::Sender<Arc<Configuration>>,
+    pub(crate) counter: counter::Counter,
 }
 
 /// Runs one node until SIGTERM or SIGINT. At the other end of each of the `sockets` is the enclave of the build beside it.
@@ -61,6 +62,7 @@ pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStrea
         keys: Keys::start(&config, &trust, sockets).await?,
         log: watch::Sender::new(log),
         configuration: watch::Sender::new(Arc::new(configured::load(&folder)?)),
+        counter: Default::default(),
         config,
         trust,
         folder,
@@ -72,7 +74,7 @@ pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStrea
     tokio::spawn(log::follow(node.clone()));
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
-    tokio::spawn(counting::run(node.clone()));
+    tokio::spawn(counter::run(node.clone()));
     tokio::select! {
         () = stop => Ok(()),
         ended = keys::run(node) => ended,

@@ -24,6 +24,7 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
     Router::new()
         .merge(callers.guard(&[Party::Front], for_fronts))
         .merge(callers.guard(&[Party::Ledger], for_the_ledger))
+        .merge(crate::counter::routes(callers))
         .with_state(node.clone())
         .merge(store::routes(node.store.clone(), node.config.id, callers, &[Party::Aggregator]))
         .merge(health_routes(node.clone(), Some(callers)))

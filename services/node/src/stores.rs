@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::Hash;
 use segment::{BatchName, Listing, NodeId, Purpose, SegmentId};
-use store::{Remote, RemoteError, Store};
+use store::{FileName, Remote, RemoteError, Store};
 
 use crate::Node;
 
@@ -63,17 +62,31 @@ impl AnyStore {
         }
     }
 
-    pub async fn put_blob(&self, bytes: Bytes) -> Result<Hash, RemoteError> {
+    pub async fn list_segments(&self) -> Result<Vec<SegmentId>, RemoteError> {
         match self {
-            Self::Own(store, timeout) => within(*timeout, store.put_blob(bytes)).await,
-            Self::Remote(store) => store.put_blob(bytes).await,
+            Self::Own(store, _) => Ok(store.list_segments()),
+            Self::Remote(store) => store.list_segments().await,
         }
     }
 
-    pub async fn get_blob(&self, hash: Hash) -> Result<Option<Bytes>, RemoteError> {
+    pub async fn put_file(&self, name: FileName, bytes: Bytes) -> Result<(), RemoteError> {
         match self {
-            Self::Own(store, timeout) => within(*timeout, store.get_blob(hash)).await,
-            Self::Remote(store) => store.get_blob(hash).await,
+            Self::Own(store, timeout) => within(*timeout, store.put_file(name, bytes)).await,
+            Self::Remote(store) => store.put_file(name, bytes).await,
+        }
+    }
+
+    pub async fn get_file(&self, name: FileName) -> Result<Option<Bytes>, RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.get_file(name)).await,
+            Self::Remote(store) => store.get_file(name).await,
+        }
+    }
+
+    pub async fn list_files(&self) -> Result<Vec<FileName>, RemoteError> {
+        match self {
+            Self::Own(store, _) => Ok(store.list_files()),
+            Self::Remote(store) => store.list_files().await,
         }
     }
 }

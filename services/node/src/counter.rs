@@ -1,0 +1,188 @@
+//! Counting finished slots, making releases, and looking after the store. See `docs/counting.md`.
+//!
+//! [`agenda`] says what there is to do and to keep, from the witnessed log alone. [`turns`] runs each task when it is this
+//! node's turn, and [`repair`] copies and deletes.
+
+mod agenda;
+mod cache;
+mod chain;
+mod checkpoints;
+mod count;
+mod files;
+#[cfg(fuzzing)]
+#[path = "../../../fuzz/inside/node.rs"]
+pub mod fuzzing;
+mod lookup;
+mod losses;
+mod partials;
+mod ranks;
+mod release;
+mod repair;
+mod report;
+mod retention;
+mod stores;
+#[cfg(test)]
+mod tests;
+mod turns;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, AtomicU32, AtomicU64},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use enclave_host::ShardState;
+use protocol::{GroupId, Hash, PublicKey, ReleaseEntry, Slot};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::{sleep, timeout},
+};
+
+use self::{
+    agenda::{Agenda, Task},
+    cache::Cache,
+    files::{Root, RootName},
+    turns::Turns,
+};
+pub(crate) use self::{
+    lookup::{Lookup, look_up},
+    partials::{chunk, partial},
+    report::routes,
+};
+use crate::{Log, Node, keys::Build, node::Setback};
+
+const LOOK_FOR_UNSTORED_EVERY: Duration = Duration::from_secs(3);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a node's counting holds in memory. All of it can be made again from the log and the stores.
+pub(crate) struct Counter {
+    agenda: watch::Sender<Arc<Agenda>>,
+    turns: Turns,
+    /// The charged releases whose numbers the ledger lacked when it was last asked.
+    unstored: Mutex<BTreeMap<Hash, ReleaseEntry>>,
+    roots: Mutex<BTreeMap<RootName, Arc<Root>>>,
+    /// By mark. An hour's releases all read the same.
+    states: Cache<Arc<ShardState>, 8>,
+    /// Pages of digests.
+    pages: Cache<Bytes, 64>,
+    /// The node whose store last had what was looked for.
+    last_source: AtomicU32,
+    /// The address that last gave each group's partial.
+    preferred: Mutex<BTreeMap<GroupId, String>>,
+    // These bound memory and disk, and leave cores for receipts.
+    counts: Semaphore,
+    drafts: Semaphore,
+    sorts: Semaphore,
+    publications: Semaphore,
+    is_refilled: AtomicBool,
+    refill_failure: Mutex<Option<String>>,
+    copies: AtomicU64,
+    free_bytes: AtomicU64,
+}
+
+impl Default for Counter {
+    fn default() -> Self {
+        Self {
+            agenda: watch::Sender::default(),
+            turns: Turns::default(),
+            unstored: Mutex::default(),
+            roots: Mutex::default(),
+            states: Cache::default(),
+            pages: Cache::default(),
+            last_source: AtomicU32::default(),
+            preferred: Mutex::default(),
+            counts: Semaphore::new(2),
+            drafts: Semaphore::new(4),
+            sorts: Semaphore::new(1),
+            publications: Semaphore::new(8),
+            is_refilled: AtomicBool::default(),
+            refill_failure: Mutex::default(),
+            copies: AtomicU64::default(),
+            free_bytes: AtomicU64::new(u64::MAX),
+        }
+    }
+}
+
+impl Counter {
+    fn agenda(&self) -> Arc<Agenda> {
+        self.agenda.borrow().clone()
+    }
+}
+
+/// Runs for as long as the node does.
+pub(crate) async fn run(node: Arc<Node>) {
+    tokio::join!(
+        keep_planning(&node),
+        keep_asking_for_unstored(&node),
+        repair::keep_sweeping(&node),
+        repair::keep_refilling(&node),
+        repair::keep_scrubbing(&node),
+    );
+}
+
+/// An agenda changes only with the entries, the slot of witnessed time, or the configuration.
+async fn keep_planning(node: &Arc<Node>) {
+    let (mut log, mut configuration, counter) =
+        (node.log.subscribe(), node.configuration.subscribe(), &node.counter);
+    let place = |log: &Log| (log.catalog.position().size(), Slot::at(log.catalog.position().time()));
+    loop {
+        let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
+        let (agenda, planned_at) = {
+            let log = log.borrow();
+            (Arc::new(last.next(&log.catalog, &log.segments, &current)), place(&log))
+        };
+        counter.agenda.send_replace(agenda.clone());
+        start_tasks(node);
+        lock(&counter.roots).retain(|name, _| agenda.checkpoints.contains_key(name));
+        counter.states.retain(|mark| {
+            agenda.tasks.iter().any(|task| matches!(task, Task::Check(roots) if roots[0].mark == mark))
+        });
+        node.log.send_if_modified(|log| {
+            log.segments.forget_below(agenda.all_counted_below());
+            false
+        });
+        tokio::select! {
+            _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
+            _ = configuration.changed() => {}
+        }
+    }
+}
+
+/// The log does not show which numbers the ledger has, nor when it loses them.
+async fn keep_asking_for_unstored(node: &Arc<Node>) {
+    loop {
+        if let Ok(unstored) = node.ledger.unstored_releases().await {
+            let entries = retention::charged(&node.log.borrow().catalog, &BTreeSet::from_iter(unstored));
+            *lock(&node.counter.unstored) = entries;
+        }
+        start_tasks(node);
+        sleep(LOOK_FOR_UNSTORED_EVERY).await;
+    }
+}
+
+fn start_tasks(node: &Arc<Node>) {
+    let (agenda, configuration) = (node.counter.agenda(), node.configuration.borrow().clone());
+    let (held, unstored) = (node.store.list_files(), lock(&node.counter.unstored).clone());
+    let publications = retention::publications(&node.log.borrow().catalog, &configuration, &held, &unstored);
+    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications));
+}
+
+/// The enclave that counts for `key`, once it has read as much of the log as this host has.
+async fn build_of(node: &Node, key: &PublicKey) -> Result<Arc<Build>, Setback> {
+    let (measurement, size) = {
+        let catalog = &node.log.borrow().catalog;
+        (catalog.key(key).ok_or("its log lacks the key")?.0.build(), catalog.position().size())
+    };
+    let not_run = || format!("it does not run build {}", measurement.short());
+    let build = node.keys.build(measurement).ok_or_else(not_run)?;
+    timeout(CATCH_UP_TIMEOUT, build.caught_up(size)).await.or(Err("its enclave is behind the log"))?;
+    Ok(build)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

@@ -1,0 +1,279 @@
+//! What there is to do and to keep, as a function of the witnessed log and the configuration. No I/O.
+//!
+//! So a node needs no handover from another, and remembers nothing of its work across a restart.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use configuration::Configuration;
+use protocol::{
+    Catalog, CheckedKey, Close, Closing, Day, GroupId, Hash, LoggedJob, PublicKey, ReleaseEntry,
+    ReleaseStatus, Slot, Slots, coordinator, encode,
+};
+use segment::{Contents, Segments};
+use serde::Serialize;
+
+use super::files::RootName;
+
+/// The mark of a close that names no checkpoint, since the key has had no uploads so far.
+pub(super) const NO_CHECKPOINT: Hash = Hash([0; 32]);
+
+/// Something that any node can do, and that several may do at once.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(super) enum Task {
+    /// Logs closes that follow from the log alone.
+    Close(GroupId, Vec<Close>),
+    Count(Count),
+    /// Draws a release's noise, stores the sealed numbers, and logs the charge.
+    Draft {
+        shard: GroupId,
+        job: Hash,
+        slots: Slots,
+    },
+    /// Gives the ledger the numbers of a charged release.
+    Publish(GroupId, ReleaseEntry),
+    /// Sees whether a checkpoint that other work waits for still exists, and logs its loss if not. For a count, the day's
+    /// earlier checkpoints follow, latest first, since it would fall back on them.
+    Check(Vec<RootName>),
+}
+
+/// A shard's first finished slot that is not closed.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(super) struct Count {
+    pub shard: GroupId,
+    pub slot: Slot,
+    /// Those of one build for which it is open.
+    pub keys: Vec<PublicKey>,
+    /// The day's latest checkpoint.
+    pub previous: Option<RootName>,
+}
+
+/// What is needed of a checkpoint, besides its root.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Needs {
+    pub state: bool,
+    pub digests: bool,
+}
+
+/// Needs only end as the log grows, so an old agenda never lets a store delete too much.
+#[derive(Debug, PartialEq)]
+pub(super) struct Agenda {
+    /// How many entries it follows from.
+    pub read: u64,
+    pub tasks: Vec<Task>,
+    pub checkpoints: BTreeMap<RootName, Needs>,
+    /// The ranges of the releases that may yet need counts of finished slots.
+    pub unreleased: BTreeSet<Slots>,
+    pub finished_below: Slot,
+    /// The first finished slot that waits for a count, of each shard that has one.
+    uncounted: BTreeMap<GroupId, Slot>,
+    /// Keys that end by this slot are closed and have expired.
+    pub keys_settled_below: Slot,
+    /// By job: no release that covers an earlier slot needs counts.
+    jobs_settled_below: BTreeMap<Hash, Slot>,
+}
+
+impl Task {
+    /// The same on every node.
+    pub fn id(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+}
+
+impl Default for Agenda {
+    fn default() -> Self {
+        Self {
+            read: 0,
+            tasks: Vec::new(),
+            checkpoints: BTreeMap::new(),
+            unreleased: BTreeSet::new(),
+            finished_below: Slot(0),
+            uncounted: BTreeMap::new(),
+            keys_settled_below: Slot(0),
+            jobs_settled_below: BTreeMap::new(),
+        }
+    }
+}
+
+impl Agenda {
+    /// The agenda of a log that has grown since this one. This one only saves it from looking at what is settled.
+    pub fn next(&self, catalog: &Catalog, segments: &Segments, configuration: &Configuration) -> Self {
+        let finished_below = segments.finished_below();
+        let mut next = Self {
+            read: catalog.position().size(),
+            finished_below,
+            keys_settled_below: finished_below.min(Slot::first_not_overdue(catalog.position().time())),
+            ..Self::default()
+        };
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for key in catalog.keys().filter(|key| key.slots.end > self.keys_settled_below) {
+            if may_be_shard(configuration, key.group) {
+                shards.entry((key.group, key.build())).or_default().push(&**key);
+            }
+        }
+        // Each build counts its own keys, with its own checkpoints.
+        for ((shard, _), keys) in shards {
+            next.keep_checkpoints_of(catalog, &keys);
+            let task = next.plan_closes(catalog, segments, shard, &keys);
+            next.tasks.extend(task.into_iter().filter(|_| configuration.document.is_shard(shard)));
+        }
+        for (id, logged) in catalog.jobs() {
+            let start = self.jobs_settled_below.get(id).copied().unwrap_or(Slot(0));
+            next.plan_releases(catalog, configuration, logged, Slots { start, end: finished_below });
+        }
+        next
+    }
+
+    /// No count of `shard` will ever close an earlier slot.
+    pub fn counted_below(&self, shard: GroupId) -> Slot {
+        self.uncounted.get(&shard).copied().unwrap_or(self.finished_below)
+    }
+
+    /// The same for every shard, so no batch is needed for an earlier slot.
+    pub fn all_counted_below(&self) -> Slot {
+        self.uncounted.values().copied().fold(self.finished_below, Slot::min)
+    }
+
+    fn keep_checkpoints_of(&mut self, catalog: &Catalog, keys: &[&CheckedKey]) {
+        for key in keys {
+            // Late retries get verdicts for as long as their key opens them.
+            if key.slots.end > Slot::first_not_overdue(catalog.position().time()) {
+                for root in key.slots.iter().filter_map(|slot| root_at(catalog, key, slot)) {
+                    self.checkpoints.entry(root).or_default().digests = true;
+                }
+            }
+            if let Some(open) = open_slots(catalog, key).next() {
+                self.keys_settled_below = self.keys_settled_below.min(open);
+            }
+            let day = key.slots.start.day();
+            let may_count_more =
+                open_slots(catalog, key).next().is_some() || day >= self.finished_below.day();
+            if let Some(latest) = roots_of(catalog, keys, day).first().filter(|_| may_count_more) {
+                self.checkpoints.entry(*latest).or_default().state = true;
+            }
+        }
+    }
+
+    /// One build's `keys` are closed a step at a time, so that each count begins where the last ended.
+    fn plan_closes(
+        &mut self,
+        catalog: &Catalog,
+        segments: &Segments,
+        shard: GroupId,
+        keys: &[&CheckedKey],
+    ) -> Vec<Task> {
+        let (mut before_offers, mut to_count) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for key in keys {
+            let offered_from = std::cell::LazyCell::new(|| first_offered(catalog, key));
+            for slot in open_slots(catalog, key).filter(|slot| *slot < self.finished_below) {
+                match slot < *offered_from {
+                    true => before_offers.push((key.public, slot)),
+                    false => to_count.entry(slot).or_default().push(key.public),
+                }
+            }
+        }
+        let first = to_count.pop_first();
+        if let Some((slot, _)) = first {
+            self.uncounted.insert(shard, slot.min(self.counted_below(shard)));
+        }
+        if !before_offers.is_empty() {
+            let empty = Closing::Frozen { mark: NO_CHECKPOINT, uploads: 0 };
+            return vec![Task::Close(shard, closes(before_offers, empty))];
+        }
+        let Some((slot, open_keys)) = first else { return Vec::new() };
+        if segments.contents(slot) == Some(Contents::Lost) {
+            return vec![Task::Close(shard, closes(open_keys.iter().map(|key| (*key, slot)), Closing::Lost))];
+        }
+        let roots = roots_of(catalog, keys, slot.day());
+        let count = Task::Count(Count { shard, slot, keys: open_keys, previous: roots.first().copied() });
+        [count].into_iter().chain((!roots.is_empty()).then_some(Task::Check(roots))).collect()
+    }
+
+    fn plan_releases(
+        &mut self,
+        catalog: &Catalog,
+        configuration: &Configuration,
+        logged: &LoggedJob,
+        during: Slots,
+    ) {
+        let (job, mut settled_below) = (logged.job.id(), during.end);
+        let is_shard = |key: &&Arc<CheckedKey>| configuration.document.is_shard(key.group);
+        for release in logged.job.schedule_during(during) {
+            let (slots, standing) = (release.slots, catalog.standing(logged, &release));
+            if !standing.needs_counts() {
+                continue;
+            }
+            settled_below = settled_below.min(slots.start);
+            self.unreleased.insert(slots);
+            let offers = catalog.offers_during(slots).filter(|offer| offer.offer().jobs.contains(&job));
+            let keys = offers.flat_map(|it| it.keys()).filter(|key| may_be_shard(configuration, key.group));
+            for root in keys.filter_map(|key| root_for(catalog, key, slots)) {
+                self.checkpoints.entry(root).or_default().state = true;
+            }
+            let ReleaseStatus::Ready(keys) = standing else { continue };
+            if let Some(key) = coordinator(job, slots, &keys).filter(is_shard) {
+                self.tasks.push(Task::Draft { shard: key.group, job, slots });
+            }
+            for root in keys.iter().filter(is_shard).filter_map(|key| root_for(catalog, key, slots)) {
+                let check = Task::Check(vec![root]);
+                if !self.tasks.contains(&check) {
+                    self.tasks.push(check);
+                }
+            }
+        }
+        self.jobs_settled_below.insert(job, settled_below);
+    }
+}
+
+/// The checkpoint from which the partial of `key` for `slots` must come: that of its last frozen close among them.
+pub(super) fn root_for(catalog: &Catalog, key: &CheckedKey, slots: Slots) -> Option<RootName> {
+    key.slots.within(slots).iter().filter_map(|slot| root_at(catalog, key, slot)).last()
+}
+
+/// The checkpoint that the close of `slot` names.
+pub(super) fn root_at(catalog: &Catalog, key: &CheckedKey, slot: Slot) -> Option<RootName> {
+    let Closing::Frozen { mark, .. } = catalog.closing(&key.public, slot)? else { return None };
+    (mark != NO_CHECKPOINT).then_some(RootName { shard: key.group, day: slot.day(), mark })
+}
+
+/// As few entries as close these slots, which are in order for each key.
+pub(super) fn closes(slots: impl IntoIterator<Item = (PublicKey, Slot)>, closing: Closing) -> Vec<Close> {
+    let mut closes = Vec::<Close>::new();
+    for (key, slot) in slots {
+        match closes.last_mut() {
+            Some(last) if (last.key, last.slots.end) == (key, slot) => last.slots.end = slot.plus(1),
+            _ => closes.push(Close { key, slots: Slots::starting(slot, 1), closing }),
+        }
+    }
+    closes
+}
+
+/// The checkpoints that `keys` name on `day`, latest first.
+fn roots_of(catalog: &Catalog, keys: &[&CheckedKey], day: Day) -> Vec<RootName> {
+    let at = |slot| keys.iter().find_map(|key| root_at(catalog, key, slot));
+    let mut roots = Vec::from_iter(day.slots().iter().filter_map(at));
+    roots.dedup();
+    roots.reverse();
+    roots
+}
+
+/// A node's configuration may be older than its log. A group that it does not know yet must not lose its batches.
+fn may_be_shard(configuration: &Configuration, group: GroupId) -> bool {
+    match configuration.document.groups.contains_key(&group) {
+        true => configuration.document.is_shard(group),
+        false => !configuration.drained.contains(&group),
+    }
+}
+
+fn open_slots(catalog: &Catalog, key: &CheckedKey) -> impl Iterator<Item = Slot> {
+    key.slots.iter().filter(|slot| catalog.closing(&key.public, *slot).is_none())
+}
+
+/// No enclave has opened an upload to `key` for an earlier slot.
+fn first_offered(catalog: &Catalog, key: &CheckedKey) -> Slot {
+    let offers = catalog.offers_during(key.slots);
+    let naming = offers.filter(|offer| offer.keys().iter().any(|it| it.public == key.public));
+    naming.map(|offer| offer.slots().start).fold(key.slots.end, Slot::min)
+}

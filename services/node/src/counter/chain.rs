@@ -1,0 +1,62 @@
+//! Reading a sealed segment from its seal backwards, which is the only direction in which each batch can be trusted at once.
+
+use std::collections::VecDeque;
+
+use futures_util::{StreamExt, stream};
+use protocol::Slot;
+use segment::{Batch, BatchError, BatchName, SegmentId, Vote};
+
+use crate::node::Setback;
+
+/// Batches that are fetched together. A store may be a long round trip away.
+const READ_AHEAD: usize = 64;
+
+/// The batches of a chain that may hold uploads of one slot, last first.
+pub(super) struct Chain {
+    segment: SegmentId,
+    slot: Slot,
+    tip: Option<Vote>,
+    ahead: VecDeque<Batch>,
+}
+
+pub(super) enum Link {
+    Batch(Batch),
+    /// No store has the next one.
+    Missing,
+    End,
+}
+
+impl Chain {
+    pub fn new(segment: SegmentId, seal: Vote, slot: Slot) -> Self {
+        Self { segment, slot, tip: Some(seal), ahead: VecDeque::new() }
+    }
+
+    /// `fetch` gives `None` if no store has that batch.
+    pub async fn next<F: Future<Output = Result<Option<Batch>, Setback>>>(
+        &mut self,
+        fetch: impl Fn(BatchName) -> F,
+    ) -> Result<Link, Setback> {
+        // A segment's first batch is empty, and an end gives the highest slot so far.
+        let may_hold_more = |tip: &Vote| tip.end.length > 1 && tip.end.slot >= self.slot.0.into();
+        let Some(tip) = self.tip.filter(may_hold_more) else { return Ok(Link::End) };
+        let wanted = self.segment.last_batch(tip);
+        if self.ahead.front().is_none_or(|batch| batch.name() != wanted) {
+            // All but the first are guesses, which are wrong where the chain passes to an earlier ballot.
+            let names = (1..=wanted.index).rev().take(READ_AHEAD).map(|index| BatchName { index, ..wanted });
+            let mut batches = stream::iter(names).map(fetch).buffered(READ_AHEAD);
+            let Some(first) = batches.next().await.transpose()?.flatten() else { return Ok(Link::Missing) };
+            let mut previous = first.previous();
+            self.ahead = [first].into();
+            while previous.is_some_and(|tip| tip.ballot == wanted.ballot)
+                && let Some(Ok(Some(batch))) = batches.next().await
+            {
+                previous = batch.previous();
+                self.ahead.push_back(batch);
+            }
+        }
+        let batch =
+            self.ahead.pop_front().filter(|batch| batch.tip() == tip).ok_or(BatchError::OffTheChain)?;
+        self.tip = batch.previous();
+        Ok(Link::Batch(batch))
+    }
+}

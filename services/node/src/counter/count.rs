@@ -1,0 +1,179 @@
+//! Counting one finished slot of one shard.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use aggregator::api::SealingKeyId;
+use enclave_host::ShardState;
+use protocol::{Close, Closing, Hash, PublicKey};
+use segment::{Contents, Digest, Section};
+use tokio::task::spawn_blocking;
+
+use super::{
+    agenda::{Count, NO_CHECKPOINT, closes},
+    build_of,
+    chain::{Chain, Link},
+    checkpoints::{self, GONE, NewCheckpoint},
+    files::pages,
+    losses,
+    turns::Turn,
+};
+use crate::{
+    keys::{Build, Found, secure},
+    node::Setback,
+};
+
+/// Sections go to the enclave in requests of about this size. Uploads that are being opened share its socket.
+const REQUEST_BYTES: usize = 256 << 10;
+/// After so many bytes of sections, the chunks that they filled leave the enclave's memory.
+const SPILL_BYTES: usize = 128 << 20;
+
+/// A count that has met an upload. A slot with none costs neither the enclave nor the stores anything.
+struct Tally<'a> {
+    state: ShardState,
+    checkpoint: NewCheckpoint<'a>,
+    waiting: Vec<Section>,
+    waiting_bytes: usize,
+    unspilled_bytes: usize,
+    first_uses: BTreeMap<PublicKey, u64>,
+    digests: Vec<Digest>,
+}
+
+/// Reads the slot's chains in the ledger's order, stores the checkpoint, and logs the closes.
+pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
+    let (node, &Count { shard, slot, ref keys, previous }) = (&turn.node, count);
+    let build = build_of(node, &keys[0]).await?;
+    let _room = node.counter.counts.acquire().await?;
+    let asked = losses::Asked::now(node);
+    let chains = match node.log.borrow().segments.contents(slot) {
+        Some(Contents::Chains(chains)) => chains,
+        // It was forgotten once every key on offer had closed it. So these were offered only after it had finished.
+        None => Vec::new(),
+        Some(Contents::Lost) => return Err("the slot is lost".into()),
+    };
+    let lost = |keys: &[PublicKey]| closes(keys.iter().map(|key| (*key, slot)), Closing::Lost);
+    let secret_of = |key: &PublicKey| SealingKeyId::of_batches(key, slot.day());
+    let mut secrets = BTreeMap::new();
+    for key in keys {
+        secrets.insert(*key, secure(node, &build, secret_of(key)).await);
+    }
+
+    let mut tally = None;
+    for (open, seal) in &chains {
+        let mut chain = Chain::new(open.segment, *seal, slot);
+        loop {
+            let batch = match chain.next(|name| turn.stores().batch(open, name)).await {
+                Ok(Link::Batch(batch)) => batch,
+                Ok(Link::End) => break,
+                Ok(Link::Missing) => return losses::log(turn, asked, shard, lost(keys), "a batch").await,
+                Err(why) => {
+                    turn.pause_after(why).await;
+                    continue;
+                }
+            };
+            for section in batch.sections().iter().filter(|section| section.header.slot == slot) {
+                let key = section.header.key;
+                match secrets.get(&key) {
+                    None => continue,
+                    Some(Ok(Found::Held)) => {}
+                    Some(Ok(Found::LackedByAll)) => {
+                        return losses::log(turn, asked, shard, lost(&[key]), "a key").await;
+                    }
+                    Some(Err(why)) => return Err(why.to_string().into()),
+                }
+                let tally = match &mut tally {
+                    Some(tally) => tally,
+                    None => tally.insert(Tally::begin(turn, &build, count, &key).await?),
+                };
+                tally.add(section.clone()).await?;
+            }
+        }
+    }
+
+    let (mark, first_uses) = match tally {
+        Some(tally) => tally.finish(keys).await?,
+        None => (previous.map_or(NO_CHECKPOINT, |root| root.mark), BTreeMap::new()),
+    };
+    let close = |key: &PublicKey| -> Vec<Close> {
+        let closing = match secrets[key] {
+            // Phones then know to give up what they have sealed to it.
+            Ok(Found::LackedByAll) => Closing::Unused,
+            _ => Closing::Frozen { mark, uploads: first_uses.get(key).copied().unwrap_or(0) },
+        };
+        closes([(*key, slot)], closing)
+    };
+    // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
+    turn.close(shard, keys.iter().flat_map(close).collect()).await;
+    Ok(())
+}
+
+impl<'a> Tally<'a> {
+    /// The checkpoint is sealed under the secret of `key`, which has uploads, and so is known to be held.
+    async fn begin(
+        turn: &'a Turn,
+        build: &Arc<Build>,
+        count: &Count,
+        key: &PublicKey,
+    ) -> Result<Self, Setback> {
+        let secret = SealingKeyId::of_checkpoints(key, count.slot.day());
+        let root = match count.previous {
+            Some(name) => Some(checkpoints::root(turn.stores(), name).await?.ok_or(GONE)?),
+            None => None,
+        };
+        let state = match &root {
+            Some(root) => {
+                let state = checkpoints::load(turn.stores(), build, root).await?;
+                checkpoints::index(turn.stores(), &state, root).await?;
+                state
+            }
+            None => ShardState::empty(&build.enclave).await?,
+        };
+        Ok(Self {
+            state,
+            checkpoint: NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref()),
+            waiting: Vec::new(),
+            waiting_bytes: 0,
+            unspilled_bytes: 0,
+            first_uses: BTreeMap::new(),
+            digests: Vec::new(),
+        })
+    }
+
+    async fn add(&mut self, section: Section) -> Result<(), Setback> {
+        self.waiting_bytes += section.sealed.len();
+        self.waiting.push(section);
+        if self.waiting_bytes >= REQUEST_BYTES {
+            self.count_waiting().await?;
+        }
+        if self.unspilled_bytes >= SPILL_BYTES {
+            self.unspilled_bytes = 0;
+            self.checkpoint.spill(&self.state).await?;
+        }
+        Ok(())
+    }
+
+    async fn count_waiting(&mut self) -> Result<(), Setback> {
+        self.unspilled_bytes += std::mem::take(&mut self.waiting_bytes);
+        let waiting = std::mem::take(&mut self.waiting);
+        for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
+            let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
+            let uses = self.state.count(sealed).await?;
+            let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
+            // Each digest stands for a receipt that may have left.
+            if uses.first + uses.repeats != listed as u64 {
+                return Err(
+                    format!("its batches list {listed} uploads, and the enclave found {uses:?}").into()
+                );
+            }
+            *self.first_uses.entry(sections[0].header.key).or_default() += uses.first;
+            self.digests.extend(sections.iter().flat_map(|it| &it.digests));
+        }
+        Ok(())
+    }
+
+    /// Returns the checkpoint's mark, and how many uploads each key counted.
+    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>), Setback> {
+        self.count_waiting().await?;
+        let pages = spawn_blocking(move || pages(self.digests)).await?;
+        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses))
+    }
+}

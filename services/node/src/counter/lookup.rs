@@ -1,0 +1,73 @@
+//! Whether a closed slot holds an upload, for a retry that comes late.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::{Closing, GroupId, PublicKey, Slot};
+use segment::Digest;
+
+use super::{
+    agenda::root_at,
+    checkpoints,
+    files::{Part, RootName, page_holds},
+    stores::Stores,
+};
+use crate::{Node, node::Setback};
+
+/// The phone is waiting, and will ask again.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What can be said of some uploads to one key and slot.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Lookup {
+    /// For each, whether the slot holds it. That never changes.
+    Listed(Vec<bool>),
+    /// The slot or its list is lost, so nobody can tell.
+    Lost,
+    /// The slot's close is not witnessed, or the stores do not answer.
+    NotYet,
+}
+
+/// Looks in the list that the witnessed close names. Every byte of it is checked against that close's mark.
+pub(crate) async fn look_up(node: &Node, key: PublicKey, slot: Slot, digests: &[Digest]) -> Lookup {
+    let root = {
+        let catalog = &node.log.borrow().catalog;
+        match catalog.key(&key).zip(catalog.closing(&key, slot)) {
+            None => return Lookup::NotYet,
+            Some((_, Closing::Lost)) => return Lookup::Lost,
+            Some(((key, _), _)) => root_at(catalog, key, slot),
+        }
+    };
+    let Some(root) = root else { return Lookup::Listed(vec![false; digests.len()]) };
+    let found = search(Stores { node, timeout: TIMEOUT }, root, slot, digests).await;
+    found.unwrap_or_else(|why| {
+        tracing::debug!("late uploads get no verdict yet: {why}");
+        Lookup::NotYet
+    })
+}
+
+async fn search(
+    stores: Stores<'_>,
+    name: RootName,
+    slot: Slot,
+    digests: &[Digest],
+) -> Result<Lookup, Setback> {
+    let Some(root) = checkpoints::root(stores, name).await? else { return Ok(Lookup::Lost) };
+    let mut are_held = vec![false; digests.len()];
+    // In order, so that each page is read once.
+    let mut places = Vec::from_iter(0..digests.len());
+    places.sort_by_key(|place| digests[*place]);
+    for place in places {
+        // A slot with no uploads repeats an earlier slot's mark.
+        let Some(part) = root.page_of(digests[place]).filter(|_| root.slot == slot) else { continue };
+        let Some(page) = page(stores, name.shard, part).await? else { return Ok(Lookup::Lost) };
+        are_held[place] = page_holds(&page, digests[place]);
+    }
+    Ok(Lookup::Listed(are_held))
+}
+
+async fn page(stores: Stores<'_>, shard: GroupId, part: Part) -> Result<Option<Bytes>, Setback> {
+    let cell = stores.node.counter.pages.cell(part.hash);
+    let fetch = async || stores.get(shard, &part.file(shard)).await.map_err(Some)?.ok_or(None);
+    cell.get_or_try_init(fetch).await.map(|page| Some(page.clone())).or_else(|why| why.map_or(Ok(None), Err))
+}

@@ -1,0 +1,101 @@
+//! Saying in the log that slots are lost, once **every** node has said that it lacks something that they need.
+//!
+//! A silent node may have the only copy. Releases wait for it, or for `tally machine lost`.
+
+use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
+
+use super::{
+    agenda::{closes, root_at},
+    build_of, checkpoints,
+    files::RootName,
+    turns::Turn,
+};
+use crate::{
+    Node,
+    keys::{Found, secure},
+    node::Setback,
+};
+
+/// The version of the configuration before the nodes were asked.
+#[derive(Clone, Copy)]
+pub(super) struct Asked(Hash);
+
+impl Asked {
+    pub fn now(node: &Node) -> Self {
+        Self(node.configuration.borrow().version)
+    }
+}
+
+/// Logs the `lost` slots, for want of `what`. A failure means that the nodes must be asked again.
+pub(super) async fn log(
+    turn: &Turn,
+    asked: Asked,
+    shard: GroupId,
+    lost: Vec<Close>,
+    what: &str,
+) -> Result<(), Setback> {
+    // An old configuration may lack the very node that has it.
+    if turn.node.ledger.configuration().await?.version != asked.0 {
+        return Err("its configuration has changed".into());
+    }
+    for close in &lost {
+        tracing::warn!("no node has {what} for slots {} of shard {shard}", close.slots);
+    }
+    turn.try_to_log(shard, &Vec::from_iter(lost.into_iter().map(Entry::Close))).await
+}
+
+/// Logs the loss of the slots that name each of `roots`, up to the first of those that is whole.
+pub(super) async fn check(turn: &Turn, roots: &[RootName]) -> Result<(), Setback> {
+    let (asked, mut lost) = (Asked::now(&turn.node), Vec::new());
+    for root in roots {
+        let slots = slots_naming(&turn.node, *root);
+        match slots.first() {
+            Some((key, _)) if !is_whole(turn, *root, key).await? => lost.extend(slots),
+            _ => break,
+        }
+    }
+    if lost.is_empty() {
+        return Ok(());
+    }
+    lost.sort();
+    log(turn, asked, roots[0].shard, closes(lost, Closing::Lost), "the checkpoint").await
+}
+
+/// Tells readers that a charged release will not come. The log says that by the loss of one of its coordinator's slots.
+/// That would also end every other release of the slot, so it waits for those.
+pub(super) async fn strand(
+    turn: &Turn,
+    asked: Asked,
+    shard: GroupId,
+    entry: &ReleaseEntry,
+) -> Result<(), Setback> {
+    let (agenda, gone) = (turn.node.counter.agenda(), "no node has its numbers");
+    let key = turn.node.log.borrow().catalog.drafter(entry).cloned().ok_or(gone)?;
+    if turn.node.log.borrow().catalog.draft_is_lost(entry) {
+        return Ok(());
+    }
+    let is_free = |slot: &Slot| agenda.unreleased.iter().all(|slots| !slots.contains(*slot));
+    let slot = key.slots.within(entry.slots).iter().find(is_free).ok_or(gone)?;
+    log(turn, asked, shard, closes([(key.public, slot)], Closing::Lost), "a release's numbers").await
+}
+
+/// Whether each of its files, and its secret, is on some node.
+async fn is_whole(turn: &Turn, name: RootName, key: &PublicKey) -> Result<bool, Setback> {
+    let Some(root) = checkpoints::root(turn.stores(), name).await? else { return Ok(false) };
+    let (held, all_answered) = turn.stores().list().await;
+    if root.parts.iter().any(|part| !part.kind.is_digests() && !held.contains(&part.file(name.shard))) {
+        return all_answered.map(|()| false);
+    }
+    let build = build_of(&turn.node, key).await?;
+    Ok(matches!(secure(&turn.node, &build, root.manifest.key).await?, Found::Held))
+}
+
+fn slots_naming(node: &Node, root: RootName) -> Vec<(PublicKey, Slot)> {
+    let catalog = &node.log.borrow().catalog;
+    let keys = catalog.keys().filter(|key| key.group == root.shard && key.slots.start.day() == root.day);
+    let slots = keys.flat_map(|key| key.slots.iter().map(move |slot| (key, slot)));
+    slots
+        .filter(|(key, slot)| root_at(catalog, key, *slot) == Some(root))
+        .map(|(key, slot)| (key.public, slot))
+        .collect()
+}

@@ -1,0 +1,130 @@
+//! Finding a shard's partial aggregates, for this node's releases and for those that others coordinate.
+
+use std::{
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use aggregator::api::{PartialId, SealingKeyId, Source};
+use bytes::Bytes;
+use enclave_host::{ShardState, peers::Pass, preparing::Sources};
+use protocol::{CheckedKey, GroupId, Hash, Slots};
+
+use super::{
+    agenda::root_for,
+    build_of,
+    checkpoints::{self, GONE},
+    files::{Kind, RootName},
+    lock,
+    stores::Stores,
+};
+use crate::{Node, node::Setback};
+
+/// A coordinator that gives up sooner finds the state in memory when it asks again.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What the enclave is given while it prepares one release.
+pub(super) struct Errands<'a> {
+    stores: Stores<'a>,
+    build: Hash,
+    secret: SealingKeyId,
+    slots: Slots,
+    /// The enclave forgets a state when nobody holds it.
+    in_use: Mutex<Option<Arc<ShardState>>>,
+}
+
+/// The state that gives the partial `id`. Its enclave checks that the closes name it.
+pub(crate) async fn partial(node: &Node, id: PartialId) -> Result<Arc<ShardState>, Setback> {
+    state_for(Stores { node, timeout: TIMEOUT }, id).await
+}
+
+/// A sealed chunk of cells that some release still needs.
+pub(crate) async fn chunk(node: &Node, name: Hash) -> Result<Option<Bytes>, Setback> {
+    let (agenda, mut outcome) = (node.counter.agenda(), Ok(None));
+    for (root, _) in Vec::from_iter(agenda.checkpoints.iter().filter(|(_, needs)| needs.state)) {
+        match chunk_of(Stores { node, timeout: TIMEOUT }, *root, name).await {
+            Ok(None) => {}
+            Ok(found) => return Ok(found),
+            failure => outcome = failure,
+        }
+    }
+    outcome
+}
+
+async fn state_for(stores: Stores<'_>, id: PartialId) -> Result<Arc<ShardState>, Setback> {
+    let build = build_of(stores.node, &id.key).await?;
+    let name = {
+        let catalog = &stores.node.log.borrow().catalog;
+        catalog.key(&id.key).and_then(|(key, _)| root_for(catalog, key, id.slots))
+    };
+    let Some(name) = name else { return Ok(ShardState::empty(&build.enclave).await?.into()) };
+    let load = async || {
+        let root = checkpoints::root(stores, name).await?.ok_or(GONE)?;
+        checkpoints::load(stores, &build, &root).await.map(Arc::new)
+    };
+    stores.node.counter.states.cell(name.mark).get_or_try_init(load).await.cloned()
+}
+
+async fn chunk_of(stores: Stores<'_>, root: RootName, name: Hash) -> Result<Option<Bytes>, Setback> {
+    let Some(root) = checkpoints::root(stores, root).await? else { return Ok(None) };
+    let Some(part) = root.parts.iter().find(|part| part.kind == Kind::Cells(name)) else { return Ok(None) };
+    stores.get(root.shard, &part.file(root.shard)).await
+}
+
+impl<'a> Errands<'a> {
+    pub fn new(stores: Stores<'a>, build: Hash, secret: SealingKeyId, slots: Slots) -> Self {
+        Self { stores, build, secret, slots, in_use: Mutex::default() }
+    }
+
+    fn is_of_a_shard(&self, key: &CheckedKey) -> bool {
+        self.stores.node.configuration.borrow().document.is_shard(key.group)
+    }
+}
+
+impl Sources for Errands<'_> {
+    /// Another build's partial comes over an attested connection, even from this same host.
+    async fn own_partial(&self, key: &CheckedKey, id: PartialId) -> Result<Option<Source>, Setback> {
+        if !self.is_of_a_shard(key) || key.build() != self.build {
+            return Ok(None);
+        }
+        let state = state_for(self.stores, id).await?;
+        Ok(Some(Source::In(lock(&self.in_use).insert(state).id)))
+    }
+
+    async fn own_chunk(&self, key: &CheckedKey, name: Hash) -> Result<Option<Bytes>, Setback> {
+        let root = root_for(&self.stores.node.log.borrow().catalog, key, self.slots);
+        match root.filter(|_| self.is_of_a_shard(key)) {
+            Some(root) => chunk_of(self.stores, root, name).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn addresses(&self, key: &CheckedKey) -> Result<Vec<String>, Setback> {
+        let node = self.stores.node;
+        let logged = node.configuration.borrow().document.partials_of(key.group);
+        let mut addresses = Vec::from_iter(logged.iter().map(|it| node.config.dialled(it).to_owned()));
+        let preferred = lock(&node.counter.preferred);
+        addresses.sort_by_key(|address| Some(address) != preferred.get(&key.group));
+        Ok(addresses)
+    }
+
+    fn prefer(&self, group: GroupId, address: &str) {
+        lock(&self.stores.node.counter.preferred).insert(group, address.to_owned());
+    }
+
+    fn pass(&self) -> Pass {
+        self.stores.node.keys.pass
+    }
+
+    fn sealing_key(&self) -> Result<SealingKeyId, Setback> {
+        Ok(self.secret)
+    }
+
+    fn scratch(&self) -> (&Path, u64) {
+        (self.stores.node.folder.path(), self.stores.node.config.reserve_bytes)
+    }
+
+    /// The draft fails with the same words, and the status shows every task that keeps failing.
+    fn report_lack_of_room(&self, _: &str) {}
+}

@@ -1,0 +1,55 @@
+use protocol::{Hash, Header, PublicKey, Slot};
+use segment::{Ballot, Batch, BatchName, ProcessId, Section, SegmentId};
+
+use crate::counter::chain::{Chain, Link};
+
+const SEGMENT: SegmentId = SegmentId { first_slot: Slot(5), nonce: [1; 16] };
+
+/// A first batch, and then one for each ballot and slot.
+fn chain(batches: impl IntoIterator<Item = (u64, u32)>) -> Vec<Batch> {
+    let ballot = |number| Ballot { number, process: ProcessId(1) };
+    let mut chain = vec![Batch::first(SEGMENT, ballot(0))];
+    for (number, slot) in batches {
+        let header = Header { offer: Hash::default(), key: PublicKey([1; 32]), slot: Slot(slot) };
+        let sections = vec![Section { header, digests: Vec::new(), sealed: "sealed".into() }];
+        chain.push(Batch::new(SEGMENT, ballot(number), chain.last().map(Batch::tip), sections).unwrap());
+    }
+    chain
+}
+
+/// What is read for `slot`, in the order written, or `None` if a batch is missing.
+async fn read(stored: &[Batch], seal: &Batch, slot: u32) -> Result<Option<Vec<Batch>>, String> {
+    let (mut chain, mut read) = (Chain::new(SEGMENT, seal.tip(), Slot(slot)), Vec::new());
+    let fetch = |name: BatchName| async move { Ok(stored.iter().find(|it| it.name() == name).cloned()) };
+    loop {
+        match chain.next(fetch).await.map_err(|why| why.to_string())? {
+            Link::Batch(batch) => read.insert(0, batch),
+            Link::Missing => return Ok(None),
+            Link::End => return Ok(Some(read)),
+        }
+    }
+}
+
+#[tokio::test]
+async fn nothing_beyond_the_seal_or_on_an_outbid_writers_branch_is_read() {
+    let sealed = chain([(0, 5); 100].into_iter().chain([(1, 5); 70]));
+    let stored = [chain([(0, 5); 150]), sealed.clone()].concat();
+    assert!(read(&stored, &sealed[168], 5).await == Ok(Some(sealed[1..=168].to_vec())));
+}
+
+#[tokio::test]
+async fn a_gap_is_never_passed_over_but_costs_no_later_slot() {
+    let whole = chain([(0, 5), (0, 5), (0, 6), (0, 5), (0, 6)]);
+    for gap in 0..whole.len() {
+        let stored = [&whole[..gap], &whole[gap + 1..]].concat();
+        assert_eq!(read(&stored, &whole[5], 5).await, Ok((gap == 0).then(|| whole[1..].to_vec())));
+        assert_eq!(read(&stored, &whole[5], 6).await, Ok((gap < 3).then(|| whole[3..].to_vec())));
+    }
+}
+
+#[tokio::test]
+async fn another_batch_under_the_same_name_is_refused() {
+    let (sealed, other) = (chain([(0, 5), (0, 5)]), chain([(0, 6)]));
+    let refusal = read(&[other, sealed.clone()].concat(), &sealed[2], 5).await.unwrap_err();
+    assert!(refusal.contains("not the one that its chain names"));
+}

@@ -1,0 +1,233 @@
+//! Running the agenda's tasks: each when it is this node's turn, and until the log shows a result.
+//!
+//! Turns only save work. Any number of nodes may do one task at once, and the first result in the log wins.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use protocol::{Close, Entry, GroupId, Hash, decode};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+use transport::Method;
+
+use super::{agenda::Task, count, files::Label, lock, losses, ranks, release, stores::Stores};
+use crate::{Node, node::Setback};
+
+/// `GET` the ids of the tasks that a node is doing, and has had no trouble with.
+pub(super) const WORK_PATH: &str = "/v1/work";
+/// How long each rank waits for the one before it, and then how often it asks whether anyone is at work.
+const TURN: Duration = Duration::from_millis(400);
+/// No node waits for more turns than this, however many there are.
+const MAX_TURNS: u32 = 12;
+/// Most checkpoints are used before anyone has to ask whether they exist.
+const TURNS_BEFORE_CHECK: u32 = 5;
+/// A node that says it is at work is given this many silences. A large sort takes minutes.
+const SILENCES_AT_WORK: u32 = 10;
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(90);
+/// A task that is done stays on the agenda until this node's log shows that.
+const REPEAT_AFTER: Duration = Duration::from_secs(10);
+
+/// The tasks in hand, by id.
+#[derive(Default)]
+pub(super) struct Turns(Mutex<BTreeMap<Hash, Running>>);
+
+struct Running {
+    turn: Arc<Turn>,
+    handle: JoinHandle<()>,
+}
+
+/// This node's go at one task.
+pub(super) struct Turn {
+    pub node: Arc<Node>,
+    task: Task,
+    progress: Mutex<Progress>,
+}
+
+enum Progress {
+    Waiting,
+    Working,
+    Failing { since: Instant, why: String },
+}
+
+impl Turns {
+    /// Starts those of `tasks` that are new, and stops all others.
+    pub fn set(&self, node: &Arc<Node>, tasks: impl Iterator<Item = Task>) {
+        let (tasks, mut running) = (BTreeMap::from_iter(tasks.map(|it| (it.id(), it))), lock(&self.0));
+        running.retain(|id, _| tasks.contains_key(id));
+        for (id, task) in tasks {
+            running.entry(id).or_insert_with(|| {
+                let turn = Arc::new(Turn { node: node.clone(), task, progress: Progress::Waiting.into() });
+                Running { handle: tokio::spawn(turn.clone().take()), turn }
+            });
+        }
+    }
+
+    /// What [`WORK_PATH`] answers.
+    pub fn at_work(&self) -> BTreeSet<Hash> {
+        let is_working = |it: &Running| matches!(*lock(&it.turn.progress), Progress::Working);
+        lock(&self.0).iter().filter(|(_, it)| is_working(it)).map(|(id, _)| *id).collect()
+    }
+
+    /// A sentence for each task that has been failing for `long`.
+    pub fn troubles(&self, long: Duration) -> Vec<String> {
+        let trouble = |Running { turn, .. }: &Running| match &*lock(&turn.progress) {
+            Progress::Failing { since, why } if since.elapsed() >= long => Some(turn.complaint(why)),
+            _ => None,
+        };
+        lock(&self.0).values().filter_map(trouble).collect()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
+}
+
+impl Turn {
+    /// The longer it has failed, the longer it waits for a store, which may only be slow.
+    pub fn stores(&self) -> Stores<'_> {
+        Stores { node: &self.node, timeout: LONGEST_TIMEOUT.min(FIRST_TIMEOUT + self.failing_for() / 4) }
+    }
+
+    /// Puts a file on a quorum, however long that takes, and returns its hash. To begin the task again would seal other
+    /// bytes, and fill the stores that do answer.
+    pub async fn put(&self, shard: GroupId, label: Label, bytes: Bytes) -> Hash {
+        let name = label.with_hash(Hash::of(&bytes));
+        let mut has_failed = false;
+        while let Err(why) = self.stores().put(shard, &name, &bytes).await {
+            has_failed = true;
+            self.pause_after(why).await;
+        }
+        if has_failed {
+            self.recover();
+        }
+        name.hash
+    }
+
+    /// Logs the task's result, however long that takes.
+    pub async fn log(&self, shard: GroupId, entries: &[Entry]) {
+        while let Err(why) = self.try_to_log(shard, entries).await {
+            self.pause_after(why).await;
+        }
+    }
+
+    pub async fn close(&self, shard: GroupId, closes: Vec<Close>) {
+        self.log(shard, &Vec::from_iter(closes.into_iter().map(Entry::Close))).await;
+    }
+
+    /// Logs `entries` if the task is still to do. The ledger checks that nothing has changed that since our copy of the log.
+    pub async fn try_to_log(&self, shard: GroupId, entries: &[Entry]) -> Result<(), Setback> {
+        let agenda = self.node.counter.agenda();
+        if !matches!(self.task, Task::Publish(..)) && !agenda.tasks.contains(&self.task) {
+            return Ok(());
+        }
+        Ok(self.node.ledger.append_fenced(entries, shard, agenda.read).await?)
+    }
+
+    /// Notes a failure, so that the next in rank begins, and waits before the next try.
+    pub async fn pause_after(&self, why: Setback) {
+        let (why, failing_for) = (why.to_string(), self.failing_for());
+        let pause = (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        match failing_for < 2 * LONGEST_PAUSE && failing_for + pause >= 2 * LONGEST_PAUSE {
+            true => tracing::warn!("{}", self.complaint(&why)),
+            false => tracing::debug!("{}", self.complaint(&why)),
+        }
+        *lock(&self.progress) = Progress::Failing { since: Instant::now() - failing_for, why };
+        sleep(pause).await;
+    }
+
+    /// Notes that what had failed has now worked.
+    pub fn recover(&self) {
+        *lock(&self.progress) = Progress::Working;
+    }
+
+    async fn take(self: Arc<Self>) {
+        self.wait_for_turn().await;
+        self.recover();
+        loop {
+            let began = Instant::now();
+            match self.attempt().await {
+                Ok(()) => {
+                    self.recover();
+                    sleep(REPEAT_AFTER + began.elapsed()).await;
+                }
+                Err(why) => self.pause_after(why).await,
+            }
+        }
+    }
+
+    async fn attempt(&self) -> Result<(), Setback> {
+        match &self.task {
+            Task::Close(shard, closes) => {
+                self.close(*shard, closes.clone()).await;
+                Ok(())
+            }
+            Task::Count(count) => count::count(self, count).await,
+            Task::Draft { shard, job, slots } => release::draft(self, *shard, *job, *slots).await,
+            Task::Publish(shard, entry) => release::publish(self, *shard, entry).await,
+            Task::Check(roots) => losses::check(self, roots).await,
+        }
+    }
+
+    async fn wait_for_turn(&self) {
+        let nodes = ranks::nodes_for(&self.node.configuration.borrow(), &self.task);
+        let rank = nodes.iter().position(|id| *id == self.node.config.id).map_or(MAX_TURNS, |it| it as u32);
+        let turns = rank.min(MAX_TURNS) + TURNS_BEFORE_CHECK * u32::from(matches!(self.task, Task::Check(_)));
+        if turns == 0 {
+            return;
+        }
+        sleep(TURN * turns).await;
+        let until = Instant::now() + self.node.silence() * SILENCES_AT_WORK;
+        while Instant::now() < until && self.is_anyone_at_work().await {
+            sleep(TURN * turns).await;
+        }
+    }
+
+    async fn is_anyone_at_work(&self) -> bool {
+        let (node, id) = (&self.node, self.task.id());
+        let configuration = node.configuration.borrow().clone();
+        let mut calls = FuturesUnordered::new();
+        for (_, other) in configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0) {
+            let address = node.config.dialled(&other.host);
+            calls.push(async move {
+                node.client.call(Method::GET, &address, WORK_PATH, Bytes::new(), TURN).await
+            });
+        }
+        while let Some(answer) = calls.next().await {
+            let ids = answer.ok().and_then(|it| decode::<BTreeSet<Hash>>(&it.ok().ok()?.body).ok());
+            if ids.is_some_and(|ids| ids.contains(&id)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn failing_for(&self) -> Duration {
+        match *lock(&self.progress) {
+            Progress::Failing { since, .. } => since.elapsed(),
+            Progress::Waiting | Progress::Working => Duration::ZERO,
+        }
+    }
+
+    fn complaint(&self, why: &str) -> String {
+        let work = match &self.task {
+            Task::Close(shard, _) => format!("close slots of shard {shard}"),
+            Task::Count(count) => format!("count slot {} of shard {}", count.slot.0, count.shard),
+            Task::Draft { job, slots, .. } => format!("draft release {slots} of job {}", job.short()),
+            Task::Publish(_, it) => format!("publish release {} of job {}", it.slots, it.job.short()),
+            Task::Check(roots) => format!("find a checkpoint of shard {}", roots[0].shard),
+        };
+        format!("it cannot {work} yet: {why}")
+    }
+}
