@@ -74,7 +74,7 @@ pub fn chains(input: &[u8]) -> bool {
         loop {
             let mut next = Box::pin(chain.next(|name| std::future::ready(Ok(get(name)))));
             match std::iter::repeat_with(|| next.as_mut().now_or_never()).flatten().next().unwrap() {
-                Ok(Link::Batch(batch)) => read.insert(0, batch),
+                Ok(Link::Batch(batch)) => read.insert(0, *batch),
                 Ok(Link::End) => break,
                 Ok(Link::Missing) | Err(_) => return false,
             }

@@ -50,7 +50,7 @@ use self::{
 };
 pub(crate) use self::{
     lookup::{Lookup, look_up},
-    partials::{chunk, partial},
+    partials::{give_chunk, give_partial},
     report::routes,
 };
 use crate::{Log, Node, keys::Build, node::Setback};
@@ -138,9 +138,8 @@ async fn keep_planning(node: &Arc<Node>) {
         counter.agenda.send_replace(agenda.clone());
         start_tasks(node);
         lock(&counter.roots).retain(|name, _| agenda.checkpoints.contains_key(name));
-        counter.states.retain(|mark| {
-            agenda.tasks.iter().any(|task| matches!(task, Task::Check(roots) if roots[0].mark == mark))
-        });
+        let awaited = agenda.awaited_checkpoints();
+        counter.states.retain(|mark| awaited.iter().any(|root| root.mark == mark));
         node.log.send_if_modified(|log| {
             log.segments.forget_below(agenda.all_counted_below());
             false

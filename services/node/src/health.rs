@@ -14,13 +14,15 @@ impl Node {
         (!is_named)
             .then(|| "the ledger, to give it a configuration that names it".to_owned())
             .or_else(|| self.keys.lacks())
+            .or_else(|| self.counter.lacks())
     }
 
     /// What a person should look at, though the node may be ready. Each is a sentence.
     fn problems(&self) -> Vec<String> {
         let is_cut_off = self.log.borrow().heard_at.is_none_or(|at| at.elapsed() > self.silence());
         let cut_off = is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned());
-        cut_off.into_iter().chain(self.keys.chip.problem()).collect()
+        let of_counting = self.counter.problems(self.silence(), self.config.reserve_bytes);
+        cut_off.into_iter().chain(self.keys.chip.problem()).chain(of_counting).collect()
     }
 }
 
@@ -33,6 +35,7 @@ impl Health for Node {
         let position = self.log.borrow().catalog.position().clone();
         metrics.log(position.size(), position.time());
         self.keys.chip.measure(metrics);
+        self.counter.measure(metrics);
     }
 }
 

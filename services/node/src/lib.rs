@@ -6,6 +6,7 @@
 
 mod config;
 mod configured;
+#[allow(dead_code, unused_imports, reason = "late uploads are not looked up yet")]
 mod counter;
 mod health;
 #[allow(dead_code, unused_imports, reason = "the writer and the counter are not wired in yet")]

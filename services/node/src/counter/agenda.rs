@@ -136,6 +136,12 @@ impl Agenda {
         self.uncounted.values().copied().fold(self.finished_below, Slot::min)
     }
 
+    /// Those that a due count or a ready release is to read.
+    pub fn awaited_checkpoints(&self) -> Vec<RootName> {
+        let awaited = |task: &Task| if let Task::Check(roots) = task { Some(roots[0]) } else { None };
+        self.tasks.iter().filter_map(awaited).collect()
+    }
+
     fn keep_checkpoints_of(&mut self, catalog: &Catalog, keys: &[&CheckedKey]) {
         for key in keys {
             // Late retries get verdicts for as long as their key opens them.

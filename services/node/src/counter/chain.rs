@@ -20,7 +20,7 @@ pub(super) struct Chain {
 }
 
 pub(super) enum Link {
-    Batch(Batch),
+    Batch(Box<Batch>),
     /// No store has the next one.
     Missing,
     End,
@@ -57,6 +57,6 @@ impl Chain {
         let batch =
             self.ahead.pop_front().filter(|batch| batch.tip() == tip).ok_or(BatchError::OffTheChain)?;
         self.tip = batch.previous();
-        Ok(Link::Batch(batch))
+        Ok(Link::Batch(batch.into()))
     }
 }

@@ -1,14 +1,22 @@
 //! Finding a shard's partial aggregates, for this node's releases and for those that others coordinate.
 
 use std::{
+    io,
     path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use aggregator::api::{PartialId, SealingKeyId, Source};
+use aggregator::{
+    Request,
+    api::{PartialId, SealingKeyId, Source},
+};
 use bytes::Bytes;
-use enclave_host::{ShardState, peers::Pass, preparing::Sources};
+use enclave_host::{
+    ShardState,
+    peers::{Pass, Peer},
+    preparing::Sources,
+};
 use protocol::{CheckedKey, GroupId, Hash, Slots};
 
 use super::{
@@ -34,29 +42,35 @@ pub(super) struct Errands<'a> {
     in_use: Mutex<Option<Arc<ShardState>>>,
 }
 
-/// The state that gives the partial `id`. Its enclave checks that the closes name it.
-pub(crate) async fn partial(node: &Node, id: PartialId) -> Result<Arc<ShardState>, Setback> {
-    state_for(Stores { node, timeout: TIMEOUT }, id).await
+/// Answers a coordinator that wants the partial `id`.
+pub(crate) async fn give_partial(node: &Node, id: PartialId, mut peer: Peer) -> io::Result<()> {
+    match state_for(Stores { node, timeout: TIMEOUT }, id).await {
+        Ok(state) => peer.put_through(Some(state.enclave.begin(Request::GivePartial(state.id, id))?)).await,
+        Err(why) => peer.say(false).await.and(Err(io::Error::other(why))),
+    }
 }
 
-/// A sealed chunk of cells that some release still needs.
-pub(crate) async fn chunk(node: &Node, name: Hash) -> Result<Option<Bytes>, Setback> {
-    let (agenda, mut outcome) = (node.counter.agenda(), Ok(None));
-    for (root, _) in Vec::from_iter(agenda.checkpoints.iter().filter(|(_, needs)| needs.state)) {
-        match chunk_of(Stores { node, timeout: TIMEOUT }, *root, name).await {
-            Ok(None) => {}
-            Ok(found) => return Ok(found),
-            failure => outcome = failure,
+/// Answers one that wants a sealed chunk of cells. It gives only the chunk's name.
+pub(crate) async fn give_chunk(node: &Node, name: Hash, mut peer: Peer) -> io::Result<()> {
+    for root in node.counter.agenda().awaited_checkpoints() {
+        if let Ok(found @ Some(_)) = chunk_of(Stores { node, timeout: TIMEOUT }, root, name).await {
+            return peer.give_bytes(found).await;
         }
     }
-    outcome
+    peer.give_bytes(None).await
 }
 
+/// The state that gives the partial `id`. Its enclave checks that the closes name it.
 async fn state_for(stores: Stores<'_>, id: PartialId) -> Result<Arc<ShardState>, Setback> {
     let build = build_of(stores.node, &id.key).await?;
     let name = {
         let catalog = &stores.node.log.borrow().catalog;
-        catalog.key(&id.key).and_then(|(key, _)| root_for(catalog, key, id.slots))
+        let (key, _) = catalog.key(&id.key).ok_or("its log lacks the key")?;
+        // The coordinator's log may be ahead of ours.
+        if key.slots.within(id.slots).iter().any(|slot| catalog.closing(&id.key, slot).is_none()) {
+            return Err("by its log, some of those slots are open".into());
+        }
+        root_for(catalog, key, id.slots)
     };
     let Some(name) = name else { return Ok(ShardState::empty(&build.enclave).await?.into()) };
     let load = async || {

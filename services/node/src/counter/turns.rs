@@ -201,7 +201,7 @@ impl Turn {
         for (_, other) in configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0) {
             let address = node.config.dialled(&other.host);
             calls.push(async move {
-                node.client.call(Method::GET, &address, WORK_PATH, Bytes::new(), TURN).await
+                node.client.call(Method::GET, address, WORK_PATH, Bytes::new(), TURN).await
             });
         }
         while let Some(answer) = calls.next().await {

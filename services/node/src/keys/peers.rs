@@ -15,7 +15,7 @@ use protocol::{Hash, decode, encode};
 use segment::NodeId;
 
 use super::{Build, keyring_of};
-use crate::{Node, node::Setback};
+use crate::{Node, counter, node::Setback};
 
 /// What a search for a secret has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,6 +152,8 @@ impl Holder for Node {
             Wanted::OfNode { node, build, errand } if node == self.config.id.0 => {
                 run_errand(self, build, errand, peer).await
             }
+            Wanted::Partial(id) => counter::give_partial(self, id, peer).await,
+            Wanted::Chunk(name) => counter::give_chunk(self, name, peer).await,
             _ => peer.say(false).await,
         }
     }

@@ -23,7 +23,7 @@ async fn read(stored: &[Batch], seal: &Batch, slot: u32) -> Result<Option<Vec<Ba
     let fetch = |name: BatchName| async move { Ok(stored.iter().find(|it| it.name() == name).cloned()) };
     loop {
         match chain.next(fetch).await.map_err(|why| why.to_string())? {
-            Link::Batch(batch) => read.insert(0, batch),
+            Link::Batch(batch) => read.insert(0, *batch),
             Link::Missing => return Ok(None),
             Link::End => return Ok(Some(read)),
         }
