@@ -9,6 +9,7 @@
 //! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
 //! | `POST /v1/entries/{group}/{read}` | The same for a group, but only if none of its watermarks comes after the first `read` entries |
+//! | `POST /v1/segments` | The body is a node's [`Record`](segment::Record), which is logged with others if it has an effect. Answers once that is witnessed |
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
@@ -24,6 +25,7 @@
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
 mod config;
+mod segments;
 
 use std::time::Duration;
 
@@ -37,7 +39,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::config::Reading;
+pub use crate::{config::Reading, segments::SEGMENTS_PATH};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);

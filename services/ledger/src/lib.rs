@@ -30,6 +30,7 @@ mod quotas;
 mod reconcile;
 mod refill;
 mod registers;
+mod segments;
 mod server;
 mod shards;
 mod state;

@@ -38,6 +38,7 @@ pub(crate) struct Node {
     /// How fast it ran then. A simulation that slows down has still had its outage at that speed.
     pub first_speed: f64,
     pub prober: Prober,
+    pub records: crate::segments::Queue,
     /// This replica's file.
     pub config: Config,
     pub config_key: Arc<configuration::Key>,
@@ -71,6 +72,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         config_key,
         changing: Arc::default(),
         prober: Prober::new(&config, clock.inner()),
+        records: Default::default(),
         started_at,
         first_speed,
         clock,
@@ -100,6 +102,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         never = node.replica.lead(lead) => match never {},
         never = clocks::keep_telling(&node, &config.machine) => match never {},
         never = crate::configuring::keep_first_version(&node) => match never {},
+        never = crate::segments::run(&node) => match never {},
         never = probing::keep_probing(&node) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }

@@ -68,13 +68,18 @@ impl Prober {
         ))
     }
 
-    fn pace(&self) -> Pace {
+    pub fn pace(&self) -> Pace {
         let hour = Duration::from_secs(Slot(1).time());
         Pace::for_hour_of(self.test_hour.unwrap_or_else(|| match &self.test_clock {
             None => hour,
             Some(clock) if clock.speed() > 1.0 => clock.real(hour).min(LONGEST_FAST_HOUR),
             Some(_) => SKIPPED_HOUR,
         }))
+    }
+
+    /// The floor of `group` by this proposer's probes, while witnessed time is in the slot `now`.
+    pub fn floor_at(&self, group: GroupId, catalog: &Catalog, now: Slot) -> Slot {
+        Target::of(group, catalog, now).map_or(now, |_| self.floor(group))
     }
 
     fn floor(&self, group: GroupId) -> Slot {
@@ -173,10 +178,7 @@ async fn floor(
     extract::State(node): extract::State<Arc<Node>>,
     extract::Path(group): extract::Path<u32>,
 ) -> Result<Vec<u8>, Problem> {
-    let floor = look(&node, |catalog, now| match Target::of(GroupId(group), catalog, now) {
-        Some(_) => node.prober.floor(GroupId(group)),
-        None => now,
-    });
+    let floor = look(&node, |catalog, now| node.prober.floor_at(GroupId(group), catalog, now));
     Ok(encode(&floor.map_err(|why| Problem::unavailable("behind", why))?))
 }
 

@@ -63,7 +63,9 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/config", get(configuring::read))
         .route("/v1/config/changes", post(configuring::change));
-    let for_groups = Router::new().route("/v1/entries/{group}/{read}", post(append_fenced));
+    let for_groups = Router::new()
+        .route("/v1/entries/{group}/{read}", post(append_fenced))
+        .merge(crate::segments::routes());
     let for_fronts = Router::new()
         .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob));

@@ -30,6 +30,8 @@ pub(crate) struct State {
     pub blobs: Blobs,
     /// It follows from the entries.
     pub config: History,
+    /// So do they, unless a later release has logged records that this one cannot read.
+    pub segments: Option<segment::Segments>,
     config_key: Arc<configuration::Key>,
     /// What release 0.1 kept beside the log. The first version of the configuration is made from it.
     pub directory: Directory,
@@ -132,6 +134,8 @@ pub(crate) enum Command {
         previous: Hash,
         entries: Vec<Bytes>,
     },
+    /// Appends those of the records that have an effect.
+    Record(segment::Round),
 }
 
 /// The checkpoint's first part. The blobs' pieces follow it.
@@ -228,6 +232,7 @@ impl State {
             // No witness would keep an entry of another length, and the log could never be signed again.
             if self.catalog.index_of(&id).is_none() && (1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
                 self.tree.push(id);
+                crate::segments::replay(&mut self.segments, &entry);
                 if let Ok(entry) = decode(&entry) {
                     self.config.apply(&self.config_key, id, &entry);
                 }
@@ -243,6 +248,7 @@ impl State {
         let time = self.catalog.position().time();
         (self.catalog, self.tree) = (Catalog::new(self.catalog.trust().clone()), Tree::default());
         self.config = History::default();
+        self.segments = Some(Default::default());
         self.amend(Directory::default());
         self.append(kept);
         self.catalog.witness(time);
@@ -364,6 +370,10 @@ impl State {
             Command::Amend(changes) | Command::AmendChecked { changes, .. } => self.amend(changes),
             Command::Swap { previous, .. } if previous != self.config.current().version => return false,
             Command::Swap { entries, .. } => self.append(entries),
+            Command::Record(round) => match self.segments.as_ref().filter(|_| self.gate == Gate::Open) {
+                Some(segments) => self.append(crate::segments::entries(segments, round)),
+                None => return false,
+            },
         }
         self.quotas = quotas;
         self.changes.send_replace(());
@@ -386,6 +396,7 @@ impl StateMachine for State {
             gate: Gate::Unchecked,
             blobs: Blobs::default(),
             config: History::default(),
+            segments: Some(Default::default()),
             config_key: context.config_key.clone(),
             directory: Directory::default(),
             clocks: Clocks::new(),
