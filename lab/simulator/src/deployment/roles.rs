@@ -45,7 +45,7 @@ fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Res
     let (host, trust) = (fs::read(&config.host)?, protocol::decode(&trust)?);
     run_to_exit(Builder::new_current_thread(), async {
         if config.host.ends_with(Core::Segments.host_file()) {
-            node::run(serde_json::from_slice(&host)?, trust, vec![to_enclave]).await
+            node::run(serde_json::from_slice(&host)?, trust, vec![(Hash::of(&binary), to_enclave)]).await
         } else {
             aggregator_host::run(serde_json::from_slice(&host)?, trust, to_enclave).await
         }

@@ -200,9 +200,9 @@ impl Turn {
         let mut calls = FuturesUnordered::new();
         for (_, other) in configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0) {
             let address = node.config.dialled(&other.host);
-            calls.push(async move {
-                node.client.call(Method::GET, address, WORK_PATH, Bytes::new(), TURN).await
-            });
+            calls.push(
+                async move { node.client.call(Method::GET, address, WORK_PATH, Bytes::new(), TURN).await },
+            );
         }
         while let Some(answer) = calls.next().await {
             let ids = answer.ok().and_then(|it| decode::<BTreeSet<Hash>>(&it.ok().ok()?.body).ok());
