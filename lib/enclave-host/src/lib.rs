@@ -7,11 +7,13 @@ mod endorsements;
 mod keyring;
 pub mod peers;
 pub mod preparing;
+mod rounds;
 mod shard_state;
 
 pub use enclave::{Call, Enclave, Step, is_refusal, is_unknown_request, out_of_turn};
 pub use endorsements::Chip;
 pub use keyring::{KeyName, KeyringFile};
+pub use rounds::{Rounds, read_batch};
 pub use shard_state::{Checkpoint, ShardState};
 
 /// Why a background step must be tried again.

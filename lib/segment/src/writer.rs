@@ -59,6 +59,7 @@ pub struct Writer {
     fates: VecDeque<(BatchName, Fate)>,
     watch: Watch,
     sealing: Sealing,
+    awaits_publishing: bool,
 }
 
 struct Lane {
@@ -99,6 +100,7 @@ impl Writer {
             next_mark: now,
             marks: VecDeque::new(),
             fates: VecDeque::new(),
+            awaits_publishing: false,
             placement,
             process,
             keys,
@@ -122,6 +124,7 @@ impl Writer {
         self.mark(ledger);
         let is_silent = |store| self.watch.has_ignored_probes(store, now, self.timing.silence);
         let due = self.sealing.due(now, ledger, self.placement.node, self.timing.silence, is_silent);
+        self.awaits_publishing = !is_publishing && !due.is_empty();
         for segment in due.into_iter().filter(|_| is_publishing) {
             self.sealing.begin(segment, self.keys.clone(), self.watch.stamps());
         }
@@ -131,6 +134,33 @@ impl Writer {
     pub fn first_slot(&self) -> Option<Slot> {
         let appender = self.lanes.last().map(|lane| &lane.appender).filter(|it| it.is_ready())?;
         Some(appender.open().segment.first_slot)
+    }
+
+    /// Whether it takes batches, and enough of the named stores and processes answered their last probes.
+    pub fn has_quorums(&self) -> bool {
+        let appender = self.lanes.last().map(|lane| &lane.appender);
+        appender.is_some_and(|it| it.is_ready() && self.watch.has_quorums(it.open()))
+    }
+
+    /// Whether a sealer would have begun at the last tick, had the ledger been publishing.
+    pub fn awaits_publishing(&self) -> bool {
+        self.awaits_publishing
+    }
+
+    /// Changes [`Placement::stores`] for its next segments, as when a machine has been replaced.
+    pub fn use_stores(&mut self, stores: Vec<NodeId>) {
+        self.placement.stores = stores;
+    }
+
+    /// Makes a mark due without waiting for [`Timing::mark_every`].
+    pub fn mark_soon(&mut self) {
+        self.next_mark = self.now;
+    }
+
+    /// The mark that a process should log if it stops now.
+    pub fn last_mark(&self) -> Option<Record> {
+        let lane = self.lanes.last()?;
+        Some(Record::Mark(lane.segment(), lane.appender.committed()?))
     }
 
     /// Adds a batch, whose name will come from [`next_fate`](Self::next_fate).

@@ -16,8 +16,7 @@ use protocol::{
     GroupId, Key, Malformed, decode, encode,
     service::{
         CHIP_PATH, COMMITTED_HEADER, FOLLOWER_HEADER, GROUP_HEADER, KEYS_PATH, KeyRequest, LOG_PATH,
-        MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, REMINDER_PATH, Reminder, ReminderAnswer, STATUS_PATH,
-        UNPUBLISHED_PATH, UPLOADS_PATH, decode_batch,
+        REMINDER_PATH, Reminder, ReminderAnswer, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH,
     },
 };
 use replica::Unavailable;
@@ -77,13 +76,7 @@ async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>
 }
 
 async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
-    let batch = decode_batch(&read_body(body, MAX_BATCH_BYTES, BODY_TIMEOUT).await?).map_err(malformed)?;
-    if batch.len() > MAX_BATCH_UPLOADS {
-        return Err(Problem::bad_request(
-            "too_many",
-            format!("a batch holds at most {MAX_BATCH_UPLOADS} uploads"),
-        ));
-    }
+    let batch = enclave_host::read_batch(body).await?;
     let (outcomes, committed) = node.rounds.take(batch).await.map_err(unavailable)?;
     let committed = committed.then_some([(COMMITTED_HEADER, "1")]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);

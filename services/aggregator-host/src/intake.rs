@@ -18,7 +18,6 @@ use tokio::sync::Semaphore;
 
 use crate::{
     register::Register,
-    rounds::Answer,
     state::{Command, State},
     verdicts::{LateUploads, says_closed, withhold_expired},
 };
@@ -38,7 +37,7 @@ impl Intake {
     }
 
     /// After an error, the batch may still have been counted; sending it again does no harm.
-    pub async fn take(self, uploads: Batch) -> Answer {
+    pub async fn take(self, uploads: Batch) -> Result<(Vec<Outcome>, bool), Unavailable> {
         let core = self.cores.acquire().await.expect("the semaphore is never closed");
         // Fronts send a retired build nothing, but one of them may be behind the log.
         if self.replica.read(State::is_retired)? {

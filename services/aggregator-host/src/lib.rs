@@ -5,7 +5,7 @@
 //!
 //! `state` is what a group's hosts agree on. The other modules each drive one trip through it and through the enclave:
 //!
-//! - an upload: `host_api` → `rounds` → `intake` → [Raft] → `state` → `register` → a receipt, through `verdicts` if it is late;
+//! - an upload: `host_api` → `intake` → [Raft] → `state` → `register` → a receipt, through `verdicts` if it is late;
 //! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries, as far as `floor` allows;
 //! - rollback detection: `register` and `watermarks` → [Raft] → `state`, and back out to the witnesses and the ledger;
 //! - a key: `keyring` → [Raft] → every other machine's `keyring`, through `peers`;
@@ -25,7 +25,6 @@ mod peers;
 mod preparing;
 mod register;
 mod releasing;
-mod rounds;
 mod state;
 mod verdicts;
 mod watermarks;

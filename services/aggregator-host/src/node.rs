@@ -28,7 +28,6 @@ use crate::{
     keyring_upkeep,
     register::{self, Register},
     releasing,
-    rounds::Rounds,
     state::{Context, State, role_of_cells},
     watermarks,
 };
@@ -50,7 +49,7 @@ pub(crate) struct Node {
     /// Why a sort that is due cannot begin, if this replica leads.
     pub lack_of_room: tokio::sync::watch::Sender<Option<String>>,
     pub replica: Replica<State>,
-    pub rounds: Rounds,
+    pub rounds: enclave_host::Rounds<replica::Unavailable>,
     pub register: Arc<Register>,
     pub ledger: Ledger,
     pub pass: Pass,
@@ -97,7 +96,10 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         measurement: started.measurement,
         group: config.group,
         folder: config.folder,
-        rounds: Rounds::start(move |round| intake.clone().take(round)),
+        rounds: enclave_host::Rounds::start(
+            move |round| intake.clone().take(round),
+            replica::Unavailable::Busy,
+        ),
         ledger: Ledger::new(config.ledger, &config.token),
         groups: Mutex::new(config.groups),
         drawn: Default::default(),

@@ -6,8 +6,12 @@
 //! A hedged batch is logged twice, so hedging a group that is merely slow makes it slower still. Silence alone cannot
 //! tell slow from dead, but the answers to our reminders can: they need no disk. So a batch stays with a replica for
 //! as long as that replica keeps saying that it has a quorum. See `journal/slow-disks.md`.
+//!
+//! Nodes take the place of a shard's replicas. Each commits alone, so a batch that is late at one always goes to another too. They
+//! do not take turns, since a commit costs the same however little it holds. See `journal/receipts-from-nodes.md`.
 
 mod blockage;
+mod nodes;
 
 use std::{
     sync::{
@@ -48,6 +52,8 @@ const REACHABLE_FOR: Duration = Duration::from_secs(3);
 /// A replica that answers nothing at all for this long, while it has a batch, is passed over unless it is live. One that
 /// is only busy keeps answering earlier batches, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(100);
+/// The same for a node, live or not, beyond the time that answers usually take.
+const NODE_SILENCE: Duration = Duration::from_millis(60);
 /// A replica answers in about the order in which it was asked. A batch that was overtaken by one sent this much
 /// later is stuck on its connection, where one lost packet can cost a second.
 const OVERTAKEN_BY: Duration = Duration::from_millis(75);
@@ -55,11 +61,14 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// No batch waits at more nodes than this. If all of them are silent, the fault is most likely the keepers'.
+const MAX_COPIES: usize = 6;
 /// About how much answers vary anyway.
 const LATENESS_STEP: Duration = Duration::from_millis(10);
 
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
+    are_nodes: bool,
     turn: AtomicUsize,
     reminders: JoinSet<()>,
     /// When any replica last answered a reminder with the news that it has a quorum.
@@ -72,6 +81,8 @@ struct Replica {
     address: String,
     health: Mutex<Health>,
     timings: Mutex<Timings>,
+    /// Of its reminders, which show how far away it is.
+    round_trips: Mutex<Timings>,
     /// When it answered the last reminder, if it said then that it has a quorum.
     had_quorum: Mutex<Option<Instant>>,
     /// The witnessed time in its last answer to a reminder.
@@ -109,17 +120,24 @@ impl Dispatcher {
                 address,
                 health: health(),
                 timings: Mutex::default(),
+                round_trips: Mutex::default(),
                 had_quorum: Mutex::default(),
                 time: 0.into(),
             })
         };
         Self {
             replicas: addresses.into_iter().map(replica).collect(),
+            are_nodes: false,
             turn: AtomicUsize::new(0),
             reminders: JoinSet::new(),
             heard_of_quorum: Arc::default(),
             blockage: Arc::default(),
         }
+    }
+
+    /// For the nodes at `addresses`, of which the earlier are preferred.
+    pub fn of_nodes(client: Client, addresses: Vec<String>) -> Self {
+        Self { are_nodes: true, ..Self::new(client, addresses) }
     }
 
     /// Starts the tasks that ask each replica whether it has a quorum, and the one that looks into unanswered batches.
@@ -173,13 +191,16 @@ impl Dispatcher {
     async fn round(&self, body: &Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
         let mut calls = FuturesUnordered::new();
         for replica in self.in_order(Instant::now()) {
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline || self.are_nodes && calls.len() == MAX_COPIES {
                 break;
             }
             calls.push(replica.call_until(body.clone(), deadline));
             tokio::select! {
-                answer = calls.next() => if let Some(Some(outcomes)) = answer { return Some(outcomes) },
-                () = replica.fails_to_answer() => {}
+                answer = calls.next() => if let Some(Some(outcomes)) = answer {
+                    return Some(self.with_second_opinion(replica, body, outcomes).await);
+                },
+                () = replica.fails_to_answer(), if !self.are_nodes => {}
+                () = replica.falls_silent(self.usual(Instant::now())), if self.are_nodes => {}
             }
         }
         while let Some(answer) = calls.next().await {
@@ -190,11 +211,18 @@ impl Dispatcher {
         None
     }
 
+    /// How long an answer takes when nothing is in its way.
+    fn usual(&self, now: Instant) -> Duration {
+        self.replicas.iter().filter_map(|replica| replica.timings().quickest(now)).min().unwrap_or_default()
+    }
+
     /// By rank. Equals take turns, so that they share the work and a new leader is soon found.
     fn in_order(&self, now: Instant) -> Vec<&Replica> {
         let turn = self.turn.fetch_add(1, Relaxed);
-        let usual = self.replicas.iter().filter_map(|replica| replica.timings().quickest(now)).min();
-        let usual = usual.unwrap_or_default();
+        let usual = self.usual(now);
+        if self.are_nodes {
+            return self.nodes_in_order(usual, now);
+        }
         let mut ranked: Vec<_> =
             self.replicas.iter().map(|replica| (replica.rank(usual, now), &**replica)).collect();
         ranked.sort_by_key(|(rank, _)| *rank);
@@ -210,8 +238,10 @@ impl Replica {
     async fn keep_reminding(self: Arc<Self>, heard_of_quorum: Arc<Mutex<Option<Instant>>>) {
         let mut complained = false;
         loop {
+            let asked = self.round_trips().ask(Instant::now());
             let answer = self.remind(&mut complained).await;
             if let Some(answer) = &answer {
+                self.round_trips().answered(asked, Instant::now());
                 self.time.store(answer.time, Relaxed);
             }
             let has_quorum = answer.is_some_and(|answer| answer.has_quorum);
@@ -307,6 +337,10 @@ impl Replica {
 
     fn timings(&self) -> MutexGuard<'_, Timings> {
         self.timings.lock().expect("no holder panics")
+    }
+
+    fn round_trips(&self) -> MutexGuard<'_, Timings> {
+        self.round_trips.lock().expect("no holder panics")
     }
 
     fn set(&self, health: Health) {

@@ -227,7 +227,7 @@ mod tests {
     use transport::{Client, RoleToken};
 
     use super::*;
-    use crate::{batcher::Batcher, dispatch::Dispatcher, settings::Settings, spares::Spares, test_trust};
+    use crate::{settings::Settings, spares::Spares, test_trust};
 
     /// 2030-01-01, at midnight.
     const START: Slot = Slot(21_915 * 24);
@@ -240,9 +240,8 @@ mod tests {
         let spares = Spares::open(folder.path(), "test").unwrap();
         let mirror = Mirror::follow(ledger.clone(), test_trust().into(), platform::Clock::system());
         let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
-        let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
         let settings = Arc::new(Settings::default());
-        let groups = Groups::follow(Vec::new(), Client::plain(), batcher, settings.clone());
+        let groups = Groups::follow(Vec::new(), Default::default(), Client::plain(), settings.clone());
         Shared {
             tokens: auth::Tokens::new(SignIn::follow(settings.clone()), settings, ledger.clone()).into(),
             mirror,

@@ -2,46 +2,43 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, RwLock},
+    sync::{Arc, Mutex, RwLock},
 };
 
 use configuration::Configuration;
 use protocol::{CheckedJob, GroupId, service::GROUP_HEADER};
 use transport::{Client, Replicas};
 
-use crate::{Group, batcher::Batcher, settings::Settings};
+use crate::{Group, batcher::Batcher, dispatch::Dispatcher, settings::Settings};
 
 pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
     routes: RwLock<BTreeMap<GroupId, Arc<Route>>>,
+    /// Any node takes any shard's uploads, so all shards share one batcher. It is for these addresses.
+    to_nodes: Mutex<Option<(Vec<String>, Arc<Batcher>)>>,
     pub settings: Arc<Settings>,
 }
 
 /// The ways to one group.
 pub struct Route {
     /// For uploads.
-    pub batcher: Batcher,
+    pub batcher: Arc<Batcher>,
     /// For anything else.
     pub replicas: Replicas,
 }
 
 impl Groups {
-    /// Starts a task that follows the `settings` for good. `batcher` starts one for a group's addresses.
+    /// Starts a task that follows the `settings` for good. `dial` has the nodes' addresses that this front knows by others.
     pub fn follow(
         first: Vec<Group>,
+        dial: BTreeMap<String, String>,
         client: Client,
-        batcher: impl Fn(Client, Vec<String>) -> Batcher + Send + Sync + 'static,
         settings: Arc<Settings>,
     ) -> Arc<Self> {
-        let route = move |id: GroupId, addresses: &[String]| {
-            let client = client.clone().with_header(GROUP_HEADER, id.0);
-            let replicas = Replicas::new(client.clone(), addresses.to_vec());
-            Arc::new(Route { batcher: batcher(client, addresses.to_vec()), replicas })
-        };
-        let routes = first.iter().map(|group| (group.id, route(group.id, &group.addresses))).collect();
-        let groups = Arc::new(Self { routes: RwLock::new(routes), settings });
+        let routes = first.iter().map(|it| (it.id, Route::to_group(&client, it.id, &it.addresses))).collect();
+        let groups = Arc::new(Self { routes: RwLock::new(routes), to_nodes: Mutex::default(), settings });
         let follower = groups.clone();
-        tokio::spawn(async move { follower.settings.watch(|| follower.reroute(&route)).await });
+        tokio::spawn(async move { follower.settings.watch(|| follower.reroute(&client, &dial)).await });
         groups
     }
 
@@ -86,12 +83,45 @@ impl Groups {
         self.settings.current()
     }
 
-    fn reroute(&self, route: impl Fn(GroupId, &[String]) -> Arc<Route>) {
-        let (document, mut routes) =
-            (&self.configuration().document, self.routes.write().expect("no writer panics"));
+    fn reroute(&self, client: &Client, dial: &BTreeMap<String, String>) {
+        let configuration = self.configuration();
+        let (document, nodes) = (&configuration.document, nodes_in_order(&configuration, dial));
+        let mut to_nodes = self.to_nodes.lock().expect("no holder panics");
+        to_nodes.take_if(|(addresses, _)| *addresses != nodes);
+        let mut routes = self.routes.write().expect("no writer panics");
         routes.retain(|id, _| !document.removed.contains(id));
-        for (id, group) in document.groups.iter().filter(|(id, _)| !document.removed.contains(id)) {
-            routes.entry(*id).or_insert_with(|| route(*id, &group.hosts));
+        for (&id, group) in document.groups.iter().filter(|(id, _)| !document.removed.contains(id)) {
+            if document.is_shard(id) {
+                let new = || (nodes.clone(), batcher(Dispatcher::of_nodes(client.clone(), nodes.clone())));
+                let batcher = to_nodes.get_or_insert_with(new).1.clone();
+                let replicas = Replicas::new(naming(client, id), nodes.clone());
+                routes.insert(id, Arc::new(Route { batcher, replicas }));
+            } else {
+                routes.entry(id).or_insert_with(|| Route::to_group(client, id, &group.hosts));
+            }
         }
     }
+}
+
+impl Route {
+    fn to_group(client: &Client, id: GroupId, addresses: &[String]) -> Arc<Self> {
+        let batcher = batcher(Dispatcher::new(naming(client, id), addresses.to_vec()));
+        Arc::new(Self { batcher, replicas: Replicas::new(naming(client, id), addresses.to_vec()) })
+    }
+}
+
+fn batcher(dispatcher: Dispatcher) -> Arc<Batcher> {
+    Arc::new(Batcher::start(dispatcher.with_reminders()))
+}
+
+fn naming(client: &Client, group: GroupId) -> Client {
+    client.clone().with_header(GROUP_HEADER, group.0)
+}
+
+/// Every front prefers the same nodes, so that their batches share commits. Those of drained triples come last.
+fn nodes_in_order(configuration: &Configuration, dial: &BTreeMap<String, String>) -> Vec<String> {
+    let Configuration { document, drained, .. } = configuration;
+    let mut nodes = Vec::from_iter(document.nodes());
+    nodes.sort_by_key(|(id, _)| document.triple_of(*id).is_some_and(|(triple, _)| drained.contains(&triple)));
+    nodes.into_iter().map(|(_, node)| dial.get(&node.host).unwrap_or(&node.host).clone()).collect()
 }

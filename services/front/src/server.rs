@@ -8,9 +8,8 @@ use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
-    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, freshness::Freshness,
-    gateway::Gateway, groups::Groups, mirror::Mirror, oidc::SignIn, phones::Phones, public,
-    settings::Settings, spares::Spares, status,
+    Config, blobs::Blobs, console, engineers, freshness::Freshness, gateway::Gateway, groups::Groups,
+    mirror::Mirror, oidc::SignIn, phones::Phones, public, settings::Settings, spares::Spares, status,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -29,11 +28,9 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
-    // Here and not on the serving threads, where each step of a batch would wait for a round.
-    let batcher =
-        move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
-    let groups = Groups::follow(config.groups, client, batcher, settings.clone());
+    // Here and not on the serving threads, where each step of a batch would wait for a round.
+    let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
     let sign_in = SignIn::follow(settings.clone());
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };

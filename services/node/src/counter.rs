@@ -43,7 +43,7 @@ use tokio::{
 };
 
 use self::{
-    agenda::{Agenda, Task},
+    agenda::Agenda,
     cache::Cache,
     files::{Root, RootName},
     turns::Turns,

@@ -14,6 +14,7 @@ impl Node {
         (!is_named)
             .then(|| "the ledger, to give it a configuration that names it".to_owned())
             .or_else(|| self.keys.lacks())
+            .or_else(|| self.writing.lacks())
             .or_else(|| self.counter.lacks())
     }
 
@@ -21,8 +22,9 @@ impl Node {
     fn problems(&self) -> Vec<String> {
         let is_cut_off = self.log.borrow().heard_at.is_none_or(|at| at.elapsed() > self.silence());
         let cut_off = is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned());
+        let of_sealing = self.writing.problems(&self.configuration.borrow().clone());
         let of_counting = self.counter.problems(self.silence(), self.config.reserve_bytes);
-        cut_off.into_iter().chain(self.keys.chip.problem()).chain(of_counting).collect()
+        cut_off.into_iter().chain(self.keys.chip.problem()).chain(of_sealing).chain(of_counting).collect()
     }
 }
 
@@ -35,6 +37,7 @@ impl Health for Node {
         let position = self.log.borrow().catalog.position().clone();
         metrics.log(position.size(), position.time());
         self.keys.chip.measure(metrics);
+        self.intake.measure(metrics);
         self.counter.measure(metrics);
     }
 }

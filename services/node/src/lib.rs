@@ -6,15 +6,15 @@
 
 mod config;
 mod configured;
-#[allow(dead_code, unused_imports, reason = "late uploads are not looked up yet")]
 mod counter;
 mod health;
-#[allow(dead_code, unused_imports, reason = "the writer and the counter are not wired in yet")]
+mod intake;
 mod keys;
 mod log;
 mod node;
 mod routes;
 mod stores;
+mod writing;
 
 pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
 #[cfg(fuzzing)]

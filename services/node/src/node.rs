@@ -4,19 +4,22 @@ use std::{error::Error, os::unix::net::UnixStream, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use configuration::Configuration;
+use futures_util::FutureExt;
 use ledger_client::Ledger;
 use platform::DataFolder;
 use protocol::{Hash, Trust};
 use register::{Keepers, Owner};
 use store::Store;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use transport::{Client, Party, listen, serve};
 use witness_client::Seat;
 
 use crate::{
     Log, NodeConfig, configured, counter,
+    intake::Intake,
     keys::{self, Keys},
     log, routes,
+    writing::{self, Writing},
 };
 
 /// Why a background step must be tried again.
@@ -43,6 +46,8 @@ pub struct Node {
     pub log: watch::Sender<Log>,
     /// The last configuration that the ledger confirmed. It too may be old, or may not [exist](Configuration::exists).
     pub configuration: watch::Sender<Arc<Configuration>>,
+    pub(crate) intake: Intake,
+    pub(crate) writing: Writing,
     pub(crate) counter: counter::Counter,
 }
 
@@ -55,13 +60,18 @@ pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStrea
     let owner = format!("{} (node {})", trust.deployment, config.id.0);
     let store = Store::open(DataFolder::claim(config.folder.join("store"), &owner)?, config.reserve_bytes)?;
     let (log, log_file) = Log::load(folder.path(), &trust)?;
-    let node = Arc::new(Node {
+    let (keepers, configuration) = (keepers(&config, &trust)?, configured::load(&folder)?);
+    let keys = Keys::start(&config, &trust, sockets).await?;
+    let (writing, appends) = Writing::new();
+    let node = Arc::new_cyclic(|node| Node {
         client: Client::plain().with_token(config.token.shown_to(Party::Aggregator)),
         ledger: Ledger::new(config.ledger.clone(), &config.token),
-        keepers: keepers(&config, &trust)?,
-        keys: Keys::start(&config, &trust, sockets).await?,
+        keepers,
+        keys,
+        writing,
+        intake: Intake::new(node.clone()),
         log: watch::Sender::new(log),
-        configuration: watch::Sender::new(Arc::new(configured::load(&folder)?)),
+        configuration: watch::Sender::new(Arc::new(configuration)),
         counter: Default::default(),
         config,
         trust,
@@ -75,9 +85,16 @@ pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStrea
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
     tokio::spawn(counter::run(node.clone()));
+    let (stop_writing, stopped) = oneshot::channel();
+    let writing = tokio::spawn(writing::run(node.clone(), appends, stopped));
+    let stopping = async {
+        stop.await;
+        node.intake.stop().await;
+        _ = stop_writing.send(());
+    };
     tokio::select! {
-        () = stop => Ok(()),
-        ended = keys::run(node) => ended,
+        ended = async { tokio::try_join!(writing, stopping.map(Ok)) } => Ok(ended.map(drop)?),
+        ended = keys::run(node.clone()) => ended,
     }
 }
 

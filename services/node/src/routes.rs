@@ -19,7 +19,7 @@ const ENTRIES_PER_PAGE: usize = 64;
 
 pub(crate) fn router(node: &Arc<Node>) -> Router {
     let callers = &node.config.callers;
-    let for_fronts = Router::new().route(STATUS_PATH, get(health::status));
+    let for_fronts = crate::intake::routes().route(STATUS_PATH, get(health::status));
     let for_the_ledger = crate::keys::routes().route(&format!("{LOG_PATH}/{{from}}"), get(entries));
     Router::new()
         .merge(callers.guard(&[Party::Front], for_fronts))

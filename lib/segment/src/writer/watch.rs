@@ -20,6 +20,8 @@ pub(super) struct Watch {
     unanswered: Vec<Request>,
     /// By seat, if the last probe since that segment opened was answered.
     stamps: Vec<Option<Stamp>>,
+    /// The seats for which a probe has ended since then, well or not.
+    probed: BTreeSet<usize>,
     /// The stores that took their last probe since then.
     answering: BTreeSet<NodeId>,
     ignoring_probes_since: BTreeMap<NodeId, Duration>,
@@ -35,6 +37,7 @@ impl Watch {
             due: Vec::new(),
             unanswered: Vec::new(),
             stamps: vec![None; seats.count()],
+            probed: BTreeSet::new(),
             answering: BTreeSet::new(),
             ignoring_probes_since: BTreeMap::new(),
             failing_since: BTreeMap::new(),
@@ -45,6 +48,7 @@ impl Watch {
         if self.segment != open.map(|open| open.segment) {
             self.segment = open.map(|open| open.segment);
             self.stamps.fill(None);
+            self.probed.clear();
             self.answering.clear();
             self.failing_since.clear();
             self.ignoring_probes_since.retain(|store, _| open.is_some_and(|it| !it.stores.contains(store)));
@@ -71,7 +75,10 @@ impl Watch {
         let is_probe = call.from == Part::Watch;
         self.unanswered.retain(|probe| !is_probe || *probe != call.request);
         match call.request {
-            Request::Ask(seat, _) => self.stamps[seat] = reply.clone().and_then(Reply::greeting),
+            Request::Ask(seat, _) => {
+                self.stamps[seat] = reply.clone().and_then(Reply::greeting);
+                self.probed.insert(seat);
+            }
             Request::Put(store, name, ..) if Some(name.segment) == self.segment => {
                 let since = if is_probe { &mut self.ignoring_probes_since } else { &mut self.failing_since };
                 if reply.is_some() {
@@ -88,6 +95,17 @@ impl Watch {
 
     pub fn stamps(&self) -> &[Option<Stamp>] {
         &self.stamps
+    }
+
+    /// Those that have not been probed yet answered when the segment opened.
+    pub fn has_quorums(&self, open: &Open) -> bool {
+        let answers = |seat: &usize| {
+            let (named, heard) = (open.keepers[*seat], self.stamps[*seat].map(|it| it.process));
+            named.is_some() && (heard == named || !self.probed.contains(seat))
+        };
+        let stores = open.stores.iter().filter(|store| !self.ignoring_probes_since.contains_key(store));
+        (0..self.stamps.len().min(open.keepers.len())).filter(answers).count() >= open.seats().quorum()
+            && stores.count() >= open.copies.into()
     }
 
     pub fn has_ignored_probes(&self, store: NodeId, now: Duration, period: Duration) -> bool {

@@ -28,7 +28,7 @@ use anyhow::Context as _;
 use enclave_host::{Chip, Enclave, KeyringFile, peers::Pass};
 use futures_util::future::{join_all, select_all};
 use protocol::{
-    ChipEvidence, Day, Hash, PublicKey, Slot, Upload,
+    ChipEvidence, Day, Hash, Slot, Upload,
     service::{Batch, Outcome},
 };
 use segment::NodeId;
@@ -113,11 +113,6 @@ impl Keys {
     /// The measurements of the builds that it runs, oldest first.
     pub fn measurements(&self) -> Vec<Hash> {
         self.builds.iter().map(|build| build.measurement).collect()
-    }
-
-    /// Whether [`open`](Self::open) would open an upload to `key`.
-    pub fn can_open(&self, key: &PublicKey) -> bool {
-        self.builds.iter().any(|build| build.holdings.borrow().may_open(key))
     }
 
     /// Opens each upload in the enclave that holds its key, if this triple may write under that.

@@ -1,0 +1,195 @@
+//! Driving this node's [`Writer`], which makes every decision about its segments and about sealing others'.
+
+mod calls;
+
+use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
+
+use configuration::Configuration;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use protocol::{Entry, Hash, Slot};
+use segment::{
+    AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId, Timing,
+    Writer,
+};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use self::calls::Troubles;
+use crate::Node;
+
+const TICK: Duration = Duration::from_millis(250);
+/// The ledger counts as publishing for so long after it has shown a new entry.
+const PUBLISHING_FOR: Duration = Duration::from_secs(2);
+/// A writer that has had a batch for so long is taken to be stuck, though its probes are answered, as they are by a full disk.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+const LAST_MARK_PATIENCE: Duration = Duration::from_millis(500);
+
+type Answer = oneshot::Sender<Result<Fate, AppendError>>;
+pub(crate) type Appends = mpsc::UnboundedReceiver<(Vec<Section>, Answer)>;
+
+/// The way to the writer's task.
+pub(crate) struct Writing {
+    /// Bounded by the rounds of uploads, each of which waits for its answer.
+    appends: mpsc::UnboundedSender<(Vec<Section>, Answer)>,
+    standing: watch::Sender<Standing>,
+}
+
+/// What the writer last said of itself.
+#[derive(Default, PartialEq)]
+struct Standing {
+    first_slot: Option<Slot>,
+    can_commit: bool,
+    awaits_publishing: bool,
+    awaited_stores: Vec<(SegmentId, NodeId)>,
+    /// Why calls fail, if that keeps it from committing.
+    troubles: String,
+}
+
+impl Writing {
+    pub fn new() -> (Self, Appends) {
+        let (appends, receiver) = mpsc::unbounded_channel();
+        (Self { appends, standing: Default::default() }, receiver)
+    }
+
+    /// See [`Writer::first_slot`].
+    pub fn first_slot(&self) -> Option<Slot> {
+        self.standing.borrow().first_slot
+    }
+
+    /// Whether a batch would be saved now, as far as is known.
+    pub fn can_commit(&self) -> bool {
+        self.standing.borrow().can_commit
+    }
+
+    /// Adds a batch to this node's segment, and waits for its fate.
+    pub async fn append(&self, sections: Vec<Section>) -> Result<Fate, AppendError> {
+        let (answer, answered) = oneshot::channel();
+        _ = self.appends.send((sections, answer));
+        answered.await.unwrap_or(Err(AppendError::NotReady))
+    }
+
+    /// What keeps it from giving receipts, in words that follow "it waits for".
+    pub fn lacks(&self) -> Option<String> {
+        let Standing { first_slot, can_commit, troubles, .. } = &*self.standing.borrow();
+        let what = match first_slot {
+            None => "a segment, which needs the ledger and most of its stores and keepers",
+            Some(_) => "most of the stores and keepers that its segment names, or else the ledger",
+        };
+        (!can_commit).then(|| format!("{what}{troubles}"))
+    }
+
+    /// A sentence for each store that a seal waits for.
+    pub fn problems(&self, configuration: &Configuration) -> Vec<String> {
+        let awaited = self.standing.borrow().awaited_stores.clone();
+        let is_awaited = |id| awaited.iter().any(|(_, store)| *store == NodeId(id));
+        let machines = configuration.document.nodes().filter(|(id, _)| is_awaited(*id));
+        let in_words = |(_, configuration::Node { machine, .. }): (u32, &configuration::Node)| {
+            format!(
+                "releases wait for {machine}, whose store may have the only copy of saved uploads; start it, or if it will never \
+                 return, run `tally machine lost {machine}`"
+            )
+        };
+        machines.map(in_words).collect()
+    }
+}
+
+/// Runs until `stop`, and then logs a last mark. The segment stays open, so that the next start needs no ledger.
+pub(crate) async fn run(node: Arc<Node>, appends: Appends, stop: impl Future) {
+    let mut last_mark = None;
+    tokio::select! {
+        () = write(&node, appends, &mut last_mark) => {}
+        () = test_the_ledger(&node) => {}
+        _ = stop => {}
+    }
+    if let Some(mark) = last_mark {
+        _ = timeout(LAST_MARK_PATIENCE, node.ledger.record(&mark)).await;
+    }
+}
+
+async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>) {
+    let (mut log, mut configuration) = (node.log.subscribe(), node.configuration.subscribe());
+    _ = log.wait_for(|log| log.segments.floor() > Slot(0)).await;
+    let named = configuration.wait_for(|it| triple(node, it).is_some());
+    let Ok(Some(stores)) = named.await.map(|it| triple(node, &it)) else { return };
+    configuration.mark_changed();
+
+    let placement = Placement { node: node.config.id, stores, seats: node.keepers.seats() };
+    let (timing, keys) =
+        (Timing { silence: node.silence(), ..Timing::default() }, node.keepers.keys().clone());
+    let mut writer =
+        Writer::start(placement, ProcessId::generate(), keys, timing, &log.borrow().segments, Duration::ZERO);
+    let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
+    let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
+    let mut waiting = HashMap::<BatchName, (Answer, Instant)>::new();
+    loop {
+        let is_due_a_tick = tokio::select! {
+            Some((call, outcome)) = calls.next() => {
+                let reply = troubles.note(&call, outcome);
+                writer.on_reply(call, reply);
+                false
+            }
+            Some((sections, answer)) = appends.recv() => {
+                match writer.append(sections) {
+                    Ok(name) => _ = waiting.insert(name, (answer, Instant::now())),
+                    Err(why) => _ = answer.send(Err(why)),
+                }
+                false
+            }
+            _ = configuration.changed() => {
+                let configuration = configuration.borrow_and_update();
+                configuration.document.lost_nodes.iter().for_each(|lost| writer.excuse(NodeId(*lost)));
+                triple(node, &configuration).into_iter().for_each(|stores| writer.use_stores(stores));
+                true
+            }
+            _ = log.changed() => true,
+            () = &mut tick => true,
+        };
+        if is_due_a_tick {
+            let log = log.borrow_and_update();
+            // A test's witnessed time runs faster than the writer's clock.
+            if log.catalog.position().time() >= marked_at + timing.mark_every.as_secs() {
+                marked_at = log.catalog.position().time();
+                writer.mark_soon();
+            }
+            let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);
+            writer.tick(started.elapsed(), &log.segments, is_publishing);
+            tick.as_mut().reset(Instant::now() + TICK);
+        }
+        while let Some((name, fate)) = writer.next_fate() {
+            waiting.remove(&name).into_iter().for_each(|(answer, _)| _ = answer.send(Ok(fate)));
+            *last_mark = writer.last_mark();
+        }
+        while let Some(call) = writer.next_call() {
+            calls.push(calls::make(node, troubles.pause_before(&call), call));
+        }
+        let can_commit =
+            writer.has_quorums() && waiting.values().all(|(_, since)| since.elapsed() < STUCK_AFTER);
+        let standing = Standing {
+            first_slot: writer.first_slot(),
+            can_commit,
+            awaits_publishing: writer.awaits_publishing(),
+            awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
+            troubles: if can_commit { String::new() } else { troubles.in_words() },
+        };
+        node.writing.standing.send_if_modified(|held| std::mem::replace(held, standing) != *held);
+    }
+}
+
+fn triple(node: &Node, configuration: &Configuration) -> Option<Vec<NodeId>> {
+    let (_, triple) = configuration.document.triple_of(node.config.id.0)?;
+    Some(triple.nodes.keys().copied().map(NodeId).collect())
+}
+
+/// A quiet ledger looks like one whose witnesses are down. So when a seal is due, this logs a nonce to find out.
+async fn test_the_ledger(node: &Node) {
+    let mut standing = node.writing.standing.subscribe();
+    while standing.wait_for(|it| it.awaits_publishing).await.is_ok() {
+        let nonce = [Entry::Nonce(Hash(*platform::Seed::generate().bytes()))];
+        while node.ledger.append(&nonce).await.is_err() {
+            sleep(TICK).await;
+        }
+        sleep(PUBLISHING_FOR).await;
+    }
+}

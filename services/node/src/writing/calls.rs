@@ -1,0 +1,112 @@
+//! Making a writer's calls to stores, keepers and the ledger.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use segment::{Call, NodeId, Record, Reply, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::{Node, node::Setback};
+
+/// These decide only when a call is made again.
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A store reads a segment's files whole before it first lists them.
+const LIST_TIMEOUT: Duration = Duration::from_secs(10);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Callee {
+    Store(NodeId),
+    Keeper(usize),
+    Ledger,
+}
+
+/// For each callee whose last call failed: since when its calls have, and why.
+#[derive(Default)]
+pub(super) struct Troubles(BTreeMap<Callee, (Instant, Setback)>);
+
+pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (Call, Result<Reply, Setback>) {
+    if let Some(pause) = pause {
+        sleep(pause).await;
+    }
+    let outcome = ask(node, &call.request).await;
+    (call, outcome)
+}
+
+async fn ask(node: &Node, request: &Request) -> Result<Reply, Setback> {
+    let store =
+        |id: &NodeId, timeout| node.store_of(*id, timeout).ok_or("it is lost, or not in the configuration");
+    Ok(match request {
+        Request::Put(id, name, bytes, purpose) => {
+            store(id, STORE_TIMEOUT)?.put_batch(*name, bytes.clone(), *purpose).await?;
+            Reply::Done
+        }
+        Request::Get(id, name) => Reply::Got(store(id, STORE_TIMEOUT)?.get_batch(*name).await?),
+        Request::List(id, segment) => Reply::Listed(store(id, LIST_TIMEOUT)?.list_batches(*segment).await?),
+        Request::Ask(seat, request) => Reply::Keeper(node.keepers.call(*seat, request).await?.into()),
+        Request::Keeper(call) => Reply::Keeper(node.keepers.call(call.seat, &call.request).await?.into()),
+        Request::Log(record) if has_taken_effect(node, record) => Reply::Done,
+        Request::Log(record) => node.ledger.record(record).await.map(|()| Reply::Done)?,
+    })
+}
+
+/// A writer repeats an open or a seal until it sees that in the log, which is usually during the pause.
+fn has_taken_effect(node: &Node, record: &Record) -> bool {
+    let segments = &node.log.borrow().segments;
+    match record {
+        Record::Open(open) => segments.get(open.segment).is_some(),
+        Record::Seal(id, _) => segments.get(*id).is_some_and(|segment| segment.seal().is_some()),
+        Record::Mark(..) | Record::Floor(_) => false,
+    }
+}
+
+impl Troubles {
+    /// Notes how a call ended, and gives its reply.
+    pub fn note(&mut self, call: &Call, outcome: Result<Reply, Setback>) -> Option<Reply> {
+        let callee = Callee::of(call);
+        let since = self.0.remove(&callee).map(|(since, _)| since);
+        match (&outcome, since) {
+            (Ok(_), Some(_)) => tracing::info!("{callee} answers again"),
+            (Err(why), None) => tracing::info!("{callee} fails: {why}"),
+            _ => {}
+        }
+        outcome.map_err(|why| self.0.insert(callee, (since.unwrap_or_else(Instant::now), why))).ok()
+    }
+
+    /// The longer a callee has failed, the less often it is called.
+    pub fn pause_before(&self, call: &Call) -> Option<Duration> {
+        let failed_for =
+            || self.0.get(&Callee::of(call)).map_or(Duration::ZERO, |(since, _)| since.elapsed());
+        call.is_retry.then(|| (failed_for() / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
+    }
+
+    pub fn has(&self, store: NodeId) -> bool {
+        self.0.contains_key(&Callee::Store(store))
+    }
+
+    /// Each after a semicolon.
+    pub fn in_words(&self) -> String {
+        self.0.iter().map(|(callee, (_, why))| format!("; {callee}: {why}")).collect()
+    }
+}
+
+impl Callee {
+    fn of(call: &Call) -> Self {
+        match &call.request {
+            Request::Put(id, ..) | Request::Get(id, _) | Request::List(id, _) => Self::Store(*id),
+            Request::Ask(seat, _) => Self::Keeper(*seat),
+            Request::Keeper(call) => Self::Keeper(call.seat),
+            Request::Log(_) => Self::Ledger,
+        }
+    }
+}
+
+impl fmt::Display for Callee {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Store(id) => write!(f, "node {}'s store", id.0),
+            Self::Keeper(seat) => write!(f, "keeper {}", seat + 1),
+            Self::Ledger => f.write_str("the ledger"),
+        }
+    }
+}
