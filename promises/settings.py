@@ -99,7 +99,7 @@ def configurations(s: changes.Play) -> None:
     s.start(*absent)
     s.clock.set(s.clock.now())
     s.well("at the end")
-    public = b"".join(path.read_bytes() for it in s.all("witness") for path in it.disk.rglob("entries"))
+    public = b"".join(path.read_bytes() for it in s.all("witness") for path in it.disk.rglob("registers"))
     is_hidden = b"census" in public and not any(column.encode() in public for column in columns)
     s.expect("nothing-in-the-clear", "the log has the jobs in the clear, and not the schema", lambda: is_hidden)
     ends_well(s)

@@ -23,13 +23,23 @@ SET_UP_S = 45
 def upgrade(site: LocalDeployment) -> None:
     """The steps of "Upgrade" in docs/changing.md, and those of CHANGELOG.md."""
     site.insist("status")
+    witnesses, ledgers = ([it for it in site.machines() if it.startswith(role)] for role in ("witness", "ledger"))
+    for witness in witnesses:
+        site.stop(witness)
+        site.program = NEW / "tally"
+        site.start()
+        site.program = OLD_TALLY
+        site.insist("status")
     site.program = NEW / "tally"
     deployment = site.folder / "tally-local"
     for ledger in deployment.glob("machines/ledger-*"):
         shutil.copy(deployment / "public/relays.txt", ledger / "probes.txt")
         shutil.copy(deployment / "public/ca.pem", ledger / "probes-ca.pem")
-    first = ("ledger", "aggregator")
-    site.restart(*sorted(site.machines(), key=lambda name: [not name.startswith(role) for role in first]))
+    site.stop(*ledgers)
+    site.start()
+    site.insist("status")
+    others = [name for name in site.machines() if name not in witnesses + ledgers]
+    site.restart(*sorted(others, key=lambda name: not name.startswith("aggregator")))
     print("Every machine runs the new `tally`.")
     site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
     print("The new build's group is ready.")

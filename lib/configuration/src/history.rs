@@ -33,7 +33,7 @@ struct Sealed {
 }
 
 /// The log's configuration, replayed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct History {
     current: Configuration,
     /// Set while the current version is from a later release.

@@ -9,7 +9,7 @@ use transport::{Bytes, CallError, Client, Problem};
 
 use crate::{
     Answer, Call, Caller, DecodeError, End, Found, Keys, Leader, MAX_SEATS, Machine, Message, Name, Outcome,
-    Owner, ProcessId, PublicKey, Read, Refusal, Request, Seats, Stamp, TakeOver,
+    Owner, ProcessId, PublicKey, Read, Refusal, Request, Seats, Stamp, Status, Summary, TakeOver,
     link::{LinkKey, MAC_HEADER},
     wire::MAX_MESSAGE_BYTES,
 };
@@ -25,12 +25,15 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A longer request is given the time of a page.
 const SHORT_REQUEST_BYTES: usize = 64 << 10;
 
+const VACANT: &str = "none";
+
 /// The place of one keeper. Every list of seats must be in the same order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seat {
     /// Its key.
     pub key: PublicKey,
-    /// `host:port`, or `host:port/prefix`.
+    /// `host:port`, or `host:port/prefix`. It is `none` if no keeper has ever filled the seat, as where a deployment of release 0.1
+    /// has a witness that is not Tally's. All the others must then be up.
     pub address: String,
 }
 
@@ -147,6 +150,10 @@ impl Keepers {
             body.len() > SHORT_REQUEST_BYTES || matches!(request, Request::Fetch(..) | Request::Join(_));
         let timeout = if is_long { TIMEOUT_FOR_PAGES } else { TIMEOUT };
         let is_join = matches!(request, Request::Join(_));
+        if is_join && host == VACANT {
+            let summary = Summary { status: Status::Empty, horizons: Vec::new(), registers: Vec::new() };
+            return Ok(Answer { stamp: Stamp::default(), outcome: Outcome::Summary(summary) });
+        }
         let mac = key.sign_request(&body);
         let request = http::Request::post(path).header(MAC_HEADER, mac.header()).body(body);
         let request = request.map_err(|error| CallError::Invalid(format!("{error} in {path:?}")))?;
@@ -223,7 +230,7 @@ impl<M: Machine> Driver<M> {
 impl Driver<TakeOver> {
     /// Waits for a quorum's promises.
     pub async fn won(&mut self) -> Result<Found, Refusal> {
-        self.until(|it| it.won().cloned().map(Ok).or(it.refusal().map(Err))).await
+        self.until(TakeOver::outcome).await
     }
 
     /// See [`TakeOver::into_leader`].
@@ -237,13 +244,13 @@ impl Driver<Leader> {
     pub async fn commit(&mut self) -> Result<End, Refusal> {
         let end = self.machine.end();
         self.machine.propose(end);
-        self.until(|it| if it.committed() == Some(end) { Some(Ok(end)) } else { it.refusal().map(Err) }).await
+        self.until(Leader::outcome).await
     }
 }
 
 impl Driver<Read> {
     /// Waits for a quorum's answers, and the entries.
     pub async fn found(&mut self) -> Result<Found, Refusal> {
-        self.until(|it| it.found().cloned().map(Ok).or(it.refusal().map(Err))).await
+        self.until(Read::outcome).await
     }
 }

@@ -36,6 +36,8 @@ struct Follower {
     confirmed: Option<(End, Receipt)>,
     /// We stay with one vote until it has that, or it would chase our end for ever.
     lacks: Option<(Signed<Vote>, Span)>,
+    /// The call that is on its way was made before [`Leader::confirm_again`], and confirms nothing.
+    is_outdated: bool,
 }
 
 /// An entry is longer than [`MAX_ENTRY_BYTES`].
@@ -75,6 +77,11 @@ impl Leader {
         self.caller.refusal
     }
 
+    /// [`end`](Self::end) once that is committed, or else any refusal.
+    pub fn outcome(&self) -> Option<Result<End, Refusal>> {
+        self.committed.filter(|end| *end == self.end).map(Ok).or(self.refusal().map(Err))
+    }
+
     /// Whether any named process was seen to have ended.
     pub fn has_named_ended(&self) -> bool {
         self.caller.has_named_ended()
@@ -104,6 +111,25 @@ impl Leader {
         let hash = list.hash_at(list.length()).expect("a list has its own end");
         (self.end, self.is_proposed) = (End { length: self.end.length + 1, hash, slot: 0 }, true);
         Ok(self.end)
+    }
+
+    /// Forgets all confirmations, so that the next commit shows that nobody had taken over before this call. Keepers write
+    /// nothing for that, unless they have lost the entries. It panics for a segment.
+    pub fn confirm_again(&mut self) {
+        assert!(!matches!(self.caller.name, Name::Segment { .. }), "a segment's calls overlap");
+        (self.committed, self.is_proposed) = (None, true);
+        for (follower, line) in self.followers.iter_mut().zip(self.caller.lines) {
+            (follower.confirmed, follower.is_outdated) = (None, !line.is_idle());
+        }
+    }
+
+    /// Proposes `list` in place of the log that was taken over. Unless it extends that, the caller must have other proof
+    /// that what it leaves out was never committed. It panics if anything has been proposed.
+    pub fn begin_with(&mut self, list: List) {
+        assert!(self.caller.name == Name::Log && !self.is_proposed, "under one ballot, an end only grows");
+        let hash = list.hash_at(list.length()).expect("a list has its own end");
+        (self.end, self.is_proposed) = (End { length: list.length(), hash, slot: 0 }, true);
+        self.caller.list = list;
     }
 
     /// Stops leading, but keeps the stamps and the entries.
@@ -145,7 +171,7 @@ impl Machine for Leader {
             None if self.caller.name == Name::Head => (self.latest(), self.list().last_page(0)),
             None => (self.latest(), self.list().last_page(self.followers[seat].holds)),
         };
-        self.followers[seat].sent = Some(vote.value.end.length);
+        (self.followers[seat].sent, self.followers[seat].is_outdated) = (Some(vote.value.end.length), false);
         Some(self.caller.send(seat, Request::Vote(self.caller.name, vote, page)))
     }
 
@@ -157,6 +183,10 @@ impl Machine for Leader {
         };
         let end = vote.value.end;
         match outcome {
+            Outcome::Done if follower.is_outdated => {
+                follower.holds = name.entries_kept(end);
+                self.caller.accept(call.seat);
+            }
             Outcome::Done => {
                 if follower.confirmed.is_none_or(|(before, _)| before.length <= end.length) {
                     (follower.confirmed, follower.holds) = (Some((end, receipt)), name.entries_kept(end));

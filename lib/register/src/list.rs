@@ -45,6 +45,12 @@ impl List {
         self.whole.hash_at(length)
     }
 
+    /// How many entries the two lists begin with alike.
+    pub fn shared_with(&self, other: &Self) -> u64 {
+        let mut lengths = 0..=self.length().min(other.length());
+        lengths.rfind(|length| self.hash_at(*length) == other.hash_at(*length)).unwrap_or(0)
+    }
+
     /// The last of the entries in `span` that fit on a page, if this list has that span.
     pub(crate) fn page(&self, span: Span) -> Option<Page> {
         self.hash_at(span.to).filter(|hash| *hash == span.hash)?;

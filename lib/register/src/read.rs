@@ -34,6 +34,11 @@ impl Read {
         self.caller.refusal
     }
 
+    /// The result or the refusal, once there is one.
+    pub fn outcome(&self) -> Option<Result<Found, Refusal>> {
+        self.found.clone().map(Ok).or(self.refusal().map(Err))
+    }
+
     /// With the entries that were found, for the next read or for taking over.
     pub fn into_caller(self) -> Caller {
         self.caller

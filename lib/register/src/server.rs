@@ -19,7 +19,7 @@ use tokio::{
 use transport::{Client, Problem, StatusCode, read_body};
 
 use crate::{
-    Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine, Message,
+    Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine, Message, Name,
     Owner, ProcessId, PublicKey, Request, Seat, Status,
     client::PATH,
     link::{LinkKey, MAC_HEADER, Sender},
@@ -118,6 +118,11 @@ impl Server {
     /// How far it has caught up.
     pub fn status(&self) -> Status {
         self.memory().keeper.status()
+    }
+
+    /// Whether it holds any vote in that register, synced or not.
+    pub fn has_voted(&self, name: Name) -> bool {
+        self.memory().keeper.stored().state(name).vote.is_some()
     }
 
     /// Why answers are waiting for the disk, while they are.

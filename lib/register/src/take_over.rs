@@ -52,6 +52,11 @@ impl TakeOver {
         self.caller.refusal.filter(|_| self.won().is_none())
     }
 
+    /// Either of those two, once there is one.
+    pub fn outcome(&self) -> Option<Result<Found, Refusal>> {
+        self.won().cloned().map(Ok).or(self.refusal().map(Err))
+    }
+
     /// Goes on from the end that was found. It panics unless a ballot was [won](Self::won), and for a fence.
     pub fn into_leader(self) -> Leader {
         match self.phase {

@@ -396,7 +396,7 @@ fn encode(command: impl serde::Serialize) -> Option<Bytes> {
     postcard::to_io(&command, Vec::with_capacity(length)).ok().map(Bytes::from)
 }
 
-fn peers(config: &Config) -> Result<Peers, StartError> {
+pub(crate) fn peers(config: &Config) -> Result<Peers, StartError> {
     let mut machines = config.machines.clone();
     machines.sort_by(|a, b| a.name.cmp(&b.name));
     machines.dedup_by(|a, b| a.name == b.name);

@@ -37,3 +37,5 @@ pub use cold_start::{Generation, Loss};
 #[cfg(fuzzing)]
 pub use disk::fuzzing;
 pub use handle::{Duty, Replica, check_folder};
+pub use ids::Position;
+pub use store::Stopped;

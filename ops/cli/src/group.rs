@@ -87,7 +87,13 @@ pub async fn run(command: Command) -> Result<()> {
     | Weigh { folder, .. }
     | Drain { folder, .. }
     | Remove { folder, .. }) = &command;
-    let survey = &mut Survey::of(&folder.open()?).await?;
+    let (survey, doubt) = &mut match command {
+        List { .. } => Survey::unconfirmed(&folder.open()?).await?,
+        _ => (Survey::of(&folder.open()?).await?, None),
+    };
+    if let Some(why) = doubt {
+        eprintln!("warning: this may lack the latest changes, since {why}");
+    }
     if let Drain { group, .. } | Remove { group, .. } = command
         && survey.is_removed(GroupId(group))?
     {

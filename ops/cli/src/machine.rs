@@ -183,6 +183,9 @@ async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
         lost.extend(silent_replicas(deployment, name).await?);
     }
     let writers = Vec::from_iter(lost.extract_if(.., |node| node.writes_segments()));
+    for Node { name, .. } in lost.extract_if(.., |node| node.role == Role::Ledger) {
+        say!("The ledger does not wait for {name}, and need not be told.");
+    }
     if !lost.is_empty() {
         tell_replicas(deployment, &lost).await?;
     }

@@ -291,7 +291,7 @@ impl<'a> Writer<'a, '_> {
             stock_witnesses: self.stock_witnesses(),
             keepers: self.keepers_for_all(node),
             machines: self.peers(node),
-            checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
+            checkpoint_every_bytes: None,
             groups: groups.map(|(id, addresses)| ledger::Group { id, weight: None, addresses }).collect(),
             trust: self.secrets.trust.clone(),
             first_config: Some(self.first_config()?),

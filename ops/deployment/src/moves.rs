@@ -62,7 +62,8 @@ pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool
         nodes.filter(|node| node.machine == name && node.role.is_replicated() && !node.writes_segments())
     {
         let address = node.address(Service::Peers);
-        _ = if is_written_off {
+        // Release 0.1 marked the ledger's machines too.
+        _ = if is_written_off && node.role == Role::Aggregator {
             moves.0.insert(address, WRITTEN_OFF.into())
         } else {
             moves.0.remove(&address)

@@ -82,15 +82,27 @@ pub enum Phase {
 impl Survey {
     /// Reads the whole log. Needs the deployment's `admin/` folder.
     pub async fn of(deployment: &Deployment) -> Result<Self> {
-        let mut survey = Self {
+        let mut survey = Self::empty(deployment)?;
+        survey.refresh().await.map(|()| survey)
+    }
+
+    /// The same, only for showing: it works while the configuration cannot be confirmed, and then also says why not.
+    pub async fn unconfirmed(deployment: &Deployment) -> Result<(Self, Option<String>)> {
+        let mut survey = Self::empty(deployment)?;
+        survey.follow().await?;
+        let reading = persist(|| survey.ledger.reading()).await?;
+        Ok((Self { config: reading.configuration, ..survey }, reading.doubt))
+    }
+
+    fn empty(deployment: &Deployment) -> Result<Self> {
+        Ok(Self {
             deployment: deployment.clone(),
             ledger: deployment.ledger()?,
             catalog: Catalog::new(Arc::new(deployment.trust()?)),
             endorsers: deployment.endorsers()?,
             config: Configuration::default(),
             stored: BTreeSet::new(),
-        };
-        survey.refresh().await.map(|()| survey)
+        })
     }
 
     /// The groups of the topology, in order.
@@ -210,11 +222,16 @@ impl Survey {
 
     /// Waits a little for news.
     pub(crate) async fn refresh(&mut self) -> Result<()> {
+        self.follow().await?;
+        self.config = persist(|| self.ledger.configuration()).await?;
+        Ok(())
+    }
+
+    async fn follow(&mut self) -> Result<()> {
         let (ledger, catalog) = (&self.ledger, &self.catalog);
         let (advance, _) =
             persist(|| ledger.follow(catalog.position().clone(), &catalog.trust().ledger)).await?;
         self.catalog.advance(advance);
-        self.config = persist(|| self.ledger.configuration()).await?;
         Ok(())
     }
 

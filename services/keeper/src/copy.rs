@@ -1,9 +1,9 @@
-//! The keeper's copy of the log's entries.
+//! The keeper's copy of the entries of release 0.1's ledger, which goes on working while its witnesses are upgraded.
 //!
 //! A signed checkpoint binds the log to its entries for good. If the log then lost them, it would sign others in their
 //! place. So it leaves them with a quorum of keepers first, under a [`Proposal`].
 //!
-//! The keeper is an acceptor, as in Paxos (`ledger/src/ballots.rs`). It *promises* to heed no lower [`Ballot`] than the highest
+//! The keeper is an acceptor, as in Paxos (`ledger/src/import/votes.rs`). It *promises* to heed no lower [`Ballot`] than the highest
 //! that it has seen, and *votes* for a ballot by keeping all its entries. Both are on its disk before it answers. Other entries
 //! give way to those of a higher ballot, but never if they are known to be cosigned, since the log's key may be in a cheat's hands.
 //!

@@ -6,12 +6,10 @@
 //!
 //! | Request | Needs | Answer |
 //! |---|---|---|
-//! | `POST /promise` | The log's token | Promises to heed no lower ballot than that of a `Proposal`, and answers with its `AcceptorState` |
-//! | `POST /add-entries` | The same | Keeps the entries of an `AddEntries`, and answers `Held`, or nothing if it will not |
-//! | `GET /entries/{from}` | The same | A page of those entries, for a log that has lost them |
+//! | `POST /promise`, `POST /add-entries`, `GET /entries/{from}` | The log's token | Keeps the entries of release 0.1's ledger, until that is imported |
 //! | `POST /watermark` | A certified signature | Keeps how far a group of aggregators has got, and answers with what it then holds |
 //! | `/v1/registers…` | The issuer's token | Keeps a copy of the issuer's register |
-//! | `POST /register` | The log's key, or a peer's | Any request of the `register` crate, which has its client. No role calls it yet |
+//! | `POST /register` | The log's key, or a peer's | Any request of the `register` crate, which has its client |
 //!
 //! The messages and the client are in `witness-client`.
 
@@ -34,6 +32,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens a keeper's files, which blocks, and returns its routes. It is a [`witness_client::MountKeeper`].
 pub fn routes(setup: KeeperSetup) -> Result<Router> {
-    let routes = log_routes::router(&setup)?.merge(watermarks::router(&setup)?);
-    Ok(routes.merge(issuer_lines::router(&setup)).merge(registers::router(&setup)?))
+    let (server, registers) = registers::router(&setup)?;
+    let routes = log_routes::router(&setup, server)?.merge(watermarks::router(&setup)?);
+    Ok(routes.merge(issuer_lines::router(&setup)).merge(registers))
 }

@@ -1,4 +1,4 @@
-//! The routes by which the log leaves its entries here, and takes them back.
+//! The routes by which the ledger of release 0.1 leaves its entries here, and its successor takes them.
 
 use std::{io, sync::Arc};
 
@@ -9,6 +9,7 @@ use axum::{
     extract::{Path, State},
     routing::{get, post},
 };
+use register::{Name, Server};
 use serde::Serialize;
 use tlog::{Checkpoint, MAX_NOTE_BYTES, VerifierKey};
 use tokio::{
@@ -27,9 +28,10 @@ struct Shared {
     copy: Arc<Mutex<EntryStore>>,
     cosigned: watch::Receiver<Checkpoint>,
     problems: DiskProblems,
+    registers: Option<Server>,
 }
 
-pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
+pub(crate) fn router(setup: &KeeperSetup, registers: Option<Server>) -> Result<Router> {
     let copy =
         EntryStore::open(&setup.folder, &setup.log).context("cannot read this keeper's copy of the log")?;
     let shared = Shared {
@@ -38,6 +40,7 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
         copy: Arc::new(Mutex::new(copy)),
         cosigned: setup.cosigned.clone(),
         problems: setup.problems.clone(),
+        registers,
     };
     Ok(Router::new()
         .route("/add-entries", post(add_entries))
@@ -79,6 +82,14 @@ async fn add_entries(
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
     shared.require_the_log(&headers)?;
+    // The promise that fences the old ledger can be lost with this disk, whereas a vote comes back from the other keepers.
+    if shared.registers.as_ref().is_some_and(|registers| registers.has_voted(Name::Log)) {
+        return Err(Problem::new(
+            StatusCode::GONE,
+            "imported",
+            "a newer release has taken this log over: upgrade `tally`",
+        ));
+    }
     let body = transport::read_body(body, MAX_PAGE_BYTES, BODY_TIMEOUT).await?;
     let request: AddEntries =
         postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;

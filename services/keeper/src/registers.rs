@@ -1,18 +1,18 @@
 //! Mounts the [`register`] crate's keeper.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use anyhow::Result;
-use axum::{Extension, Router};
+use axum::{Extension, Router, extract::Request, middleware::map_request};
 use register::{Owner, Seat, Seats, Server, Setup};
 use tokio::task::JoinSet;
-use transport::Client;
+use transport::{Client, Problem};
 use witness_client::KeeperSetup;
 
-/// There is no route unless there are four or six keepers. The ledger's key is the log's.
-pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
+/// There is no server and no route unless there are four or six keepers. The ledger's key is the log's.
+pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
     if Seats::of(setup.seats.len()).is_none() {
-        return Ok(Router::new());
+        return Ok((None, Router::new()));
     }
     let seat = |seat: &witness_client::Seat| Seat { key: (&seat.key).into(), address: seat.address.clone() };
     let aggregators = setup.segments_key.map(|key| (Owner::Aggregator, key.into()));
@@ -30,6 +30,12 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
             _ = shown.note("registers", problem.borrow().as_ref().map_or(Ok(()), Err));
         }
     });
+    // An answer would only wait, and the caller would not learn why.
+    let problem = server.disk_problem();
+    let require_disk = map_request(move |request: Request| {
+        let refusal = || Problem::unavailable("disk", "this keeper cannot use its disk");
+        ready(problem.borrow().is_none().then_some(request).ok_or_else(refusal))
+    });
     // The tasks end when the routes are dropped.
-    Ok(server.routes().layer(Extension(Arc::new(tasks))))
+    Ok((Some(server.clone()), server.routes().route_layer(require_disk).layer(Extension(Arc::new(tasks)))))
 }

@@ -10,6 +10,15 @@ use witness_client::Seat;
 
 #[tokio::test]
 async fn the_holder_of_the_logs_key_commits_and_its_successor_finds_that() {
+    commit_twice(4).await;
+}
+
+#[tokio::test]
+async fn three_empty_keepers_start_without_a_fourth_whose_address_is_none() {
+    commit_twice(3).await;
+}
+
+async fn commit_twice(filled: usize) {
     let (root, log, mut seats, mut listeners) =
         (tempfile::tempdir().unwrap(), [9; 32], Vec::new(), Vec::new());
     for seat in 0..4 {
@@ -18,6 +27,8 @@ async fn the_holder_of_the_logs_key_commits_and_its_successor_finds_that() {
         seats.push(Seat { key, address: listener.local_addr().unwrap().to_string() });
         listeners.push(listener);
     }
+    listeners.truncate(filled);
+    seats[filled..].iter_mut().for_each(|seat| seat.address = "none".into());
     let mut running = JoinSet::new();
     for (seat, listener) in (0..).zip(listeners) {
         let name = format!("keeper-{seat}");

@@ -5,6 +5,7 @@ use protocol::{GRACE_SECONDS, Hash, ReleaseStatus, Slot, Slots, coordinator};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    blobs::Shelves,
     node::{Node, Unavailable},
     state::State,
 };
@@ -58,23 +59,20 @@ impl Why {
 pub(crate) fn backlog(node: &Node) -> Result<Vec<Missing>, Unavailable> {
     let mut missing = Vec::new();
     for job in node.read(|state| state.catalog.jobs().keys().copied().collect::<Vec<_>>())? {
-        missing.extend(node.read(|state| of_job(state, &job))?);
+        missing.extend(node.read(|state| of_job(state, &node.shelves, &job))?);
     }
     missing.sort_by_key(|missing| missing.slots.end);
     Ok(missing)
 }
 
 /// The hashes of the charged releases whose numbers the blob store lacks.
-pub(crate) fn unstored(state: &State) -> Vec<Hash> {
+pub(crate) fn unstored(state: &State, shelves: &Shelves) -> Vec<Hash> {
     let charged = state.catalog.jobs().values().flat_map(|logged| logged.releases.values());
-    charged
-        .map(|entry| entry.numbers)
-        .filter(|numbers| !state.blobs.has(Visibility::Private, *numbers))
-        .collect()
+    charged.map(|entry| entry.numbers).filter(|numbers| !shelves.has(Visibility::Private, *numbers)).collect()
 }
 
-fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
-    let (Some(logged), Some(published)) = (state.catalog.jobs().get(job), &state.published) else {
+fn of_job(state: &State, shelves: &Shelves, job: &Hash) -> Vec<Missing> {
+    let (Some(logged), Some(published)) = (state.catalog.jobs().get(job), &state.head.published) else {
         return Vec::new();
     };
     let end = Slot::at(published.time.saturating_sub(GRACE_SECONDS + ALLOWED_SECONDS));
@@ -87,7 +85,7 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
             ReleaseStatus::Ready(_) => Why::NotDrafted,
             ReleaseStatus::Lost | ReleaseStatus::Unaffordable => Why::Lost,
             ReleaseStatus::Charged(entry) if entry.is_too_large => Why::TooLarge,
-            ReleaseStatus::Charged(entry) if state.blobs.has(Visibility::Private, entry.numbers) => {
+            ReleaseStatus::Charged(entry) if shelves.has(Visibility::Private, entry.numbers) => {
                 return None;
             }
             ReleaseStatus::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Stranded,

@@ -1,176 +1,182 @@
-//! The blob store. A blob is kept as pieces named by their hashes, so that a large one travels as many
-//! small commands, a retry adds nothing twice, and no piece is written to a checkpoint more than once.
+//! The blob store: builds, models and releases, on the disks of most proposers, and soon of all (`repair`).
 //!
-//! A piece is in memory only until the next checkpoint. From then on it is read from the checkpoint's file.
+//! A blob never changes and is never deleted, so the proposers need agree on nothing. One is **stored** once most of them have
+//! it, and nobody is told that it is there before then, since its sender would drop his own copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod repair;
+mod shelves;
 
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use axum::{
+    Router,
+    body::Body,
+    extract::{self, Path},
+    routing::{get, post},
+};
 use bytes::Bytes;
-use ledger_client::Visibility;
-use replica::{Part, Replica, Unavailable};
-use serde::{Deserialize, Serialize};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use ledger_client::{MAX_BLOB_BYTES, Visibility};
+use protocol::encode;
+pub(crate) use repair::keep_repairing;
+pub(crate) use shelves::Shelves;
 use tlog::Hash;
+use tokio::time::timeout;
+use transport::{Method, Problem, read_body};
 
-use crate::state::State;
+use crate::{
+    node::Node,
+    peers::{self, Peer},
+};
 
-/// Small enough that heartbeats and checkpoints pass between two pieces.
-const PIECE_BYTES: usize = 1 << 20;
-/// Starts the role of a piece in a checkpoint. Its hash follows.
-const PIECE_ROLE: &str = "piece-";
+const LENGTH_PATH: &str = "/blob-length";
+const LENGTH_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the largest blob, over a slow link.
+pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Both shelves.
+/// A blob's shelf and hash.
+pub(crate) type Name = (Visibility, Hash);
+
+/// One proposer's disk: a peer's, or else our own.
+type Place<'a> = Option<&'a Peer>;
+
+/// What the proposers have said of one blob.
 #[derive(Default)]
-pub(crate) struct Blobs {
-    /// With its bytes, while no checkpoint has them.
-    pieces: BTreeMap<Hash, Option<Bytes>>,
-    index: Index,
+struct Census {
+    copies: usize,
+    answers: usize,
+    length: Option<u64>,
 }
 
-/// The pieces of each blob, in order.
-pub(crate) type Index = BTreeMap<(Visibility, Hash), Vec<Hash>>;
-
-/// Stores one piece.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Command {
-    piece: Bytes,
-    /// Comes with the last piece. Until then the blob cannot be read.
-    completes: Option<((Visibility, Hash), Vec<Hash>)>,
+/// For peers.
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    type Shared = extract::State<Arc<Node>>;
+    let length = async |node: Shared, body| {
+        Ok::<_, Problem>(encode(&node.shelves.length(peers::request(body).await?).await?))
+    };
+    let give = async |node: Shared, path| {
+        let name = name_in(path)?;
+        node.shelves.get(name).await?.ok_or_else(|| absent(name))
+    };
+    let take = async |node: Shared, path, body: Body| {
+        let blob = read_body(body, MAX_BLOB_BYTES, TRANSFER_TIMEOUT).await?;
+        Ok::<_, Problem>(node.shelves.put(name_in(path)?.0, blob).await?)
+    };
+    let routes =
+        Router::new().route(LENGTH_PATH, post(length)).route("/blobs/{shelf}/{hash}", get(give).put(take));
+    routes.merge(repair::routes())
 }
 
-/// The name of `blob`, and the commands that store it when applied in order.
-pub(crate) fn split(shelf: Visibility, blob: &[u8]) -> (Hash, Vec<Command>) {
-    let mut pieces: Vec<Bytes> = blob.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
-    let (name, hashes) = (Hash::of(blob), pieces.iter().map(|piece| Hash::of(piece)).collect());
-    let last = Command { piece: pieces.pop().unwrap_or_default(), completes: Some(((shelf, name), hashes)) };
-    (name, pieces.into_iter().map(|piece| Command { piece, completes: None }).chain([last]).collect())
-}
-
-/// A blob's pieces, in order, or `None` if this replica has no such blob.
-pub(crate) async fn read(
-    replica: &Replica<State>,
-    shelf: Visibility,
-    name: Hash,
-) -> Result<Option<Vec<Bytes>>, Unavailable> {
-    let Some(found) = replica.read(|state| state.blobs.find(shelf, name))? else { return Ok(None) };
-    let mut pieces = Vec::new();
-    for (hash, in_memory) in found {
-        pieces.push(match in_memory {
-            Some(piece) => piece,
-            // It is gone only if the replica has set its folder aside since we looked.
-            None => replica.read_part(role_of(&hash)).await?.ok_or(Unavailable::CatchingUp)?,
-        });
+/// Returns once most proposers have synced the blob.
+pub(crate) async fn store(node: &Node, name: Name, blob: Bytes) -> Result<(), Problem> {
+    let put = async |place: Place<'_>| match place {
+        Some(peer) => peer.call(Method::PUT, &path_of(name), blob.clone(), TRANSFER_TIMEOUT).await.map(drop),
+        None => Ok(node.shelves.put(name.0, blob.clone()).await?),
+    };
+    let (mut puts, mut copies, mut failure) = (FuturesUnordered::new(), 0, None);
+    for place in places(node) {
+        puts.push(put(place));
     }
-    Ok(Some(pieces))
-}
-
-/// The piece that plays `role` in a checkpoint, if one does.
-pub(crate) fn piece_in(role: &str) -> Option<Hash> {
-    role.strip_prefix(PIECE_ROLE)?.parse().ok()
-}
-
-fn role_of(piece: &Hash) -> String {
-    format!("{PIECE_ROLE}{piece}")
-}
-
-impl Blobs {
-    /// False if an earlier piece is missing, which takes a rollback or a [`free`](Self::free) in mid-upload.
-    pub fn apply(&mut self, Command { piece, completes }: Command) -> bool {
-        self.pieces.entry(Hash::of(&piece)).or_insert(Some(piece));
-        let Some((blob, hashes)) = completes else { return true };
-        let whole = self.has_all(&hashes);
-        if whole {
-            self.index.insert(blob, hashes);
+    while !node.config.is_majority(copies) {
+        match puts.next().await {
+            Some(Ok(())) => copies += 1,
+            Some(Err(error)) => failure = Some(error),
+            None => return Err(too_few(failure)),
         }
-        whole
     }
-
-    /// False for a piece that an earlier upload left here.
-    pub fn needs(&self, command: &Command) -> bool {
-        command.completes.is_some() || !self.pieces.contains_key(&Hash::of(&command.piece))
-    }
-
-    pub fn has(&self, shelf: Visibility, name: Hash) -> bool {
-        self.index.contains_key(&(shelf, name))
-    }
-
-    /// The blob's size, rounded up to whole pieces.
-    pub fn most_bytes(&self, shelf: Visibility, name: Hash) -> usize {
-        self.index.get(&(shelf, name)).map_or(0, |pieces| pieces.len() * PIECE_BYTES)
-    }
-
-    /// Lets go of the bytes of a piece that is on disk.
-    pub fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
-        let on_disk =
-            self.pieces.iter_mut().filter(|(hash, bytes)| bytes.is_some() && is_on_disk(&role_of(hash)));
-        on_disk.for_each(|(_, bytes)| *bytes = None);
-    }
-
-    /// The pieces that belong to no blob: their upload is under way, or was abandoned.
-    pub fn loose(&self) -> BTreeSet<Hash> {
-        let used: BTreeSet<_> = self.index.values().flatten().collect();
-        self.pieces.keys().filter(|hash| !used.contains(hash)).copied().collect()
-    }
-
-    /// Drops those of `pieces` that are still loose.
-    pub fn free(&mut self, pieces: &BTreeSet<Hash>) {
-        self.loose().intersection(pieces).for_each(|hash| drop(self.pieces.remove(hash)));
-    }
-
-    pub fn bytes_in_memory(&self) -> u64 {
-        self.pieces.values().flatten().map(|piece| piece.len() as u64).sum()
-    }
-
-    pub fn index(&self) -> &Index {
-        &self.index
-    }
-
-    /// A frozen part for each piece.
-    pub fn parts(&self) -> impl Iterator<Item = Part> {
-        self.pieces.iter().map(|(hash, piece)| {
-            // If that ever fails, a restart is better than a file that would pass for the piece for good.
-            let piece = piece.clone();
-            let bytes =
-                Box::new(|| piece.ok_or(std::io::Error::other("a piece that is on disk was asked for")));
-            Part { role: role_of(hash), frozen: true, bytes }
-        })
-    }
-
-    /// `pieces` are those on disk. `None` if one is missing.
-    pub fn restore(index: Index, pieces: impl Iterator<Item = Hash>) -> Option<Self> {
-        let blobs = Self { pieces: pieces.map(|piece| (piece, None)).collect(), index };
-        blobs.index.values().all(|hashes| blobs.has_all(hashes)).then_some(blobs)
-    }
-
-    fn find(&self, shelf: Visibility, name: Hash) -> Option<Vec<(Hash, Option<Bytes>)>> {
-        self.index
-            .get(&(shelf, name))?
-            .iter()
-            .map(|hash| Some((*hash, self.pieces.get(hash)?.clone())))
-            .collect()
-    }
-
-    fn has_all(&self, hashes: &[Hash]) -> bool {
-        hashes.iter().all(|hash| self.pieces.contains_key(hash))
-    }
+    // The rest get a moment, which mostly spares them a repair.
+    _ = timeout(Duration::from_millis(50), puts.count()).await;
+    Ok(())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Whether any proposer that answers has the blob.
+pub(crate) async fn is_known(node: &Node, name: Name) -> bool {
+    node.shelves.has(name.0, name.1) || census(node, name).await.copies > 0
+}
 
-    #[test]
-    fn only_pieces_that_no_blob_came_to_need_are_freed() {
-        let [(_, abandoned), (name, slow)] =
-            [1, 2].map(|byte| split(Visibility::Public, &vec![byte; PIECE_BYTES + 1]));
-        let mut blobs = Blobs::default();
-        assert!(blobs.apply(abandoned[0].clone()) && blobs.apply(slow[0].clone()));
-        let loose = blobs.loose();
-        assert!(blobs.apply(slow[1].clone()));
-        blobs.free(&loose);
-        assert_eq!(blobs.parts().count(), 2);
-        let pieces =
-            blobs.find(Visibility::Public, name).unwrap().into_iter().map(|(_, piece)| piece.unwrap());
-        assert_eq!(pieces.collect::<Vec<_>>().concat(), vec![2; PIECE_BYTES + 1]);
-        assert!(!blobs.apply(abandoned[1].clone()), "a blob that lacks a piece is refused");
+/// The blob's length, if it is stored. One that too few proposers have is stored first.
+pub(crate) async fn find(node: &Node, name: Name) -> Result<Option<u64>, Problem> {
+    let Census { copies, answers, length } = census(node, name).await;
+    if !node.config.is_majority(answers) {
+        return Err(too_few(None));
     }
+    if copies > 0 && !node.config.is_majority(copies) {
+        store(node, name, fetch(node, name).await.ok_or_else(|| too_few(None))?).await?;
+    }
+    Ok(length)
+}
+
+/// The blob, from the first proposer that has a sound copy.
+pub(crate) async fn fetch(node: &Node, name: Name) -> Option<Bytes> {
+    for place in places(node) {
+        let blob = match place {
+            Some(peer) => fetch_from(peer, name).await.ok(),
+            None => node.shelves.get(name).await.ok().flatten(),
+        };
+        if blob.is_some() {
+            return blob;
+        }
+    }
+    None
+}
+
+async fn fetch_from(peer: &Peer, name: Name) -> Result<Bytes> {
+    let length: Option<u64> = peer.ask(LENGTH_PATH, &name, LENGTH_TIMEOUT).await?;
+    // A second for each MiB, so that a peer that freezes does not hold up a small blob for minutes.
+    let patience = 2 * LENGTH_TIMEOUT + Duration::from_secs(length.ok_or_else(|| absent(name))? >> 20);
+    let blob = peer.call(Method::GET, &path_of(name), Bytes::new(), patience).await?;
+    ensure!(Hash::of(&blob) == name.1, "{} gave other bytes than were asked for", peer.name);
+    Ok(blob)
+}
+
+/// Unless most have the blob, it waits for all: of the two that stored it, one may have lost its disk since.
+async fn census(node: &Node, name: Name) -> Census {
+    let ask = async |place: Place<'_>| match place {
+        Some(peer) => peer.ask(LENGTH_PATH, &name, LENGTH_TIMEOUT).await.ok(),
+        None => timeout(LENGTH_TIMEOUT, node.shelves.length(name)).await.ok()?.ok(),
+    };
+    let (mut asking, mut census) = (FuturesUnordered::new(), Census::default());
+    for place in places(node) {
+        asking.push(ask(place));
+    }
+    while !node.config.is_majority(census.copies)
+        && let Some(answer) = asking.next().await
+    {
+        census.answers += usize::from(answer.is_some());
+        census.copies += usize::from(answer.flatten().is_some());
+        census.length = census.length.max(answer.flatten());
+    }
+    census
+}
+
+/// Our own disk, and then those of the peers that are not silent.
+fn places(node: &Node) -> Vec<Place<'_>> {
+    [None].into_iter().chain(node.heard_peers().into_iter().map(Some)).collect()
+}
+
+pub(crate) fn shelf_named(name: &str) -> Result<Visibility, Problem> {
+    let shelf = shelves::ALL.into_iter().find(|shelf| shelf.name() == name);
+    shelf.ok_or_else(|| Problem::bad_request("no_shelf", "the shelves are `public` and `private`"))
+}
+
+pub(crate) fn name_in(Path((shelf, hash)): Path<(String, String)>) -> Result<Name, Problem> {
+    let bad_hash = |_| Problem::bad_request("bad_hash", "a blob's name is 64 hex digits");
+    Ok((shelf_named(&shelf)?, hash.parse().map_err(bad_hash)?))
+}
+
+fn path_of((shelf, hash): Name) -> String {
+    format!("/blobs/{}/{hash}", shelf.name())
+}
+
+pub(crate) fn absent((shelf, hash): Name) -> Problem {
+    Problem::not_found("no_blob", format!("there is no {} blob {hash}", shelf.name()))
+}
+
+pub(crate) fn too_few(failure: Option<anyhow::Error>) -> Problem {
+    let cause = failure.map_or(String::new(), |error| format!(": {error}"));
+    Problem::unavailable(
+        "too_few_stores",
+        format!("blobs need the disks of most of the ledger's machines{cause}"),
+    )
 }

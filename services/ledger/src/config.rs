@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use configuration::{
     Configuration, Document,
-    v0_1::{LedgerFile, Powers},
+    v0_1::{Directory, LedgerFile, Powers},
 };
 use platform::Seed;
 use protocol::{Endorsers, GroupId, PublicKey, Trust, Weight};
@@ -26,7 +26,7 @@ use crate::state::State;
 pub struct Config {
     /// This machine's name: one of `machines`.
     pub machine: String,
-    /// Where its log and checkpoints are kept.
+    /// Where its copy of the log and its blobs are kept.
     pub folder: PathBuf,
     /// Where it serves the interface of `ledger-client`, and its status.
     pub listen: String,
@@ -42,15 +42,15 @@ pub struct Config {
     // hand, and needs that grace to last more than a second. It gains nothing else. See journal/probes.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub probe_hour_ms: Option<u64>,
-    /// How much log it writes between checkpoints of its state.
-    pub checkpoint_every_bytes: u64,
+    /// Release 0.1's setting, which no longer has any effect.
+    pub checkpoint_every_bytes: Option<u64>,
     /// The ledger's own token, for calling aggregators.
     pub token: RoleToken,
     /// Who may call it.
     pub callers: Callers,
     /// The secret of the log's key, `trust.ledger.log`.
     pub log_seed: Seed,
-    /// A secret that the replicas share, by which they know each other and seal their files.
+    /// A secret that the replicas share, by which they know each other and encrypt the configuration.
     pub peer_seed: Seed,
     /// The secrets of any trial endorsers. The ledger renews their endorsements for them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -60,7 +60,7 @@ pub struct Config {
     /// In place of those, the witnesses that only cosign. They need `keepers`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stock_witnesses: Vec<StockWitness>,
-    /// Where entries are left before they are signed. If there are none, that is at the witnesses.
+    /// Where entries are committed before they are signed. If there are none, that is at the witnesses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<Seat>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
@@ -106,6 +106,12 @@ impl Config {
             self.signer().vkey() == self.trust.ledger.log,
             "`log_seed` is not the secret of the log's key in `trust`; is it from another deployment?"
         );
+        let names = BTreeSet::from_iter(self.machines.iter().map(|machine| &machine.name));
+        ensure!(
+            names.len() == self.machines.len() && names.contains(&self.machine),
+            "`machines` must list each of the ledger's machines once, and {} among them",
+            self.machine
+        );
         let mut seen = BTreeSet::new();
         for Group { id, addresses, .. } in &self.groups {
             ensure!(seen.insert(id), "group {id} is in `groups` twice; remove one");
@@ -114,9 +120,23 @@ impl Config {
         Ok(())
     }
 
+    /// A machine's place in the order of their names.
+    pub(crate) fn rank_of(&self, name: &str) -> usize {
+        self.machines.iter().filter(|machine| *machine.name < *name).count()
+    }
+
+    pub(crate) fn rank(&self) -> usize {
+        self.rank_of(&self.machine)
+    }
+
+    pub(crate) fn is_majority(&self, machines: usize) -> bool {
+        machines > self.machines.len() / 2
+    }
+
     /// What a log that has no configuration is to begin with.
-    pub(crate) fn first_version(&self, state: &State) -> Option<Configuration> {
-        let logged = state.config.current();
+    pub(crate) fn first_version(&self, state: &State, directory: &Directory) -> Option<Configuration> {
+        let logged = &mut state.config.current().clone();
+        directory.withdrawals().into_iter().for_each(|withdrawal| logged.withdraw(withdrawal));
         if let Some(document) = self.first_config.clone() {
             return Some(Configuration { document, ..logged.clone() });
         }
@@ -131,7 +151,7 @@ impl Config {
             groups: self.groups.iter().map(group).collect(),
             endorsers: self.own_endorsers(logged)?,
         };
-        Some(state.directory.import(file, logged, &state.catalog))
+        Some(directory.import(file, logged, &state.catalog))
     }
 
     /// Those that release 0.1 would heed by this file, if it names any.
@@ -147,12 +167,16 @@ impl Config {
         Signer::log(self.trust.ledger.log.name(), self.log_seed.bytes())
     }
 
+    pub(crate) fn seats(&self) -> Result<Vec<Seat>> {
+        Seat::all(&self.keepers, &self.trust.ledger, &self.witnesses)
+    }
+
     pub(crate) fn keeper_clients(&self) -> Result<Vec<Keeper>> {
         let (policy, key) = (&self.trust.ledger, LogKey::new(&self.log_seed));
         let client = |seat: &Seat| {
             Keeper::new(Client::plain().with_token(key.token_for(&seat.key)), seat, policy.log.clone())
         };
-        Ok(Seat::all(&self.keepers, policy, &self.witnesses)?.iter().map(client).collect())
+        Ok(self.seats()?.iter().map(client).collect())
     }
 
     pub(crate) fn witness_clients(&self) -> Result<Vec<Witness>> {

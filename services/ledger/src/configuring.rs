@@ -1,6 +1,9 @@
 //! Serving and changing the deployment's configuration. Its rules are in the crate `configuration`.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use axum::{
     Extension,
@@ -8,23 +11,24 @@ use axum::{
     extract::{self, Request},
 };
 use bytes::Bytes;
-use configuration::{Change, Configuration, Swap, from_wire, to_wire};
-use ledger_client::{APPEND_WAIT, FOLLOW_WAIT, Reading};
+use configuration::{Change, Configuration, Swap, from_wire, to_wire, v0_1::Directory};
+use ledger_client::{APPEND_WAIT, Reading};
 use protocol::{Entry, Hash, encode};
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use transport::{Party, Problem, StatusCode, TokenHash, read_body};
 
 use crate::{
-    node::Node,
+    node::{Node, Unavailable},
     permissions::may_ask,
     server::{not_witnessed, require_in_touch, unavailable},
-    state::{Command, Gate, State},
+    state::{Command, State},
 };
 
 const MAX_BODY_BYTES: usize = 4 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Less than a reader waits, so that it hears why the configuration is in doubt.
+const CONFIRM_WAIT: Duration = Duration::from_millis(500);
 
 type Shared = extract::State<Arc<Node>>;
 
@@ -92,35 +96,21 @@ async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
     let (entries, version) = node.config_key.seal(swap);
     let (previous, entries) = (swap.previous, encoded(entries));
     if node.read(|state| state.config.current().version == previous).map_err(unavailable)? {
-        // A version checks its own `previous`, and replicas of release 0.1 can apply this command during an upgrade.
-        let command = if swap.withdrawals.is_empty() {
-            Command::Append(entries)
-        } else {
-            Command::Swap { previous, entries }
-        };
         // Commit point.
-        node.propose(command).await.map_err(unavailable)?;
+        node.propose(Command::Swap { previous, entries }).await.map_err(unavailable)?;
     }
     confirmed(node).await?;
     node.read(|state| state.config.took_effect(&version)).map_err(unavailable)
 }
 
-/// Logs the first version, from this replica's file, if a log that is known to be whole has none.
-pub(crate) async fn keep_first_version(node: &Node) -> Infallible {
-    let first = |state: &State| {
-        let is_due = state.gate == Gate::Open && !state.config.current().exists();
-        is_due.then(|| node.config.first_version(state))?
-    };
-    loop {
-        if node.wait_for(first).await.is_ok()
-            && node.barrier().await.is_ok()
-            && let Ok(Some(first)) = node.read(first)
-        {
-            // Every replica may do this, and the first holds. Withdrawals that the log has are not logged again.
-            let swap = Configuration::default().swap_for(first, Hash::default());
-            _ = node.propose(Command::Append(encoded(node.config_key.seal(&swap).0))).await;
-        }
-        sleep(RETRY_PAUSE).await;
+/// Gives a log that is known to be whole the first version, from this replica's file, if it has none.
+pub(crate) fn log_first_version(node: &Node, draft: &mut State, directory: &Directory) {
+    if !draft.config.current().exists()
+        && let Some(first) = node.config.first_version(draft, directory)
+    {
+        // Withdrawals that the log has are not logged again.
+        let swap = Configuration::default().swap_for(first, Hash::default());
+        draft.accept(Command::Append(encoded(node.config_key.seal(&swap).0)));
     }
 }
 
@@ -139,37 +129,50 @@ pub(crate) async fn refuse_revoked(
     Ok(request)
 }
 
-/// Holds the operator's request until this replica has every revocation, and refuses it while the log may be rolled back.
+/// Holds the operator's request until this replica has every revocation. While the keepers cannot confirm that, he may
+/// only read, and only if they have done so since it started.
 pub(crate) async fn confirm_for_operator(
     node: Shared,
     Extension(caller): Extension<Party>,
     request: Request,
 ) -> Result<Request, Problem> {
-    if caller == Party::Operator {
-        require_in_touch(&node)?;
-        _ = timeout(FOLLOW_WAIT, node.wait_for(|state| (state.gate != Gate::Unchecked).then_some(()))).await;
-        node.barrier().await.map_err(unavailable)?;
-        if let Some(why) = node.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
-            return Err(Problem::unavailable("unchecked", why));
-        }
+    let may_read = request.method().is_safe() && node.was_confirmed.load(Relaxed);
+    if caller == Party::Operator
+        && !(may_read && node.standing().obstacle.is_some())
+        && let Some(why) = doubt(&node).await?
+    {
+        return Err(Problem::unavailable("unchecked", why));
     }
     Ok(request)
 }
 
-async fn reading(node: &Node) -> Result<Reading, Problem> {
+/// Waits until this replica has all that is committed, or else says what keeps the leader from confirming that.
+async fn doubt(node: &Node) -> Result<Option<String>, Problem> {
     require_in_touch(node)?;
-    // The first version is logged a moment after the gate has opened.
-    let is_settled =
-        |state: &State| (state.config.current().exists() || state.gate != Gate::Open).then_some(());
-    _ = timeout(FOLLOW_WAIT, node.wait_for(is_settled)).await;
-    node.barrier().await.map_err(unavailable)?;
+    let obstructed = async {
+        tokio::time::sleep(CONFIRM_WAIT).await;
+        node.standings().wait_for(|it| it.obstacle.is_some()).await.ok()?.obstacle.clone()
+    };
+    let outcome = tokio::select! {
+        outcome = node.barrier() => outcome,
+        Some(why) = obstructed => Err(Unavailable::Obstructed(why)),
+    };
+    match outcome {
+        Err(Unavailable::Obstructed(why)) => Ok(Some(why.to_string())),
+        outcome => outcome.map(|()| None).map_err(unavailable),
+    }
+}
+
+async fn reading(node: &Node) -> Result<Reading, Problem> {
+    let doubt = doubt(node).await?;
     let look = |state: &State| {
-        let configuration = state.configuration().map_err(|why| Problem::unavailable("unconfigured", why))?;
+        let unconfigured = |why| Problem::unavailable("unconfigured", doubt.clone().unwrap_or(why));
+        let configuration = state.configuration().map_err(unconfigured)?;
         Ok(Reading {
             configuration: configuration.clone(),
             log_size: state.tree.size(),
-            witnessed: state.published.as_ref().map(|it| (it.size, it.time)),
-            doubt: state.gate.refusal().map(str::to_owned),
+            witnessed: state.head.published.as_ref().map(|it| (it.size, it.time)),
+            doubt,
         })
     };
     node.read(look).map_err(unavailable)?
@@ -182,7 +185,7 @@ pub(crate) async fn confirmed(node: &Node) -> Result<Configuration, Problem> {
 
 /// Waits until all that this replica has applied is witnessed.
 async fn until_witnessed(node: &Node) -> Result<(), Problem> {
-    let head = node.read(State::head).map_err(unavailable)?;
+    let head = node.read(State::checkpoint).map_err(unavailable)?;
     let covered = node.wait_for(|state| (state.published_size() >= head.size).then(|| state.holds(&head)));
     let is_witnessed = timeout(APPEND_WAIT, covered).await.unwrap_or(Ok(false)).map_err(unavailable)?;
     is_witnessed.then_some(()).ok_or_else(not_witnessed)

@@ -9,12 +9,15 @@ use crate::{Status, Why, backlog::backlog, node::Node, state::State, status::fir
 
 impl Health for Node {
     fn is_ready(&self) -> bool {
-        self.replica.status().is_serving()
+        crate::status::part_of(self).is_serving()
     }
 
     fn measure(&self, metrics: &mut Metrics) {
         let status = Status::of(self);
-        for (name, help, value) in status.replica.gauges().into_iter().chain(status.clock.gauges()) {
+        let [(name, help, leads), ..] = status.replica.gauges();
+        metrics.gauge(name, help, if self.hears_a_majority() { leads } else { 0 });
+        metrics.gauge("ledger_ballot", "Rises whenever a replica takes the log over.", status.replica.term);
+        for (name, help, value) in status.clock.gauges() {
             metrics.gauge(name, help, value);
         }
         if let Some((size, time)) = status.log_size.zip(status.witnessed_time) {
@@ -31,9 +34,6 @@ impl Health for Node {
         let help =
             "Whether a witnessed offer names every group, but for those that wait for their first day.";
         metrics.gauge("offer_whole", help, status.is_offer_whole.into());
-        if let Ok(bytes) = self.read(|state| state.blobs.bytes_in_memory()) {
-            metrics.gauge("blob_memory_bytes", "Blobs that are in memory until the next checkpoint.", bytes);
-        }
         if let Ok(Some(days)) = self.read(days_with_issuer_keys) {
             metrics.gauge(
                 "issuer_keys_left",

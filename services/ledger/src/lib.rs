@@ -1,31 +1,40 @@
-//! One replica of the ledger: the transparency log and its blob store. It serves the interface that
+//! One proposer of the ledger: the transparency log and its blob store. It serves the interface that
 //! `ledger-client` documents, and these routes for the operator:
 //!
 //! | Request | Answer |
 //! |---|---|
 //! | `GET /status` | A [`Status`] as JSON |
 //! | `GET /v1/backlog` | Every [`Missing`] release, as JSON |
-//! | `POST /v1/machines/{name}/lost` | Stops waiting for a machine that will never come back |
 //!
-//! An entry is committed by Raft, then signed, then cosigned, and only then shown to anyone. Every replica
-//! serves from the same state (`state`, `blobs`, `server`), and probes the groups (`probing`). The leader also has checkpoints cosigned
-//! (`reconcile`, `deposit`, `cosign`) and keeps offers logged ahead of time (`plan`, `offers`).
+//! An entry is committed at the keepers, then signed, then cosigned, and only then shown to anyone. Every proposer serves from
+//! its own copy (`state`, `following`, `cache`, `blobs`, `server`), and probes the groups (`probing`). One of them leads
+//! (`election`, `leading`, `reconcile`): it holds the registers (`holder`, `proposing`), has checkpoints cosigned (`cosign`), and
+//! keeps offers logged ahead of time (`plan`, `offers`). See `journal/the-ledger-without-raft.md`.
 
 mod backlog;
-mod ballots;
 mod blobs;
+mod cache;
 mod chips;
 mod clocks;
+mod complaints;
 mod config;
 mod configuring;
 mod cosign;
-mod deposit;
+mod duty;
+mod election;
+mod following;
+mod head;
 mod health;
+mod holder;
+mod import;
+mod leading;
 mod node;
 mod offers;
+mod peers;
 mod permissions;
 mod plan;
 mod probing;
+mod proposing;
 mod quotas;
 mod reconcile;
 mod refill;

@@ -1,89 +1,118 @@
-//! Starting a replica, and what its tasks share.
+//! Starting a proposer, and what its tasks share.
 
 use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::AtomicU64},
+    convert::Infallible,
+    sync::{
+        Arc, Mutex, RwLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use anyhow::Result;
 use platform::{Clock, SteadyClock};
-use protocol::Hash;
-use replica::Replica;
-pub(crate) use replica::Unavailable;
-use tokio::sync::watch;
+use tokio::{
+    sync::{mpsc, watch},
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 use transport::Limits;
-use zeroize::Zeroizing;
 
 use crate::{
-    Config, Group, clocks,
-    cosign::Cosigning,
+    Config, Group,
+    blobs::{self, Shelves},
+    cache::{Cache, Disk},
+    clocks::Clocks,
+    election::{Election, Obstacle, Standing},
+    following,
+    import::{self, Imported, OldFolder},
+    leading::Leading,
     offers::Offering,
+    peers::{self, Peer},
     probing::{self, Prober},
+    proposing::{self, Proposal},
     server,
-    state::{Command, Context, State},
+    state::State,
 };
 
-/// Far longer than any client waits for a blob to be stored.
-const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 /// Each costs a buffer before its token is checked, so this bounds the memory that strangers can hold.
 const MAX_CONNECTIONS: usize = 4096;
+const ELECTION_TICK: Duration = Duration::from_millis(100);
 
-/// This process's replica.
+/// This process's proposer.
 pub(crate) struct Node {
-    pub replica: Replica<State>,
     pub clock: SteadyClock,
     /// What that said when this process started.
     pub started_at: u64,
     /// How fast it ran then. A simulation that slows down has still had its outage at that speed.
     pub first_speed: f64,
+    pub clocks: Clocks,
     pub prober: Prober,
     pub records: crate::segments::Queue,
-    /// This replica's file.
+    /// This proposer's file.
     pub config: Config,
     pub config_key: Arc<configuration::Key>,
+    pub peers: Vec<Peer>,
+    /// The keepers of the ledger's registers.
+    pub seats: Vec<witness_client::Seat>,
     /// Held while a named change to the configuration is made.
     pub changing: Arc<tokio::sync::Mutex<()>>,
-    /// While this replica leads: what keeps its checkpoints from being witnessed.
+    /// While this proposer leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
     /// They answer nobody's questions, so the leader says how they are.
     pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
     pub requests: AtomicU64,
-    changes: watch::Sender<()>,
+    /// It is closed unless this proposer holds the registers.
+    pub queue: watch::Sender<Option<mpsc::Sender<Proposal>>>,
+    pub disk: watch::Sender<Disk>,
+    pub shelves: Shelves,
+    /// Whether it has had all its peers' blobs since it started.
+    pub has_all_blobs: AtomicBool,
+    /// Why it cannot copy them now, in words.
+    pub blob_problem: watch::Sender<Option<String>>,
+    pub imported: Imported,
+    /// Whether it has had all that a holder had, since it started.
+    pub was_confirmed: AtomicBool,
+    /// What it knows to be committed.
+    copy: RwLock<State>,
+    election: Mutex<Election>,
+    standing: watch::Sender<Standing>,
+    has_been_in_touch: AtomicBool,
+    /// Counts the changes to `copy` and `standing`.
+    version: watch::Sender<u64>,
 }
 
-/// Runs one replica until `stop`, when it hands over if it leads. It fails if it cannot start, or if its disk does.
+/// The ledger cannot answer now. A command that was proposed may still take effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Unavailable {
+    #[error("this replica is still catching up; try another, or again shortly")]
+    CatchingUp,
+    #[error("the ledger has no leader with a quorum of keepers; try again shortly")]
+    NoHolder,
+    #[error(transparent)]
+    Obstructed(Obstacle),
+}
+
+/// Runs one proposer until `stop`. It fails if it cannot start, or if its disk does.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
+    tokio::select! {
+        () = stop => Ok(()),
+        failure = serve(config) => failure,
+    }
+}
+
+async fn serve(config: Config) -> Result<()> {
     config.check()?;
-    let cosigning = Cosigning::new(&config)?;
-    let clock = SteadyClock::new(Clock::new(config.clock_plan.as_deref())?);
-    let (started_at, first_speed) = (clock.read().time, clock.inner().speed());
+    let leading = Leading::new(&config)?;
+    let (node, cache) = Node::open(&config, &leading).await?;
     let clients = transport::listen(&config.listen).await?;
     let peers = transport::listen(&config.listen_peers).await?;
     let offering = Offering::new(&config);
-    let config_key = Arc::new(configuration::Key::new(config.peer_seed.bytes()));
-    let (trust, changes) = (Arc::new(config.trust.clone()), watch::Sender::new(()));
-    let context = Context { trust, config_key: config_key.clone(), changes };
-    let node = Arc::new(Node {
-        changes: context.changes.clone(),
-        replica: Replica::start(replica_config(&config), peers, context).await?,
-        config: config.clone(),
-        config_key,
-        changing: Arc::default(),
-        prober: Prober::new(&config, clock.inner()),
-        records: Default::default(),
-        started_at,
-        first_speed,
-        clock,
-        stalled: watch::Sender::new(None),
-        stock_witnesses: cosigning.stock_witnesses(),
-        requests: AtomicU64::new(0),
-    });
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 
     let lead = || async {
-        tokio::join!(cosigning.run(&node), offering.run(&node), free_abandoned_pieces(&node));
+        tokio::join!(offering.run(&node));
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
@@ -92,74 +121,149 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let routes =
         routes.merge(config.callers.guard(&[transport::Party::Aggregator], probing::router(node.clone())));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
-    let stopped = async {
-        stop.await;
-        node.replica.hand_over().await;
-    };
+    let for_peers =
+        following::routes().merge(proposing::routes()).merge(blobs::routes()).merge(import::routes());
     tokio::select! {
-        () = stopped => Ok(()),
         never = transport::serve_within(clients, routes, limits) => match never {},
-        never = node.replica.lead(lead) => match never {},
-        never = clocks::keep_telling(&node, &config.machine) => match never {},
-        never = crate::configuring::keep_first_version(&node) => match never {},
+        never = peers::serve(&config, peers, for_peers.with_state(node.clone())) => match never {},
+        never = following::follow_all(&node) => match never {},
+        never = node.keep_electing() => match never {},
+        never = Box::pin(leading.run(&node, lead)) => match never {},
+        never = blobs::keep_repairing(&node) => match never {},
         never = crate::segments::run(&node) => match never {},
         never = probing::keep_probing(&node) => match never {},
-        failure = node.replica.failed() => Err(failure.into()),
-    }
-}
-
-/// Frees the pieces that belonged to no blob at two looks in a row.
-async fn free_abandoned_pieces(node: &Node) {
-    let mut before = BTreeSet::new();
-    loop {
-        let now = node.read(|state| state.blobs.loose()).unwrap_or_default();
-        let abandoned = &now & &before;
-        if !abandoned.is_empty() {
-            // If this fails, they are still loose at the next look.
-            let _ = node.propose(Command::Free(abandoned)).await;
-        }
-        before = now;
-        tokio::time::sleep(ABANDONED_AFTER).await;
-    }
-}
-
-fn replica_config(config: &Config) -> replica::Config {
-    let derive = |purpose: &[u8]| Zeroizing::new(Hash::of_parts(&[purpose, config.peer_seed.bytes()]).0);
-    let (tls_client, tls_server) = platform::pinned_tls(&derive(b"tally ledger peers v1\n"));
-    replica::Config {
-        deployment: config.trust.deployment.clone(),
-        group: "ledger".to_owned(),
-        machines: config.machines.clone(),
-        me: config.machine.clone(),
-        folder: config.folder.clone(),
-        sealing_key: derive(b"tally ledger files v1\n"),
-        program: String::new(),
-        tls_client,
-        tls_server,
-        checkpoint_every_bytes: config.checkpoint_every_bytes,
+        Err(failure) = import::finish(&node) => Err(failure),
+        failure = cache.keep_writing(&node) => failure,
     }
 }
 
 impl Node {
+    async fn open(config: &Config, leading: &Leading) -> Result<(Arc<Self>, Cache)> {
+        let clock = SteadyClock::new(Clock::new(config.clock_plan.as_deref())?);
+        let config_key = Arc::new(configuration::Key::new(config.peer_seed.bytes()));
+        let (mut copy, own) =
+            (State::new(Arc::new(config.trust.clone()), config_key.clone()), config.clone());
+        let open = move || {
+            // First, so that nothing is written to another deployment's folder.
+            let old = OldFolder::open(&own, copy.clone())?;
+            anyhow::Ok((old, Cache::open(&own, &mut copy)?, Shelves::open(&own)?, copy))
+        };
+        let (old, cache, shelves, mut copy) = spawn_blocking(open).await??;
+        let imported = match old {
+            Some(old) => old.import(&shelves, &mut copy).await?,
+            None => Imported::default(),
+        };
+        let node = Self {
+            started_at: clock.read().time,
+            first_speed: clock.inner().speed(),
+            clocks: Clocks::default(),
+            prober: Prober::new(config, clock.inner()),
+            records: Default::default(),
+            clock,
+            config: config.clone(),
+            config_key,
+            peers: Peer::all(config),
+            seats: config.seats()?,
+            changing: Arc::default(),
+            stalled: watch::Sender::default(),
+            stock_witnesses: leading.cosigning.stock_witnesses(),
+            requests: AtomicU64::new(0),
+            queue: watch::Sender::default(),
+            disk: watch::Sender::default(),
+            shelves,
+            has_all_blobs: AtomicBool::new(false),
+            blob_problem: watch::Sender::default(),
+            imported,
+            was_confirmed: AtomicBool::new(false),
+            copy: copy.into(),
+            election: Election::new(config.rank(), config.machines.len(), Instant::now()).into(),
+            standing: watch::Sender::default(),
+            has_been_in_touch: AtomicBool::new(false),
+            version: watch::Sender::default(),
+        };
+        Ok((Arc::new(node), cache))
+    }
+
     /// Looks at the committed state, which may be a moment behind.
     pub fn read<T>(&self, look: impl FnOnce(&State) -> T) -> Result<T, Unavailable> {
-        self.replica.read(look)
+        self.has_been_in_touch.load(Relaxed).then(|| self.read_copy(look)).ok_or(Unavailable::CatchingUp)
     }
 
-    /// Has `command` judged by [`State::accept`] after all that is committed, and returns the verdict once its effect is
-    /// committed and can be read here. After an error it may still take effect.
-    pub async fn propose(&self, command: Command) -> Result<bool, Unavailable> {
-        self.replica.propose(command).await
+    /// Waits until `look` finds something in the committed state. It looks again after each change.
+    pub async fn wait_for<T>(&self, look: impl FnMut(&State) -> Option<T>) -> Result<T, Unavailable> {
+        self.read(|_| ())?;
+        Ok(self.wait_for_copy(look).await)
     }
 
-    /// Waits until all that was committed before this call can be read here.
-    pub async fn barrier(&self) -> Result<(), Unavailable> {
-        self.replica.barrier().await
+    /// As [`read`](Self::read), even if the state is only what an old disk had.
+    pub fn read_copy<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&self.copy.read().expect("no writer panics"))
     }
 
-    /// Something that the leader must be able to do. If it goes on failing, another takes the lead.
-    pub fn duty(&self, what: &'static str) -> replica::Duty<'_, State> {
-        self.replica.duty(what)
+    /// The same for [`wait_for`](Self::wait_for).
+    pub async fn wait_for_copy<T>(&self, mut look: impl FnMut(&State) -> Option<T>) -> T {
+        let mut versions = self.versions();
+        loop {
+            if let Some(found) = self.read_copy(&mut look) {
+                return found;
+            }
+            versions.changed().await.expect("we hold the sender");
+        }
+    }
+
+    /// Only for what is known to be committed.
+    pub fn change_copy<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let result = change(&mut self.copy.write().expect("no writer panics"));
+        self.version.send_modify(|version| *version += 1);
+        result
+    }
+
+    pub fn versions(&self) -> watch::Receiver<u64> {
+        self.version.subscribe()
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing.borrow().clone()
+    }
+
+    pub fn standings(&self) -> watch::Receiver<Standing> {
+        self.standing.subscribe()
+    }
+
+    /// Tells the election something, and acts on that.
+    pub fn elect(&self, tell: impl FnOnce(&mut Election, Instant)) {
+        let (mut election, now) = (self.election.lock().expect("no holder panics"), Instant::now());
+        tell(&mut election, now);
+        let standing = election.step(now);
+        self.has_been_in_touch.fetch_or(standing.is_in_touch, Relaxed);
+        self.was_confirmed.fetch_or(standing.is_in_touch && standing.ballot.is_some(), Relaxed);
+        if *self.standing.borrow() != standing {
+            self.standing.send_replace(standing);
+            self.version.send_modify(|version| *version += 1);
+        }
+    }
+
+    /// Says what holds this proposer up as the leader.
+    pub fn explain(&self, obstacle: Obstacle) {
+        self.elect(|election, _| election.explain(obstacle));
+    }
+
+    /// The peers that are not silent.
+    pub fn heard_peers(&self) -> Vec<&Peer> {
+        let (election, now) = (self.election.lock().expect("no holder panics"), Instant::now());
+        self.peers.iter().filter(|peer| election.heard(now).any(|(rank, _)| rank == peer.rank)).collect()
+    }
+
+    /// Whether they and this proposer are enough to store blobs.
+    pub fn hears_a_majority(&self) -> bool {
+        self.config.is_majority(1 + self.heard_peers().len())
+    }
+
+    async fn keep_electing(&self) -> Infallible {
+        loop {
+            self.elect(|_, _| ());
+            sleep(ELECTION_TICK).await;
+        }
     }
 
     /// The groups that are running, drained or not. A log that has lost its configuration is refilled from the file's.
@@ -172,16 +276,5 @@ impl Node {
             own.cloned().unwrap_or_else(|| Group { id, weight: None, addresses: hosts.collect() })
         };
         config.document.groups.keys().map(dialled).collect()
-    }
-
-    /// Waits until `look` finds something in the committed state. It looks again after each change.
-    pub async fn wait_for<T>(&self, mut look: impl FnMut(&State) -> Option<T>) -> Result<T, Unavailable> {
-        let mut changes = self.changes.subscribe();
-        loop {
-            if let Some(found) = self.read(&mut look)? {
-                return Ok(found);
-            }
-            changes.changed().await.expect("we hold a sender");
-        }
     }
 }

@@ -25,7 +25,7 @@ use crate::{
     chips::{self, Chips},
     node::{Node, Unavailable},
     plan::{Admission, Answers, Waits, may_quote, plan},
-    state::{Command, Gate, State},
+    state::{Command, State},
 };
 
 /// A group that has lost everything answers with a new key, and says so in no other way.
@@ -197,7 +197,7 @@ async fn keep_planning(
     admission: Admission<'_>,
     desk: &Desk,
 ) -> Result<Infallible, Unavailable> {
-    let may_plan = |state: &State| state.gate == Gate::Open && state.config.current().version == version;
+    let may_plan = |state: &State| state.config.current().version == version;
     let inputs = |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| may_plan(state));
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
     let mut chips = desk.chips.subscribe();

@@ -184,6 +184,6 @@ async fn floor(
 
 /// Looks at the log, and at the slot of its witnessed time.
 fn look<T>(node: &Node, look: impl FnOnce(&Catalog, Slot) -> T) -> Result<T> {
-    let seen = node.read(|state| Some(look(&state.catalog, Slot::at(state.published.as_ref()?.time))));
+    let seen = node.read(|state| Some(look(&state.catalog, Slot::at(state.head.published.as_ref()?.time))));
     seen?.context("this replica has no witnessed checkpoint yet")
 }

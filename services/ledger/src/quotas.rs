@@ -1,7 +1,7 @@
 //! How much those who write through a front may add in a day of witnessed time. No I/O.
 //!
 //! The log and the blob store never shrink, and every role holds the whole log in memory. The quotas are kept in the
-//! replicated state, so that they hold however many fronts and requests there are.
+//! ledger's head, so that they hold however many fronts and requests there are.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ pub(crate) enum Account {
 }
 
 /// What has been used of one day's quotas, in bytes.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Quotas {
     day: Option<Day>,
     used: BTreeMap<Account, u64>,

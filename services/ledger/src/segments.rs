@@ -135,7 +135,7 @@ async fn keep_raising_the_floor(node: &Node) -> Infallible {
 
 /// A deployment without nodes logs no floor.
 fn higher_floor(node: &Node, state: &State) -> Option<Slot> {
-    let (time, document) = (state.published.as_ref()?.time, &state.configuration().ok()?.document);
+    let (time, document) = (state.head.published.as_ref()?.time, &state.configuration().ok()?.document);
     let probed = document.shards().map(|shard| node.prober.floor_at(shard, &state.catalog, Slot::at(time)));
     let (floor, logged) = (probe::first_not_due(time, probed.min()?), state.segments.as_ref()?.floor());
     (floor > logged).then_some(floor)

@@ -19,7 +19,7 @@ use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, FOLLOW_WAIT, MAX_BLOB_BYTES, 
 use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use tlog::Hash;
 use tokio::{task::spawn_blocking, time::timeout};
-use transport::{Callers, Party, Problem, StatusCode, read_body};
+use transport::{Callers, Party, Problem, read_body};
 
 use crate::{
     Status,
@@ -28,7 +28,7 @@ use crate::{
     node::{Node, Unavailable},
     permissions::{may_append, may_store},
     quotas::Account,
-    state::{Command, Gate, State},
+    state::{Command, State},
 };
 
 /// The longest list of entries in one request.
@@ -37,8 +37,6 @@ const MAX_APPEND_BYTES: usize = 4 << 20;
 const MAX_REFILL_BYTES: usize = 1 << 30;
 const APPEND_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
-/// An answer to a follower ends with the entry that takes it past this.
-const PAGE_BYTES: usize = 1 << 20;
 
 type Shared = extract::State<Arc<Node>>;
 type Caller = Extension<Party>;
@@ -78,7 +76,6 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/chips/{id}", get(chip_standing));
     // The operator needs these, and the status, to bring back a ledger that can confirm nothing.
     let mending = Router::new()
-        .route("/v1/machines/{name}/lost", post(declare_lost))
         .route("/v1/time/{time}", post(confirm_time))
         .route("/v1/refill", post(refill))
         .route("/v1/backlog", get(missing_releases));
@@ -102,31 +99,25 @@ async fn count(node: Shared, request: Request) -> Request {
 async fn follow(node: Shared, Path((size, time)): Path<(u64, u64)>) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
     let news = node.wait_for(|state| {
-        let published = state.published.as_ref()?;
+        let published = state.head.published.as_ref()?;
         (published.size > size || (published.size == size && published.time > time)).then_some(())
     });
     if timeout(FOLLOW_WAIT, news).await.is_err() {
         // Silence is an answer only if it is not because this replica was cut off meanwhile.
         require_in_touch(&node)?;
     }
-    Ok(encode(&node.read(|state| page(state, size)).map_err(unavailable)??))
+    let behind = || {
+        let detail = format!("this replica has no witnessed checkpoint of {size} entries or more yet");
+        Problem::unavailable("behind", node.standing().obstacle.map_or(detail, |why| why.to_string()))
+    };
+    Ok(encode(&node.read(|state| page(state, size)).map_err(unavailable)?.ok_or_else(behind)?))
 }
 
 /// The witnessed entries from number `from` on, or the first of them.
-fn page(state: &State, from: u64) -> Result<LogUpdate, Problem> {
-    let Some(published) = state.published.as_ref().filter(|published| published.size >= from) else {
-        let detail = format!("this replica has no witnessed checkpoint of {from} entries or more yet");
-        return Err(Problem::unavailable("behind", state.gate.refusal().unwrap_or(&detail)));
-    };
-    let (mut entries, mut bytes) = (Vec::new(), 0);
-    for entry in &state.catalog.entries()[from as usize..published.size as usize] {
-        if bytes > PAGE_BYTES {
-            break;
-        }
-        bytes += entry.len();
-        entries.push(entry.clone());
-    }
-    Ok(LogUpdate { checkpoint: published.note.clone(), size: published.size, entries })
+fn page(state: &State, from: u64) -> Option<LogUpdate> {
+    let published = state.head.published.as_ref().filter(|published| published.size >= from)?;
+    let entries = state.page(from..published.size);
+    Some(LogUpdate { checkpoint: published.note.clone(), size: published.size, entries })
 }
 
 /// The entries in `body`, if `caller` may append them all.
@@ -178,12 +169,11 @@ async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(
 /// Proposes `command`, and waits until the entries `ids` are witnessed.
 async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Problem> {
     require_in_touch(node)?;
-    // The state machine checks again. If it refuses, the caller hears why at its next try.
+    // The holder checks again. If it refuses, the caller hears why at its next try.
     node.read(|state| state.admit(&command)).map_err(unavailable)??;
     let all_witnessed = |state: &State| ids.iter().all(|id| state.is_witnessed(id));
     let commit_and_wait = async {
-        let settled = |state: &State| (state.gate != Gate::Unchecked).then(|| all_witnessed(state));
-        if node.wait_for(settled).await? {
+        if node.read(all_witnessed)? {
             return Ok(true);
         }
         // Commit point. Whatever happens next, some leader will have the entries witnessed.
@@ -193,10 +183,10 @@ async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Pro
         }
         Ok(taken)
     };
-    if timeout(APPEND_WAIT, commit_and_wait).await.unwrap_or(Ok(false)).map_err(unavailable)? {
+    if timeout(APPEND_WAIT, commit_and_wait).await == Ok(Ok::<_, Unavailable>(true)) {
         return Ok(());
     }
-    Err(match node.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
+    Err(match node.standing().obstacle {
         Some(reason) => Problem::unavailable("not_appending", reason),
         None => not_witnessed(),
     })
@@ -214,23 +204,21 @@ async fn put_blob(
     Path(shelf): Path<String>,
     body: Body,
 ) -> Result<(), Problem> {
-    let shelf = shelf_named(&shelf)?;
+    let shelf = blobs::shelf_named(&shelf)?;
     if !may_store(caller, shelf) {
         return Err(caller.may_not(&format!("store {} blobs", shelf.name())));
     }
     require_in_touch(&node)?;
     let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
     let reserve = Command::Reserve(blob.len());
-    let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
-    if node.read(|state| state.blobs.has(shelf, name)).map_err(unavailable)? {
-        return Ok(());
-    }
+    let (name, blob) = in_background(move || (Hash::of(&blob), blob)).await?;
     // A front may give back any number of releases that the log names.
     let is_release = |state: &State| {
         let mut releases = state.catalog.jobs().values().flat_map(|job| job.releases.values());
         shelf == Visibility::Private && releases.any(|release| release.numbers == name)
     };
-    if caller == Party::Front && !node.read(is_release).map_err(unavailable)? {
+    let is_charged = caller == Party::Front && !node.read(is_release).map_err(unavailable)?;
+    if is_charged && !blobs::is_known(&node, (shelf, name)).await {
         node.read(|state| state.admit(&reserve)).map_err(unavailable)??;
         if !node.propose(reserve).await.map_err(unavailable)? {
             return Err(Problem::unavailable(
@@ -239,42 +227,21 @@ async fn put_blob(
             ));
         }
     }
-    // One at a time, so that another command never waits behind more than one piece.
-    for command in commands {
-        let needed = node.read(|state| state.blobs.needs(&command)).map_err(unavailable)?;
-        if needed && !node.propose(Command::Store(command)).await.map_err(unavailable)? {
-            return Err(Problem::unavailable("piece_lost", "part of the blob was lost; send it again"));
-        }
-    }
-    Ok(())
+    blobs::store(&node, (shelf, name), blob).await
 }
 
-async fn get_blob(node: Shared, path: BlobPath) -> Result<Vec<u8>, Problem> {
-    let (shelf, name) = stored_blob(&node, path).await?;
-    let pieces = blobs::read(&node.replica, shelf, name).await.map_err(unavailable)?;
-    let pieces = pieces.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
-    in_background(move || pieces.concat()).await
+async fn get_blob(node: Shared, path: BlobPath) -> Result<Bytes, Problem> {
+    let name = blobs::name_in(path)?;
+    stored_length(&node, name).await?;
+    blobs::fetch(&node, name).await.ok_or_else(|| blobs::too_few(None))
 }
 
-/// Reads nothing from the disk.
 async fn head_blob(node: Shared, path: BlobPath) -> Result<impl IntoResponse, Problem> {
-    let (shelf, name) = stored_blob(&node, path).await?;
-    let bytes = node.read(|state| state.blobs.most_bytes(shelf, name)).map_err(unavailable)?;
-    Ok([(BLOB_SIZE_HEADER, bytes.to_string())])
+    Ok([(BLOB_SIZE_HEADER, stored_length(&node, blobs::name_in(path)?).await?.to_string())])
 }
 
-async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Visibility, Hash), Problem> {
-    let shelf = shelf_named(&shelf)?;
-    let name: Hash =
-        name.parse().map_err(|_| Problem::bad_request("bad_hash", "a blob's name is 64 hex digits"))?;
-    require_in_touch(node)?;
-    let is_here = || node.read(|state| state.blobs.has(shelf, name)).map_err(unavailable);
-    if !is_here()? {
-        // Another replica may have acknowledged it a moment ago.
-        node.barrier().await.map_err(unavailable)?;
-    }
-    let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
-    is_here()?.then_some((shelf, name)).ok_or_else(missing)
+async fn stored_length(node: &Node, name: blobs::Name) -> Result<u64, Problem> {
+    blobs::find(node, name).await?.ok_or_else(|| blobs::absent(name))
 }
 
 async fn chip_standing(node: Shared, Path(id): Path<String>) -> Result<Vec<u8>, Problem> {
@@ -291,18 +258,11 @@ async fn endorsers(node: Shared) -> Result<Vec<u8>, Problem> {
     Ok(encode(&configuring::confirmed(&node).await?.document.endorsers))
 }
 
-async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), Problem> {
-    node.replica.declare_lost(&machine).await.map_err(|error| match error {
-        Unavailable::NotLost(reason) => Problem::new(StatusCode::CONFLICT, "not_lost", reason),
-        other => unavailable(other),
-    })
-}
-
 async fn refill(node: Shared, body: Body) -> Result<(), Problem> {
     let body = read_body(body, MAX_REFILL_BYTES, BLOB_BODY_TIMEOUT).await?;
     let (note, entries): (String, Vec<Bytes>) =
         decode(&body).map_err(|why| Problem::bad_request("malformed", why))?;
-    crate::refill::take_copy(&node, &note, &entries).await
+    in_background(move || node.change_copy(|state| crate::refill::take_copy(state, &note, &entries))).await?
 }
 
 async fn confirm_time(node: Shared, Path(time): Path<u64>) -> Result<(), Problem> {
@@ -316,7 +276,7 @@ async fn status(node: Shared) -> impl IntoResponse {
 
 async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
-    let unstored = move || node.read(|state| encode(&crate::backlog::unstored(state)));
+    let unstored = move || node.read(|state| encode(&crate::backlog::unstored(state, &node.shelves)));
     in_background(unstored).await?.map_err(unavailable)
 }
 
@@ -332,10 +292,10 @@ fn json(value: impl serde::Serialize) -> impl IntoResponse {
 
 /// A replica that is cut off, or that gets no entries, would go on serving an old checkpoint, and its callers would never move on.
 pub(crate) fn require_in_touch(node: &Node) -> Result<(), Problem> {
-    let status = node.replica.status();
-    if status.in_touch {
+    if node.standing().is_in_touch {
         return Ok(());
     }
+    let status = crate::status::part_of(node);
     let reason = status.waiting_for.map_or("try another".to_owned(), |what| format!("it waits for {what}"));
     Err(Problem::unavailable(
         "out_of_touch",
@@ -343,12 +303,7 @@ pub(crate) fn require_in_touch(node: &Node) -> Result<(), Problem> {
     ))
 }
 
-fn shelf_named(name: &str) -> Result<Visibility, Problem> {
-    let shelf = [Visibility::Public, Visibility::Private].into_iter().find(|shelf| shelf.name() == name);
-    shelf.ok_or_else(|| Problem::bad_request("no_shelf", "the shelves are `public` and `private`"))
-}
-
-/// Keeps work on a whole blob off the threads that run Raft.
+/// Keeps long work off the threads that answer requests.
 async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
     spawn_blocking(work).await.map_err(|_| Problem::unavailable("stopping", "this replica is stopping"))
 }

@@ -1,6 +1,9 @@
 //! What a replica tells its operator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use ledger_client::Visibility;
 use platform::ClockReading;
@@ -8,11 +11,7 @@ use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    node::Node,
-    retired_on_offer, settled_lineup, slots_ahead,
-    state::{Gate, State},
-};
+use crate::{election::Standing, node::Node, retired_on_offer, settled_lineup, slots_ahead, state::State};
 
 const ALL_DRAINED: &str =
     "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
@@ -20,7 +19,7 @@ const ALL_DRAINED: &str =
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// Its part in Raft.
+    /// Its part among the proposers. The `term` is the number of the holder's ballot, and `applied` counts entries.
     pub replica: replica::Status,
     /// How many entries the newest witnessed checkpoint covers.
     pub log_size: Option<u64>,
@@ -49,17 +48,10 @@ pub struct Status {
 
 impl Status {
     pub(crate) fn of(node: &Node) -> Self {
-        let replica = node.replica.status();
-        let stalled = node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader);
-        let refusal = node.read(|state| state.gate.refusal().map(str::to_owned)).ok().flatten();
-        let is_unchecked = node.read(|state| state.gate == Gate::Unchecked) == Ok(true);
-        let stalled = match (refusal, stalled) {
-            // Only the stall says which witnesses keep the gate from opening, and why.
-            (Some(refusal), Some(stall)) if is_unchecked => Some(format!("{refusal}; {stall}")),
-            (refusal, stall) => refusal.or(stall),
-        };
+        let (replica, obstacle) = (part_of(node), node.standing().obstacle.map(|why| why.to_string()));
+        let stalled = obstacle.or(node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader));
         let look = |state: &State| {
-            let published = state.published.as_ref().map(|published| (published.size, published.time));
+            let published = state.head.published.as_ref().map(|published| (published.size, published.time));
             let lacks = || lacking(state, |_| true);
             (published, stalled.clone().or_else(lacks))
         };
@@ -88,6 +80,7 @@ impl Status {
             .chain(expiring)
             .chain(ignored)
             .chain(node.prober.problem())
+            .chain(node.blob_problem.borrow().clone())
             .collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
@@ -95,7 +88,7 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
-            missing_builds: node.read(missing_builds).unwrap_or_default(),
+            missing_builds: node.read(|state| missing_builds(node, state)).unwrap_or_default(),
             stalled,
             stock_witnesses: node
                 .stock_witnesses
@@ -107,6 +100,35 @@ impl Status {
             witnessed_time,
             weights,
         }
+    }
+}
+
+/// In the form in which the replicas of a group tell theirs, so that one monitor reads both.
+pub(crate) fn part_of(node: &Node) -> replica::Status {
+    let (Standing { leader, ballot, obstacle, is_in_touch, .. }, config) = (node.standing(), &node.config);
+    let waiting_for = if node.disk.borrow().hangs {
+        Some("its disk, which hangs".to_owned())
+    } else if !is_in_touch {
+        Some(obstacle.map_or("a leader with a quorum".to_owned(), |why| format!("a quorum ({why})")))
+    } else if !node.hears_a_majority() {
+        Some("most of the ledger's replicas, without which no release is stored".to_owned())
+    } else {
+        (!node.has_all_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
+    };
+    let mut names = config.machines.iter().map(|machine| machine.name.clone());
+    replica::Status {
+        role: match leader {
+            Some(rank) if rank == config.rank() => Role::Leader,
+            Some(_) => Role::Follower,
+            None => Role::Starting,
+        },
+        generation: 0,
+        term: ballot.unwrap_or(0),
+        applied: node.read_copy(|state| state.tree.size()),
+        leader: names.find(|name| Some(config.rank_of(name)) == leader),
+        voters: Vec::new(),
+        in_touch: is_in_touch,
+        waiting_for,
     }
 }
 
@@ -133,9 +155,9 @@ fn config_warning(node: &Node, state: &State) -> Option<String> {
     })
 }
 
-fn missing_builds(state: &State) -> BTreeSet<Hash> {
+fn missing_builds(node: &Node, state: &State) -> BTreeSet<Hash> {
     let logged = state.catalog.builds().values().map(|build| build.measurement);
-    logged.filter(|build| !state.blobs.has(Visibility::Public, *build)).collect()
+    logged.filter(|build| !node.shelves.has(Visibility::Public, *build)).collect()
 }
 
 fn retired_warning(state: &State) -> Option<String> {

@@ -13,7 +13,7 @@ pub async fn declare_lost(deployment: &Deployment, operator: &Operator, lost: &[
         set_written_off(deployment, &node.machine, true)?;
     }
     let nodes = deployment.topology()?.nodes();
-    for node in lost {
+    for node in lost.iter().filter(|node| node.role == Role::Aggregator) {
         if node.writes_segments() {
             deployment.declare_node_lost(&node.machine).await?;
             continue;

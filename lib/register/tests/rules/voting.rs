@@ -1,6 +1,6 @@
 //! Promises, votes, named processes and horizons.
 
-use register::{Ballot, Horizon, Outcome, Owner, Refusal, Request, Seats};
+use register::{Ballot, Horizon, List, Machine, Name, Outcome, Owner, Refusal, Request, Seats};
 
 use crate::bench::{ALL, Bench, Driven, SEGMENT, end, keys};
 
@@ -108,4 +108,38 @@ fn a_finished_register_stays_fenced_even_at_a_keeper_that_was_wiped() {
     }
     bench.run(&mut writer, ALL);
     assert_eq!(writer.machine.refusal(), Some(Refusal::Finished(Horizon::Segments(6))));
+}
+
+#[test]
+fn answers_to_earlier_calls_do_not_confirm_a_leader_again() {
+    let mut bench = Bench::new(Seats::Four);
+    let mut leader = bench.lead(Name::Log, ALL);
+    leader.machine.append("an entry".into()).unwrap();
+    leader.poll();
+    let calls = Vec::from_iter(std::iter::from_fn(|| leader.take(ALL)));
+    let answers = Vec::from_iter(calls.iter().map(|call| bench.ask(call.seat, call.request.clone())));
+    bench.lead(Name::Log, ALL);
+
+    leader.machine.confirm_again();
+    calls.into_iter().zip(answers).for_each(|(call, answer)| leader.machine.on_answer(call, Some(answer)));
+    assert_eq!(leader.machine.outcome(), None);
+    bench.run(&mut leader, ALL);
+    assert!(matches!(leader.machine.outcome(), Some(Err(Refusal::Outbid(_)))));
+}
+
+#[test]
+fn a_leader_may_begin_with_another_list_and_refills_empty_keepers_by_confirming_it() {
+    let (mut bench, list) = (Bench::new(Seats::Four), List::from_iter(["signed".into()]));
+    let mut first = bench.lead(Name::Log, ALL);
+    first.machine.begin_with(List::from_iter(["never".into(), "committed".into()]));
+    bench.run(&mut first, &[0, 1]);
+    let mut second = bench.lead(Name::Log, ALL);
+    assert_eq!(second.machine.list().length(), 2);
+    second.machine.begin_with(list.clone());
+    bench.run(&mut second, ALL);
+
+    bench = Bench::new(Seats::Four);
+    second.machine.confirm_again();
+    bench.run(&mut second, ALL);
+    assert_eq!(*bench.lead(Name::Log, ALL).machine.list(), list);
 }

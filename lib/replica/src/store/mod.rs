@@ -3,6 +3,7 @@
 mod entries;
 mod log;
 mod machine;
+mod stopped;
 #[cfg(test)]
 mod suite;
 mod writer;
@@ -19,6 +20,7 @@ use self::entries::Entries;
 use self::log::Log;
 pub(crate) use self::log::RaftLog;
 pub(crate) use self::machine::{RaftMachine, Snapshot, snapshot};
+pub use self::stopped::Stopped;
 use crate::alarm::Alarm;
 use crate::cold_start::{Loss, Report};
 use crate::disk::checkpoint::{Manifest, Progress, SnapshotStore, StoredPart};

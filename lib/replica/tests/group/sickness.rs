@@ -79,7 +79,7 @@ async fn a_rolling_restart_works_while_a_replacement_takes_no_entries() {
     group.check_nothing_lost().await;
 }
 
-/// The ledger answers from a replica's own state for as long as that replica is in touch.
+/// A user may answer from a replica's own state for as long as that replica is in touch.
 #[tokio::test]
 async fn a_follower_that_hears_heartbeats_and_takes_no_entries_is_out_of_touch() {
     let group = Group::running(3, RARELY).await;

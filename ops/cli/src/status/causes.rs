@@ -39,6 +39,7 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.hung_disks()),
             self.mixed_builds(),
             self.no_leaders(),
+            Vec::from_iter(self.too_few_ledger_stores()),
             Vec::from_iter(self.no_writer()),
             Vec::from_iter(self.too_few(Role::Keeper)),
             Vec::from_iter(self.too_few(Role::Witness)),
@@ -130,6 +131,18 @@ impl<'a> Findings<'a> {
             }
         });
         Some(format!("no aggregator of group(s) {} is serving: {}", list(shards)?, list(why)?))
+    }
+
+    fn too_few_ledger_stores(&self) -> Option<String> {
+        let all = self.nodes.iter().filter(|node| node.role == Role::Ledger).count();
+        let down = self
+            .down(|node| node.role == Role::Ledger)
+            .filter(|_| self.up(Role::Ledger).count() <= all / 2)?;
+        self.leader(None)?;
+        Some(see(
+            "TallyNoLeader",
+            format!("releases need most of the ledger's replicas, but there is no answer from {down}"),
+        ))
     }
 
     fn too_few(&self, role: Role) -> Option<String> {

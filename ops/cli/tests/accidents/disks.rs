@@ -38,7 +38,7 @@ async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disk
     // Nor can the witnesses.
     cut_power(stage.all(Role::Witness));
     for witness in stage.all(Role::Witness) {
-        fs::remove_file(witness.data_folder().join("entries")).unwrap();
+        fs::remove_file(witness.data_folder().join("registers")).unwrap();
     }
     restore(&stage, Role::Ledger, "old");
     stage.until_waiting_for(stage.all(Role::Ledger), "rolled back").await;

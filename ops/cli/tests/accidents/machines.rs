@@ -101,11 +101,13 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
     let refusal = stage.tally(&format!("machine lost {}", gone[0].node().machine)).unwrap_err();
     assert!(refusal.contains(&format!("{} was not told", slow.node().name)), "{refusal}");
     slow.start().unwrap();
-    for process in stage.cluster.processes().iter().filter(|process| process.node().role.is_replicated()) {
-        let awaited = gone.iter().find(|gone| gone.node().role == process.node().role).unwrap();
+    let (ledger, nonce) =
+        (stage.cluster.deployment().ledger().unwrap(), [protocol::Entry::Nonce(Default::default())]);
+    eventually("the ledger to go on by itself", async || ledger.append(&nonce).await).await;
+    for process in stage.all(Role::Aggregator) {
         if !is_gone(process) {
             stage
-                .until_waiting_for(vec![process], &format!("for {} to answer", awaited.node().machine))
+                .until_waiting_for(vec![process], &format!("for {} to answer", gone[0].node().machine))
                 .await;
         }
     }

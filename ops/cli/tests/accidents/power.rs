@@ -105,15 +105,17 @@ async fn f11_the_ledger_and_its_witnesses_acknowledge_nothing_while_their_syncs_
         // Two are a majority of the ledger, and leave the witnesses short of their quorum.
         set_syncs(&stage, &stage.all(role)[..2], syncs);
         let (entry, blob) = ([model(version)], Bytes::from(format!("{syncs:?}")));
+        if role == Role::Ledger {
+            let stored = timeout(CHANCE, ledger.put_blob(Visibility::Public, blob)).await;
+            assert!(!matches!(stored, Ok(Ok(_))), "a blob was stored, though syncs {syncs:?}");
+            // Entries need only one of the ledger's disks, besides the keepers'.
+            set_syncs(&stage, &stage.all(role), syncs);
+        }
         let logged = timeout(CHANCE, ledger.append(&entry)).await;
         assert!(
             !matches!(logged, Ok(Ok(()))),
             "an entry was witnessed, though the syncs of {role:?} {syncs:?}"
         );
-        if role == Role::Ledger {
-            let stored = timeout(CHANCE, ledger.put_blob(Visibility::Public, blob)).await;
-            assert!(!matches!(stored, Ok(Ok(_))), "a blob was stored, though syncs {syncs:?}");
-        }
         cut_power(&stage, stage.all(role), Survivors::Nothing);
         stage.recover().await;
         eventually("logging an entry", async || ledger.append(&entry).await).await;

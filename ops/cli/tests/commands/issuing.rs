@@ -637,19 +637,6 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     [replicas[0], witnesses[0]].iter().for_each(|node| node.start().unwrap());
     office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     [replicas[2], witnesses[2]].iter().for_each(|node| node.kill());
-    let gone = &replicas[2].node().name;
-    for replica in &replicas[..2] {
-        let has_dropped_it = async || {
-            let status = office.cluster.status(replica).await.ok()?.replica?;
-            (status.is_serving() && status.voters.len() == 2 && !status.voters.contains(gone)).then_some(())
-        };
-        until(has_dropped_it).await;
-    }
-    // The ledger's disks show that the change was committed only once something follows it.
-    let ledger = office.cluster.deployment().ledger().unwrap();
-    for _ in 0..2 {
-        until(async || ledger.confirm_time(0).await.ok()).await;
-    }
 
     let others = [replicas[0], replicas[1], witnesses[0], witnesses[1], witnesses[3]];
     others.iter().for_each(|node| node.kill());

@@ -105,8 +105,7 @@ async fn a_group_whose_keys_await_the_witnesses_is_not_taken_for_finished() {
     let stage = Stage::serving(1);
     drop(stage.begin("group add"));
     let ledger = stage.site.deployment().ledger().unwrap();
-    let silent: Vec<_> = stage.cluster.with_role(Role::Witness).take(2).collect();
-    silent.iter().for_each(|witness| witness.kill());
+    let _silence = stage.silence_witnesses(2).await;
     stage.start_new_machines();
     // It takes effect, but is not answered until it has been witnessed.
     persist(async || {
@@ -697,7 +696,7 @@ async fn a_revocation_is_acknowledged_only_once_it_would_outlive_the_ledgers_dis
     let stage = Stage::serving(1);
     let (ledger, trust) =
         (stage.site.deployment().ledger().unwrap(), stage.site.deployment().trust().unwrap());
-    stage.cluster.with_role(Role::Witness).for_each(|witness| witness.kill());
+    let silence = stage.silence_witnesses(4).await;
     let token = Hash::of(b"stolen");
     let revoke = async || ledger.edit(|config| _ = config.revoked.insert(token)).await;
     persist(async || {
@@ -708,7 +707,8 @@ async fn a_revocation_is_acknowledged_only_once_it_would_outlive_the_ledgers_dis
     .await;
     assert!(revoke().await.is_err(), "a repeat was acknowledged, since it changes nothing");
     stage.lose_the_disks();
-    stage.cluster.with_role(Role::Witness).for_each(|witness| witness.start().unwrap());
+    stage.redirect_the_ledger("");
+    drop(silence);
     persist(revoke).await;
     for replica in stage.cluster.with_role(Role::Ledger) {
         replica.kill();
@@ -894,6 +894,37 @@ async fn a_machine_that_refuses_for_a_full_disk_is_not_taken_for_lost() {
 }
 
 impl Stage {
+    /// So many witnesses cosign nothing more, though their keepers still answer the ledger.
+    async fn silence_witnesses(&self, count: usize) -> tokio::task::JoinSet<std::convert::Infallible> {
+        let (mut servers, mut moves) = (tokio::task::JoinSet::new(), String::new());
+        for witness in self.cluster.with_role(Role::Witness).take(count) {
+            let address = witness.node().address(deployment::Service::Main);
+            let (listener, client) =
+                (transport::listen("127.0.0.1:0").await.unwrap(), transport::Client::plain());
+            moves += &format!("{address} {}\n", listener.local_addr().unwrap());
+            let carry = async move |head, body| {
+                let request = axum::http::Request::from_parts(head, body);
+                let answer = client.send(&address, request, Duration::from_secs(60)).await;
+                answer.map(|it| (it.status, it.headers, it.body)).or(Err(transport::StatusCode::BAD_GATEWAY))
+            };
+            servers.spawn(transport::serve(
+                listener,
+                axum::Router::new().route("/register", axum::routing::post(carry)),
+            ));
+        }
+        self.redirect_the_ledger(&moves);
+        // So that they are dialled again.
+        self.cluster.with_role(Role::Witness).take(count).for_each(|witness| witness.restart().unwrap());
+        servers
+    }
+
+    fn redirect_the_ledger(&self, moves: &str) {
+        for replica in self.cluster.with_role(Role::Ledger) {
+            let folder = self.cluster.deployment().machine(&replica.node().machine);
+            fs::write(folder.path().join(transport::MOVES_FILE), moves).unwrap();
+        }
+    }
+
     /// Nothing is started. The file `new` is another build.
     fn made(groups: u8, endorsers: Option<Endorsers>) -> Self {
         let site = Site::empty();

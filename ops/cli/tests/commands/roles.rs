@@ -174,7 +174,6 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Ledger, "/v1/chips/none", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
         get(Ledger, "/v1/registers", &[Issuer]),
-        post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),
         post(Ledger, "/v1/jobs/1", encode(job), &[Front]),
         append(&[&build], &[Front]),
         append(&[&Entry::Model(Model { version: 1, files: [].into() })], &[Front]),

@@ -3,17 +3,18 @@
 use attest::Identity;
 use privacy::Fraction;
 use protocol::{Build, Close, Counter, Job, KeyTerms, Model, PublicKey, ReleaseKind, Trust, encode};
-use replica::StateMachine;
 use tee_emulator::Vendor;
 use tlog::Policy;
-use tokio::sync::watch;
 
 mod endorsements;
 
 use configuration::v0_1::{Directory, LedgerFile};
 
 use super::*;
-use crate::state::{Command, Context, Gate, Published, State};
+use crate::{
+    head::Published,
+    state::{Command, State},
+};
 
 const TODAY: Day = Day(20_000);
 const TOMORROW: Day = Day(20_001);
@@ -235,13 +236,7 @@ fn offers_the_rest_of_today_and_tomorrow_and_then_rests() {
 #[test]
 fn a_checkpoint_that_makes_a_slot_due_is_not_published_without_an_offer_logged_while_it_was_cosigned() {
     let mut world = World::new(&[OLD]);
-    let context = Context {
-        config_key: configuration::Key::new(&[0; 32]).into(),
-        trust: world.catalog.trust().clone(),
-        changes: watch::Sender::new(()),
-    };
-    let mut state = State::new(&context);
-    state.accept(Command::SetGate(Gate::Open));
+    let mut state = State::new(world.catalog.trust().clone(), configuration::Key::new(&[0; 32]).into());
     // Returns whether the first `size` entries, cosigned at the start of `slot`, are published.
     let publish = |state: &mut State, size, slot: Slot| {
         let root = state.tree.root(size).unwrap();
@@ -252,7 +247,7 @@ fn a_checkpoint_that_makes_a_slot_due_is_not_published_without_an_offer_logged_w
             reckoned: 0,
             root,
         }));
-        state.published.as_ref().map(|it| (it.size, it.time)) == Some((size, slot.time()))
+        state.head.published.as_ref().map(|it| (it.size, it.time)) == Some((size, slot.time()))
     };
     world.settle();
     state.accept(Command::Append(world.catalog.entries().to_vec()));
@@ -556,15 +551,9 @@ fn a_new_weight_that_overtakes_a_days_first_offer_does_not_give_its_tokens_a_sec
     // The planner starts again with the new weight, while its last proposal is still on its way.
     world.groups[1].weight = Weight::new(7).unwrap();
     let second = encode(&world.plan().entries[0]).into();
-    let context = Context {
-        config_key: configuration::Key::new(&[0; 32]).into(),
-        trust: world.catalog.trust().clone(),
-        changes: watch::Sender::new(()),
-    };
-    let mut state = State::new(&context);
-    state.accept(Command::SetGate(Gate::Open));
+    let mut state = State::new(world.catalog.trust().clone(), configuration::Key::new(&[0; 32]).into());
     state.accept(Command::Append(entries));
-    let (size, root) = (state.head().size, state.head().root);
+    let (size, root) = (state.checkpoint().size, state.checkpoint().root);
     state.accept(Command::Publish(Published {
         note: String::new(),
         size,
@@ -619,15 +608,9 @@ fn a_renewal_that_a_successor_overtakes_is_not_logged_beside_it() {
     }
     world.settle();
     world.now = hour(24);
-    let context = Context {
-        config_key: configuration::Key::new(&[0; 32]).into(),
-        trust: world.catalog.trust().clone(),
-        changes: watch::Sender::new(()),
-    };
-    let mut state = State::new(&context);
-    state.accept(Command::SetGate(Gate::Open));
+    let mut state = State::new(world.catalog.trust().clone(), configuration::Key::new(&[0; 32]).into());
     state.accept(Command::Append(world.catalog.entries().to_vec()));
-    let (size, root, time) = (state.head().size, state.head().root, world.now.time());
+    let (size, root, time) = (state.checkpoint().size, state.checkpoint().root, world.now.time());
     state.accept(Command::Publish(Published { note: String::new(), size, time, reckoned: 0, root }));
     let planned = |world: &World| {
         let entries = world.plan().entries.iter().map(|entry| encode(entry).into()).collect();
@@ -783,15 +766,9 @@ fn a_file_from_release_0_1_brings_no_gateway_key_that_was_replaced_or_abandoned(
 fn what_the_ledger_appends_does_not_depend_on_whether_earlier_entries_had_an_effect() {
     let mut world = World::new(&[OLD]);
     world.settle();
-    let context = Context {
-        config_key: configuration::Key::new(&[0; 32]).into(),
-        trust: world.catalog.trust().clone(),
-        changes: watch::Sender::new(()),
-    };
-    let mut state = State::new(&context);
-    state.accept(Command::SetGate(Gate::Open));
+    let mut state = State::new(world.catalog.trust().clone(), configuration::Key::new(&[0; 32]).into());
     state.accept(Command::Append(world.catalog.entries().to_vec()));
-    let (size, root) = (state.head().size, state.head().root);
+    let (size, root) = (state.checkpoint().size, state.checkpoint().root);
     state.accept(Command::Publish(Published {
         note: String::new(),
         size,

@@ -10,18 +10,13 @@ use std::{
     },
 };
 
-use axum::{
-    Router,
-    extract::Path,
-    routing::{get, post},
-};
+use axum::{Router, extract::Path, routing::get};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ledger::Group;
 use ledger_client::{LedgerError, Visibility};
-use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, decode, encode};
+use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, encode};
 use transport::{Method, StatusCode};
-use witness_client::{AcceptorState, AddEntries, Ballot, LogKey, PAGE_ENTRIES, Proposal};
 
 use crate::rig::{Cluster, Port, Process, START, copy_folder, entries, eventually};
 
@@ -80,14 +75,13 @@ async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_histor
         cluster.start_replica(leader);
         progress().await;
 
-        // That leaves the double failure to chance. Here two votes of three are certainly gone.
+        // That leaves the double failure to chance. Here two of three are certainly gone.
         let leader = cluster.leader().await;
         let follower = (leader + 1) % 3;
         (cluster.replicas[follower], cluster.replicas[leader]) = (None, None);
+        progress().await;
         cluster.start_replica(follower);
-        let waits = async || cluster.status(follower).await?.replica.waiting_for;
-        let for_the_leader = |what: &String| what.contains(&format!("for ledger-{leader} to answer"));
-        eventually("a wait for the dead leader", async || waits().await.filter(for_the_leader)).await;
+        progress().await;
         cluster.start_replica(leader);
         progress().await;
 
@@ -134,6 +128,7 @@ async fn p5_a_replica_left_alone_answers_nobody() {
     let alone = cluster.leader().await;
     cluster.assert_serves(alone, &entries([0])).await;
     (0..3).filter(|n| *n != alone).for_each(|n| cluster.replicas[n] = None);
+    (0..2).for_each(|n| cluster.start_witness_without_entries(n));
 
     assert!(cluster.ledger().append(&entries([1])).await.is_err());
     assert!(
@@ -230,7 +225,7 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     let (before, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 42).await;
 
     cluster.replicas = Default::default();
-    let copy = cluster.path("witness-3/entries");
+    let copy = cluster.path("witness-3/registers");
     let kept = fs::read(&copy).unwrap();
     cluster.stop_witnesses_and_lose_their_copies();
     fs::write(copy, kept).unwrap();
@@ -241,8 +236,7 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     assert!(after.entries().starts_with(before.entries()));
 }
 
-/// The abandoned disks start once more, out of the witnesses' reach, and so are numbered above the recovery, as a slow clock
-/// would have left them.
+/// The abandoned disks start once more, out of the witnesses' reach.
 #[tokio::test]
 async fn p6_one_disk_of_an_abandoned_history_is_passed_over_and_costs_no_entry() {
     let (mut cluster, backup) = backed_up().await;
@@ -272,8 +266,6 @@ async fn p6_one_disk_of_an_abandoned_history_is_passed_over_and_costs_no_entry()
     (0..4).for_each(|n| cluster.start_witness(n));
     cluster.append(&entries([4])).await;
     join_all((0..3).map(async |n| cluster.assert_serves(n, &entries(0..5)).await)).await;
-    let is_set_aside = |n| cluster.path(&format!("disks/{n}/set-aside-first")).exists();
-    assert_eq!([0, 1, 2].map(is_set_aside), [true, false, false]);
 }
 
 /// A ledger of one entry that has been backed up, and whose leader is past asking the witnesses what they hold.
@@ -406,10 +398,8 @@ async fn restore_two_backups_in_turn() -> Cluster {
 
 /// Gives one witness the entries and the vote of another.
 fn copy_entries(cluster: &Cluster, from: usize, to: usize) {
-    for file in ["entries", "ballot"] {
-        let [from, to] = [from, to].map(|n| cluster.path(&format!("witness-{n}/{file}")));
-        fs::copy(from, to).unwrap();
-    }
+    let [from, to] = [from, to].map(|n| cluster.path(&format!("witness-{n}/registers")));
+    fs::copy(from, to).unwrap();
 }
 
 #[tokio::test]
@@ -493,128 +483,8 @@ async fn p4_two_ledgers_with_one_key_race_and_what_either_acknowledges_is_in_one
     assert!(logs.iter().all(|log| last.entries().starts_with(log.entries())));
 }
 
-/// It was once offered each of two second entries, and now shows them in turn. The honest witnesses are slower to answer.
 #[tokio::test]
-async fn f10_a_witness_that_keeps_changing_its_story_cannot_keep_a_restarted_ledger_shut() {
-    let mut cluster = Cluster::new().started();
-    cluster.append(&entries([0])).await;
-    (cluster.replicas, cluster.witnesses) = Default::default();
-    let story = |turn: u32| Vec::from_iter(entries([0, 1 + turn % 2]).iter().map(encode));
-    let turn = Arc::new(AtomicU32::new(0));
-    let (turns, now) = (turn.clone(), turn.clone());
-    let proposal = async move || {
-        let tree: tlog::Tree =
-            story(turns.fetch_add(1, Relaxed) + 1).iter().map(|it| Hash::leaf(it)).collect();
-        let (number, root) = (1_000, tree.root(2).unwrap());
-        let vote = Some(LogKey::new(&[9; 32].into()).propose(2, root, Ballot { number, size: 2, root }));
-        encode(&AcceptorState { promise: vote, vote })
-    };
-    let page = async move |Path(from): Path<usize>| encode(&story(now.load(Relaxed)).split_off(from));
-    let lies = Router::new().route("/promise", post(proposal)).route("/entries/{from}", get(page));
-    let _liar = Process::serve(&cluster.witness_ports[3], lies);
-    (0..3).for_each(|n| cluster.start_witness_slow_to_answer(n, "/promise"));
-    cluster.power_cut(|_| {});
-
-    eventually("an append", async || {
-        assert!(turn.load(Relaxed) < 8, "the ledger follows each new story");
-        cluster.ledger().append(&entries([3])).await.ok()
-    })
-    .await;
-}
-
-/// It has kept the requests of a thousand earlier ballots, and always shows the next. The honest witnesses are slower to answer.
-#[tokio::test]
-async fn f10_a_witness_that_shows_old_ballots_one_by_one_cannot_keep_a_new_leader_bidding() {
-    const LAST: u64 = 1_000;
-    let mut cluster = Cluster::new().started();
-    cluster.append(&entries([0])).await;
-    (cluster.replicas, cluster.witnesses) = Default::default();
-    let old =
-        |number| LogKey::new(&[9; 32].into()).prepare(Ballot { number, size: 0, root: Hash::default() });
-    let turn = Arc::new(AtomicU32::new(0));
-    let turns = turn.clone();
-    let outbid = async move |request: Bytes| {
-        let next = decode::<Proposal>(&request).unwrap().ballot.number + 1;
-        turns.fetch_add(u32::from(next <= LAST), Relaxed);
-        encode(&AcceptorState { promise: Some(old(next.min(LAST))), vote: None })
-    };
-    let _liar = Process::serve(&cluster.witness_ports[3], Router::new().route("/promise", post(outbid)));
-    for n in 0..3 {
-        cluster.start_witness_slow_to_answer(n, "/promise");
-        eventually("a promise", async || cluster.keeper(n).promise(&old(LAST)).await.ok()).await;
-    }
-    cluster.power_cut(|_| {});
-
-    eventually("an append", async || {
-        assert!(turn.load(Relaxed) < 8, "the ledger bids against each old ballot in turn");
-        cluster.ledger().append(&entries([1])).await.ok()
-    })
-    .await;
-}
-
-/// Sends the witnesses what three ledgers would have, each restored after the last. The first left two entries with one witness.
-/// The second left two others with another, and died after a page that replaced the first's. The third had the first's entries,
-/// and died after a page that replaced the second's. Then a backup with none of them starts. Says whether it goes on.
-///
-/// With `damage`, both witnesses have lost their entries by then, and kept their votes.
-async fn cut_two_replacements_short(damage: bool) -> (Cluster, bool) {
-    let (mut cluster, page) = (Cluster::new().started(), PAGE_ENTRIES as u32);
-    cluster.append(&entries(0..page - 1)).await;
-    let (key, shared) = (LogKey::new(&[9; 32].into()), || 0..page - 1);
-    cluster.replicas = Default::default();
-    let send = async |n, number, end: [u32; 2], count: usize| {
-        let log = Vec::from_iter(entries(shared().chain(end)).iter().map(|it| Bytes::from(encode(it))));
-        let tree: tlog::Tree = log.iter().map(|it| Hash::leaf(it)).collect();
-        let ballot = Ballot { number, size: tree.size(), root: tree.root(tree.size()).unwrap() };
-        for entries in [0..PAGE_ENTRIES, PAGE_ENTRIES..log.len()].into_iter().take(count) {
-            let size = entries.end as u64;
-            let proposal = key.propose(size, tree.root(size).unwrap(), ballot);
-            let request = AddEntries::new(proposal, &tree, &log[entries]).unwrap();
-            let held = eventually("an answer", async || cluster.keeper(n).add_entries(&request).await.ok());
-            assert_eq!(held.await.unwrap().root, proposal.root);
-        }
-    };
-    send(0, 1_001, [100, 101], 2).await;
-    send(1, 1_002, [200, 201], 2).await;
-    send(0, 1_002, [200, 201], 1).await;
-    send(1, 1_003, [100, 101], 1).await;
-    for n in (0..2).filter(|_| damage) {
-        cluster.witnesses[n] = None;
-        fs::write(cluster.path(&format!("witness-{n}/entries")), []).unwrap();
-        cluster.start_witness(n);
-    }
-    cluster.power_cut(|_| {});
-    let went_on = eventually("an outcome", async || {
-        for n in 0..3 {
-            let stalled = cluster.status(n).await?.stalled;
-            if stalled.is_some_and(|why| why.matches("voted for entries that the log lacks").count() == 2) {
-                return Some(false);
-            }
-        }
-        cluster.ledger().append(&entries([300])).await.ok().map(|_| true)
-    })
-    .await;
-    (cluster, went_on)
-}
-
-#[tokio::test]
-async fn f10_the_ledger_goes_on_by_itself_after_two_replacements_of_entries_were_cut_short() {
-    assert!(cut_two_replacements_short(false).await.1, "the ledger is stuck");
-}
-
-#[tokio::test]
-async fn f10_when_two_votes_have_outlived_their_entries_the_ledger_goes_on_once_one_is_removed() {
-    let (mut cluster, went_on) = cut_two_replacements_short(true).await;
-    assert!(!went_on, "the ledger has passed over two votes that may have been signed");
-    cluster.witnesses[0] = None;
-    fs::remove_file(cluster.path("witness-0/ballot")).unwrap();
-    cluster.start_witness(0);
-    cluster.append(&entries([300])).await;
-    cluster.assert_serves(0, &entries((0..PAGE_ENTRIES as u32 - 1).chain([300]))).await;
-}
-
-#[tokio::test]
-async fn p6_blobs_leave_memory_and_a_replica_whose_copy_rots_takes_another() {
+async fn p6_a_replica_whose_copy_of_a_blob_rots_takes_another() {
     let mut cluster = Cluster::new().started();
     let (ledger, mut stored) = (cluster.ledger(), Vec::new());
     for byte in 0..40 {
@@ -627,13 +497,6 @@ async fn p6_blobs_leave_memory_and_a_replica_whose_copy_rots_takes_another() {
             let get = async || cluster.replica(n).blob(Visibility::Private, name).await.ok();
             assert!(eventually("an answer", get).await.as_ref() == Some(blob));
         }
-        eventually("less than a checkpoint's worth in memory", async || {
-            let metrics = cluster.metrics(n).await?;
-            let mut lines = str::from_utf8(&metrics).unwrap().lines();
-            let line = lines.find(|line| line.starts_with("tally_blob_memory_bytes"))?;
-            (line.rsplit(' ').next()?.parse::<u64>().unwrap() <= 8 << 20).then_some(())
-        })
-        .await;
     };
     for n in 0..3 {
         serves_all_from_disk(&cluster, n).await;
@@ -641,20 +504,29 @@ async fn p6_blobs_leave_memory_and_a_replica_whose_copy_rots_takes_another() {
 
     cluster.leader().await;
     cluster.power_cut(|disks| {
-        let files = fs::read_dir(disks.join("0/sealed/checkpoint")).unwrap().map(|file| file.unwrap().path());
+        let files = fs::read_dir(disks.join("0/private/blobs")).unwrap().map(|file| file.unwrap().path());
         let piece = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
         fs::write(&piece, vec![0; piece.metadata().unwrap().len() as usize]).unwrap();
     });
     for n in 0..3 {
         serves_all_from_disk(&cluster, n).await;
     }
+    let is_sound = |(name, blob): &(Hash, Bytes)| {
+        fs::read(cluster.path(&format!("disks/0/private/blobs/{name}.v1"))).is_ok_and(|file| file == *blob)
+    };
+    eventually("a new copy", async || stored.iter().all(is_sound).then_some(())).await;
 }
 
 #[tokio::test]
 async fn f10_a_fork_that_is_longer_than_the_witnessed_log_is_not_signed() {
     let mut cluster = Cluster::new().started();
     let mut twin = Cluster::new().started();
-    twin.append(&entries(10..20)).await;
+    twin.append(&entries(10..19)).await;
+    // A disk has each checkpoint before it has any later entry.
+    twin.append(&entries([19])).await;
+    for n in 0..3 {
+        twin.until_on_disk(n, &entries([19])[0]).await;
+    }
     twin.replicas = Default::default();
     cluster.append(&entries([0, 1])).await;
 

@@ -79,7 +79,6 @@ async fn bad_requests_are_refused_and_change_nothing() {
         (Method::POST, "/v1/entries", vec![1; 5 << 20], "too_large"),
         (Method::PUT, "/v1/blobs/attic", vec![1], "no_shelf"),
         (Method::GET, "/v1/blobs/public/xyz", Vec::new(), "bad_hash"),
-        (Method::POST, "/v1/machines/stranger/lost", Vec::new(), "not_lost"),
     ] {
         let refusal = cluster.call(0, method, path, body).await.unwrap().ok().err().unwrap();
         assert_eq!(refusal.code, code);

@@ -1,7 +1,10 @@
 //! The ledger as its clients see it: three replicas and four witnesses, with real sockets and files.
 
 mod faults;
+mod import;
 mod interface;
+mod liars;
 mod offers;
+mod proposers;
 mod rig;
 mod witnesses;

@@ -13,16 +13,17 @@ use ledger::{Config, Group, Status};
 use ledger_client::Ledger;
 use platform::{ClockPlan, Seed};
 use protocol::{Build, Catalog, Entry, Hash, Trust};
+use register::{Keepers, Message, Name, Outcome, Owner, Request};
 use replica::{Machine, Role};
 use tee_emulator::Vendor;
 use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
 use transport::{Client, Method, Party, Response, RoleToken, StatusCode};
-use witness_client::{Ballot, Keeper, LogKey, Seat, Witness};
+use witness_client::{Keeper, LogKey, Seat, Witness};
 
 /// Far longer than anything should take.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 /// Noon on some day.
 pub const START: u64 = 20_000 * 86_400 + 12 * 3_600;
 
@@ -35,13 +36,6 @@ pub struct Port {
 /// Stands for a process. Dropping it kills it.
 pub struct Process(Option<Runtime>);
 
-/// A replica has threads of its own, which outlive its runtime for a moment. A killed process writes
-/// nothing more, so dropping this also waits until they have let go of the folder and the port.
-pub struct ReplicaProcess {
-    process: Option<Process>,
-    config: Config,
-}
-
 pub struct Cluster {
     pub trust: Trust,
     pub vendor: Vendor,
@@ -50,7 +44,7 @@ pub struct Cluster {
     pub groups: Vec<Group>,
     /// Whether it logs a configuration of those. If not, the log holds only what a test appends.
     pub is_configured: bool,
-    pub replicas: [Option<ReplicaProcess>; 3],
+    pub replicas: [Option<Process>; 3],
     pub witnesses: [Option<Process>; 4],
     pub witness_ports: [Port; 4],
     ports: [Port; 3],
@@ -89,18 +83,6 @@ impl Drop for Process {
     fn drop(&mut self) {
         let runtime = self.0.take();
         std::thread::spawn(|| drop(runtime)).join().unwrap();
-    }
-}
-
-impl Drop for ReplicaProcess {
-    fn drop(&mut self) {
-        self.process = None;
-        let started = Instant::now();
-        let is_locked = || fs::File::open(&self.config.folder).is_ok_and(|folder| folder.try_lock().is_err());
-        while is_locked() || std::net::TcpListener::bind(&self.config.listen_peers).is_err() {
-            assert!(started.elapsed() < PATIENCE, "a replica would not stop");
-            std::thread::sleep(Duration::from_millis(5));
-        }
     }
 }
 
@@ -153,7 +135,14 @@ impl Cluster {
         let machine =
             |(n, port): (_, &Port)| Machine { name: format!("ledger-{n}"), address: port.address.clone() };
         let group = |it: &Group| {
-            (it.id, configuration::Group { weight: it.weight.unwrap_or_default(), ..Default::default() })
+            (
+                it.id,
+                configuration::Group {
+                    weight: it.weight.unwrap_or_default(),
+                    hosts: it.addresses.clone(),
+                    ..Default::default()
+                },
+            )
         };
         Config {
             dial: Default::default(),
@@ -163,7 +152,7 @@ impl Cluster {
             listen_peers: self.peer_ports[n].address.clone(),
             clock_plan: Some(self.path("clock")),
             probe_hour_ms: None,
-            checkpoint_every_bytes: 8 << 20,
+            checkpoint_every_bytes: None,
             token: self.token.for_role(Party::Ledger),
             callers: self.token.callers_of(Party::Ledger),
             log_seed: Seed::from([9; 32]),
@@ -190,9 +179,8 @@ impl Cluster {
 
     pub fn start_replica(&mut self, n: usize) {
         let file = toml::to_string(&self.config(n)).unwrap();
-        let process =
+        self.replicas[n] =
             Some(Process::start(ledger::run(toml::from_str(&file).unwrap(), std::future::pending())));
-        self.replicas[n] = Some(ReplicaProcess { process, config: self.config(n) });
     }
 
     pub fn start_witness(&mut self, n: usize) {
@@ -206,29 +194,31 @@ impl Cluster {
 
     /// It keeps entries and gives reports, but no checkpoint reaches it.
     pub fn start_witness_without_checkpoints(&mut self, n: usize) {
-        self.start_witness_behind(n, async |path| path != "/add-checkpoint");
+        self.start_witness_behind(n, async |path, _| path != "/add-checkpoint");
     }
 
-    /// It promises and gives reports, but no entries reach it.
+    /// It promises and gives reports, but no entry reaches it except the log's first.
     pub fn start_witness_without_entries(&mut self, n: usize) {
-        self.start_witness_behind(n, async |path| path != "/add-entries");
+        self.start_witness_behind(n, async |_, request| {
+            !matches!(request, Some(Request::Vote(Name::Log, vote, _)) if vote.value.end.length > 1)
+        });
     }
 
-    /// It takes half a second to answer at `slow`.
-    pub fn start_witness_slow_to_answer(&mut self, n: usize, slow: &'static str) {
-        self.start_witness_behind(n, move |path| async move {
-            if path == slow {
+    /// It takes half a second over each request of one who takes over.
+    pub fn start_witness_slow_to_promise(&mut self, n: usize) {
+        self.start_witness_behind(n, async |_, request| {
+            if matches!(request, Some(Request::Read(_) | Request::Promise(..))) {
                 sleep(Duration::from_millis(500)).await;
             }
             true
         });
     }
 
-    /// It gets only the requests whose path `passes`.
+    /// It gets only the requests that `passes`, given the path and any request about a register.
     fn start_witness_behind<F: Future<Output = bool> + Send>(
         &mut self,
         n: usize,
-        passes: impl Fn(String) -> F + Copy + Send + Sync + 'static,
+        passes: impl Fn(String, Option<Request>) -> F + Copy + Send + Sync + 'static,
     ) {
         self.witnesses[n] = None;
         let (config, inner) = (self.witness_config(n, "clock"), Port::reserve());
@@ -236,10 +226,11 @@ impl Cluster {
         let carry = async move |request: axum::extract::Request| {
             let (head, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.ok();
-            let is_passed = passes(head.uri.to_string()).await;
+            let is_passed =
+                passes(head.uri.to_string(), body.as_ref().and_then(|it| Request::decode(it).ok())).await;
             let body = body.filter(|_| is_passed).ok_or(StatusCode::BAD_GATEWAY)?;
             let answer = client.send(&address, axum::http::Request::from_parts(head, body), PATIENCE).await;
-            answer.map(|answer| (answer.status, answer.body)).or(Err(StatusCode::BAD_GATEWAY))
+            answer.map(|answer| (answer.status, answer.headers, answer.body)).or(Err(StatusCode::BAD_GATEWAY))
         };
         self.witnesses[n] = Some(Process::start(async move {
             tokio::spawn(transport::serve(
@@ -268,7 +259,7 @@ impl Cluster {
     /// They still know what they cosigned, but no longer hold its entries.
     pub fn stop_witnesses_and_lose_their_copies(&mut self) {
         self.witnesses = Default::default();
-        (0..4).for_each(|n| fs::write(self.path(&format!("witness-{n}/entries")), []).unwrap());
+        (0..4).for_each(|n| fs::remove_file(self.path(&format!("witness-{n}/registers"))).unwrap());
     }
 
     /// Stops every replica, does something to their disks, and starts them all again.
@@ -293,30 +284,17 @@ impl Cluster {
         client.call(method, &self.ports[n].address, path, Bytes::from(body), PATIENCE).await.ok()
     }
 
-    pub async fn metrics(&self, n: usize) -> Option<Bytes> {
-        let client = self.client.clone().with_token(self.token.for_metrics());
-        Some(
-            client
-                .call(Method::GET, &self.ports[n].address, "/metrics", Bytes::new(), PATIENCE)
-                .await
-                .ok()?
-                .body,
-        )
-    }
-
     pub async fn status(&self, n: usize) -> Option<Status> {
         Some(serde_json::from_slice(&self.call(n, Method::GET, "/status", Vec::new()).await?.body).unwrap())
     }
 
-    /// The leader, once the other two could do without it. Its own list of voters does not tell, since that
-    /// names a machine whose process has died until the next one asks to rejoin.
+    /// The leader, once the other two could do without it.
     pub async fn leader(&self) -> usize {
-        eventually("three replicas that vote", async || {
+        eventually("three replicas that serve", async || {
             let mut roles = Vec::new();
             for n in 0..3 {
                 let status = self.status(n).await?.replica;
-                let votes = status.in_touch && matches!(status.role, Role::Leader | Role::Follower);
-                roles.push(votes.then_some(status.role)?);
+                roles.push(status.is_serving().then_some(status.role)?);
             }
             roles.iter().position(|role| *role == Role::Leader)
         })
@@ -365,6 +343,13 @@ impl Cluster {
         assert_eq!(ids, entries.iter().map(Entry::id).collect::<Vec<_>>());
     }
 
+    /// Waits until the copy on the disk of replica `n` ends with `entry`.
+    pub async fn until_on_disk(&self, n: usize, entry: &Entry) {
+        let file = || fs::read(self.path(&format!("disks/{n}/log/entries"))).ok();
+        eventually("a copy on the disk", async || file().filter(|it| it.ends_with(&protocol::encode(entry))))
+            .await;
+    }
+
     /// The size that witness `n` has stored, if it answers.
     pub async fn witnessed_by(&self, n: usize) -> Option<u64> {
         Some(self.witness(n).last_cosigned().await.ok()??.checkpoint().size)
@@ -372,8 +357,20 @@ impl Cluster {
 
     /// How many entries witness `n` has last voted for, if it answers.
     pub async fn kept_by(&self, n: usize) -> Option<u64> {
-        let lowest = Ballot { number: 0, size: 0, root: Hash::default() };
-        Some(self.keeper(n).promise(&LogKey::new(&[9; 32].into()).prepare(lowest)).await.ok()?.vote?.size)
+        match self.registers().call(n, &Request::Read(Name::Log)).await.ok()?.outcome {
+            Outcome::Holds(state) => Some(state.voted()?.end.length),
+            _ => None,
+        }
+    }
+
+    /// The keepers, as the ledger calls them.
+    pub fn registers(&self) -> Keepers {
+        Keepers::of_owner(&self.client, &self.seats(), Owner::Ledger, &[9; 32]).unwrap()
+    }
+
+    pub fn seats(&self) -> Vec<register::Seat> {
+        let seats = self.trust.ledger.witnesses.iter().zip(&self.witness_ports);
+        seats.map(|(key, port)| register::Seat { key: key.into(), address: port.address.clone() }).collect()
     }
 
     pub fn witness(&self, n: usize) -> Witness {
@@ -382,7 +379,7 @@ impl Cluster {
         Witness::new(client, &self.witness_ports[n].address, witnesses[n].clone(), log)
     }
 
-    /// The keeper in the process of witness `n`.
+    /// The keeper in the process of witness `n`, as release 0.1 calls it.
     pub fn keeper(&self, n: usize) -> Keeper {
         let Policy { log, witnesses, .. } = self.trust.ledger.clone();
         let seat = Seat { key: witnesses[n].clone(), address: self.witness_ports[n].address.clone() };

@@ -52,6 +52,43 @@ fn the_log_the_releases_and_the_budgets_are_as_they_were() {
     });
 }
 
+/// No front or group runs, so nobody could give a blob back.
+#[test]
+fn the_ledgers_import_is_whole_though_it_is_killed_ever_later_until_it_is_done() {
+    with_fixture(|old| {
+        let (deployment, runtime) = (old.site.deployment(), tokio::runtime::Runtime::new().unwrap());
+        let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+        let ledgers = || cluster.with_role(Role::Ledger);
+        cluster.with_role(Role::Witness).for_each(|process| process.start().unwrap());
+        let mut life = std::time::Duration::from_millis(5);
+        while !ledgers().all(|process| process.data_folder().join("imported-from-0.1").exists()) {
+            assert!(life.as_secs() < 30, "the import never ends");
+            ledgers().for_each(|process| process.start().unwrap());
+            std::thread::sleep(life);
+            ledgers().for_each(|process| process.kill());
+            life += life / 8;
+        }
+        ledgers().for_each(|process| process.start().unwrap());
+
+        let ledger = deployment.ledger().unwrap();
+        let config = eventually(|| runtime.block_on(ledger.configuration()).map_err(|why| why.to_string()));
+        assert_eq!(Vec::from_iter(config.document.groups.values().map(|it| it.weight.get())), [20, 7, 50]);
+        let (trust, before) = (deployment.trust().unwrap(), old.seen("entries.json"));
+        let mut log = protocol::Catalog::new(trust.clone().into());
+        let follow = || runtime.block_on(ledger.follow(log.position().clone(), &trust.ledger));
+        log.advance(eventually(|| follow().map_err(|why| why.to_string())).0);
+        for (index, entry) in (0..).zip(before["entries"].as_array().unwrap()) {
+            assert_eq!(log.index_of(&entry["id"].as_str().unwrap().parse().unwrap()), Some(index));
+        }
+        let releases = log.jobs().values().flat_map(|job| job.releases.values());
+        assert!(releases.clone().count() >= 4);
+        for release in releases {
+            let read = || runtime.block_on(ledger.blob(ledger_client::Visibility::Private, &release.numbers));
+            assert!(eventually(|| read().map_err(|why| why.to_string())).is_some());
+        }
+    });
+}
+
 /// Nobody else is left to remember the log.
 #[test]
 fn each_witness_is_a_keeper_too_and_gives_an_empty_ledger_its_log() {

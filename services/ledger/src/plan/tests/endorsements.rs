@@ -178,12 +178,7 @@ fn no_entry_is_planned_or_logged_that_witnesses_would_refuse_to_keep() {
     let longest = world.catalog.entries().iter().map(|entry| entry.len()).max().unwrap();
     assert!(longest <= protocol::MAX_ENTRY_BYTES, "an entry of {longest} bytes");
 
-    let mut state = State::new(&Context {
-        config_key: configuration::Key::new(&[0; 32]).into(),
-        trust: world.catalog.trust().clone(),
-        changes: watch::Sender::new(()),
-    });
-    state.accept(Command::SetGate(Gate::Open));
+    let mut state = State::new(world.catalog.trust().clone(), configuration::Key::new(&[0; 32]).into());
     state.accept(Command::Append(vec![vec![1; protocol::MAX_ENTRY_BYTES + 1].into()]));
     assert_eq!(state.tree.size(), 0);
 }

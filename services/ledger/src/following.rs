@@ -1,0 +1,125 @@
+//! Each proposer follows every other: it keeps a request for news open there, and takes whatever it lacks.
+//!
+//! A proposer's copy holds only what was committed. So anyone's may be taken, whoever leads, and the same answers tell who is
+//! there, who leads, and what their clocks say.
+
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use axum::{Router, body::Body, extract, routing::post};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use protocol::encode;
+use serde::{Deserialize, Serialize};
+use tlog::{Checkpoint, Hash};
+use tokio::time::{sleep, timeout};
+use transport::Problem;
+
+use crate::{
+    election::Standing,
+    head::Head,
+    node::Node,
+    peers::{self, Peer},
+    refill::{Source, refill},
+    state::State,
+};
+
+const NEWS_PATH: &str = "/news";
+const ENTRIES_PATH: &str = "/entries";
+/// How long a request is held when there is no news.
+const HEARTBEAT: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+struct Question {
+    /// The version in the last answer, if that has left nothing to fetch.
+    seen: Option<u64>,
+    /// The size and root of the asker's log.
+    end: (u64, Hash),
+}
+
+#[derive(Serialize, Deserialize)]
+struct News {
+    version: u64,
+    standing: Standing,
+    clock: u64,
+    size: u64,
+    head: Head,
+    /// The first of those that follow the asker's, if the two logs agree.
+    entries: Vec<Bytes>,
+}
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new().route(NEWS_PATH, post(news)).route(ENTRIES_PATH, post(entries))
+}
+
+async fn news(node: extract::State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let Question { seen, end: (size, root) } = peers::request(body).await?;
+    let mut versions = node.versions();
+    _ = timeout(HEARTBEAT, versions.wait_for(|version| Some(*version) != seen)).await;
+    let (version, standing, clock) = (*versions.borrow(), node.standing(), node.clock.read().time);
+    Ok(encode(&node.read_copy(|state| {
+        let end = state.tree.size();
+        let entries = if state.tree.root(size) == Some(root) { state.page(size..end) } else { Vec::new() };
+        News { version, standing, clock, size: end, head: state.head.clone(), entries }
+    })))
+}
+
+async fn entries(node: extract::State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let from = peers::request(body).await?;
+    Ok(encode(&node.read_copy(|state| state.page(from..state.tree.size()))))
+}
+
+/// The first of the peer's entries from number `from` on.
+pub(crate) async fn entries_of(peer: &Peer, from: u64) -> Result<Vec<Bytes>> {
+    peer.ask(ENTRIES_PATH, &from, TIMEOUT).await
+}
+
+/// Runs for as long as the proposer does.
+pub(crate) async fn follow_all(node: &Node) -> Infallible {
+    join_all(node.peers.iter().map(|peer| follow(node, peer))).await;
+    pending().await
+}
+
+async fn follow(node: &Node, peer: &Peer) {
+    let mut seen = None;
+    loop {
+        seen = match learn(node, peer, seen).await {
+            Ok(seen) => seen,
+            Err(error) => {
+                tracing::debug!("there is no news from {}: {error}", peer.name);
+                node.elect(|election, _| election.miss(peer.rank));
+                sleep(RETRY_AFTER).await;
+                None
+            }
+        };
+    }
+}
+
+/// Asks once, and returns the next [`Question::seen`].
+async fn learn(node: &Node, peer: &Peer, seen: Option<u64>) -> Result<Option<u64>> {
+    let asked = node.read_copy(State::checkpoint);
+    let question = Question { seen, end: (asked.size, asked.root) };
+    let News { version, standing, clock, size, head, entries } =
+        peer.ask(NEWS_PATH, &question, TIMEOUT).await?;
+    let has_entries = !entries.is_empty();
+    if has_entries || node.read_copy(|state| head.order() > state.head.order()) {
+        let is_later = node.change_copy(|state| {
+            if state.checkpoint() == asked {
+                state.splice(asked.size, entries);
+            }
+            state.adopt(&head);
+            head.order() > state.head.order()
+        });
+        if let Some(published) = head.published.as_ref().filter(|_| is_later && !has_entries) {
+            // The keepers forgot our last entries, and others were witnessed in their place.
+            let wanted = Checkpoint { size: published.size, root: published.root, ..asked };
+            refill(node, vec![Source::Peer(peer)], &[wanted], 0).await;
+        }
+    }
+    let is_matched = node.read_copy(|state| state.tree.size() >= size && state.head.order() >= head.order());
+    node.clocks.tell(peer.rank, clock);
+    node.elect(|election, now| election.hear(peer.rank, standing, is_matched, now));
+    Ok((is_matched || !has_entries).then_some(version))
+}

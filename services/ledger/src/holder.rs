@@ -1,0 +1,150 @@
+//! Holding the ledger's two registers: judging commands, and committing what comes of them.
+//!
+//! **Invariant.** A proposer's copy holds only entries that a quorum of keepers has voted for, or that a signed checkpoint
+//! proves. Only that copy is ever signed, so no two checkpoints of one size differ (P4). Commands work on a draft, which nobody
+//! else sees.
+//!
+//! A holder commits under both its ballots before it takes a command. So it knows all that any earlier holder has committed to
+//! either register, and what those left half done can never come back.
+
+use std::{convert::Infallible, pin::pin, time::Duration};
+
+use register::{Driver, Leader, Machine, Refusal};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    complaints::MAX_QUOTED,
+    election::Obstacle,
+    head::Head,
+    node::Node,
+    proposing::{Outcome, Proposal},
+    state::State,
+};
+
+/// How often an idle holder asks whether it still is one. That also refills keepers that have lost their disks.
+const CONFIRM_EVERY: Duration = Duration::from_secs(1);
+const EXPLAIN_EVERY: Duration = Duration::from_millis(500);
+/// Further commands wait to be queued.
+const MAX_QUEUED: usize = 256;
+
+/// A proposer that has won both registers.
+pub(crate) struct Holder {
+    log: Driver<Leader>,
+    head: Driver<Leader>,
+    draft: State,
+    /// The last value that was given to `head`.
+    proposed: Head,
+}
+
+/// Why a proposer holds the registers no longer.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Deposed {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("it has been given entries or a checkpoint that it did not find when it took over")]
+    Overtaken,
+}
+
+impl Holder {
+    /// Commits `draft` to two registers that have just been taken over.
+    pub async fn begin(
+        node: &Node,
+        mut log: Driver<Leader>,
+        head: Driver<Leader>,
+        draft: State,
+    ) -> Result<Self, Deposed> {
+        log.machine.begin_with(draft.chain.clone());
+        let mut holder = Self { log, head, proposed: Head::default(), draft };
+        holder.propose_head();
+        holder.commit(node).await.map(|()| holder)
+    }
+
+    /// Lets commands be queued, and returns the work of serving them. All that are waiting share a commit.
+    pub fn serve(mut self, node: &Node) -> impl Future<Output = Result<Infallible, Deposed>> {
+        let (sender, mut queue) = mpsc::channel(MAX_QUEUED);
+        node.queue.send_replace(Some(sender));
+        async move {
+            loop {
+                node.elect(|election, now| election.confirm(self.log.machine.ballot().number, now));
+                let waiting = self.wait(&mut queue).await.into_iter().filter(|it| !it.reply.is_closed());
+                let judge =
+                    |Proposal { command, reply }| (command.is_none_or(|it| self.draft.accept(it)), reply);
+                let verdicts = Vec::from_iter(waiting.map(judge));
+                // Even a refusal holds only if nobody had taken over.
+                self.log.machine.confirm_again();
+                self.commit(node).await?;
+                for (is_accepted, reply) in verdicts {
+                    _ = reply.send(Outcome::new(is_accepted, &self.draft));
+                }
+            }
+        }
+    }
+
+    /// The next proposals, or none after a while. Keepers that lag catch up meanwhile.
+    async fn wait(&mut self, queue: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
+        let (mut proposals, mut idle) = (Vec::new(), pin!(sleep(CONFIRM_EVERY)));
+        loop {
+            tokio::select! {
+                _ = queue.recv_many(&mut proposals, MAX_QUEUED) => return proposals,
+                () = &mut idle => return proposals,
+                () = self.log.step() => {}
+                () = self.head.step() => {}
+            }
+        }
+    }
+
+    fn propose_head(&mut self) {
+        self.draft.head.serial += 1;
+        self.proposed = self.draft.head.clone();
+        self.head.machine.append(self.proposed.to_bytes()).expect("a head is short");
+    }
+
+    /// Commits the draft, and then brings this proposer's copy up to it.
+    async fn commit(&mut self, node: &Node) -> Result<(), Deposed> {
+        let is_charged = self.draft.head.quotas != self.proposed.quotas;
+        if self.draft.head != self.proposed {
+            self.propose_head();
+        }
+        if is_charged {
+            // First, so that no crash leaves entries that were not charged for.
+            with_keepers(node, &mut self.head, Leader::outcome).await?;
+        }
+        for entry in self.draft.chain.entries(self.log.machine.end().length) {
+            self.log.machine.append(entry.clone()).expect("the log's entries are shorter than a register's");
+        }
+        // Commit point. Every later holder finds these entries, and this checkpoint or a later one.
+        tokio::try_join!(
+            with_keepers(node, &mut self.log, Leader::outcome),
+            with_keepers(node, &mut self.head, Leader::outcome)
+        )?;
+        let is_same =
+            |copy: &State| copy.checkpoint() == self.draft.checkpoint() && copy.head == self.draft.head;
+        let is_shown = node.read_copy(is_same) || node.change_copy(|copy| copy.catch_up_with(&self.draft));
+        is_shown.then_some(()).ok_or(Deposed::Overtaken)
+    }
+}
+
+/// Drives a machine until it has a `result`, and says meanwhile which keepers hold it up.
+pub(crate) async fn with_keepers<M: Machine, T>(
+    node: &Node,
+    driver: &mut Driver<M>,
+    result: fn(&M) -> Option<T>,
+) -> T {
+    loop {
+        if let Ok(result) = timeout(EXPLAIN_EVERY, driver.until(result)).await {
+            return result;
+        }
+        let problem =
+            |(seat, why): (usize, &str)| format!("; {}: {why:.MAX_QUOTED$}", node.seats[seat].key.name());
+        let problems: String = driver.problems().map(problem).collect();
+        let who = if node.config.keepers.is_empty() {
+            "witnesses cosign"
+        } else {
+            "keepers take the log's entries"
+        };
+        node.explain(Obstacle::Waiting(format!("too few {who}: see that they are up{problems}")));
+    }
+}

@@ -1,0 +1,204 @@
+//! What a proposer does from when it is its turn to lead: it takes the registers over, and then does a holder's work.
+
+use std::{
+    convert::Infallible,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use register::{Keepers, List, Name, Owner, ProcessId, Read, TakeOver};
+use tokio::{
+    sync::Notify,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+use transport::Client;
+use witness_client::Keeper;
+
+use crate::{
+    Config,
+    complaints::Complaints,
+    cosign::Cosigning,
+    election::Obstacle,
+    head::Head,
+    holder::{Deposed, Holder, with_keepers},
+    import,
+    node::Node,
+    reconcile::Claims,
+    refill::{Source, refill},
+    state::State,
+};
+
+/// While entries are missing. Whoever has them may come up at any moment.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Leading {
+    pub cosigning: Cosigning,
+    keepers: Keepers,
+    /// The same, as release 0.1 left its entries with them.
+    old_keepers: Vec<Keeper>,
+}
+
+impl Leading {
+    pub fn new(config: &Config) -> Result<Self> {
+        let seat = |it: witness_client::Seat| register::Seat { key: (&it.key).into(), address: it.address };
+        let seats = Vec::from_iter(config.seats()?.into_iter().map(seat));
+        Ok(Self {
+            cosigning: Cosigning::new(config)?,
+            keepers: Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, config.log_seed.bytes())?,
+            old_keepers: config.keeper_clients()?,
+        })
+    }
+
+    /// Runs for as long as the proposer does, and runs `duties` whenever it holds the registers.
+    pub async fn run<F: Future>(&self, node: &Node, duties: impl Fn() -> F) -> Infallible {
+        let (mut standings, me) = (node.standings(), Some(node.config.rank()));
+        loop {
+            _ = standings.wait_for(|it| it.leader == me).await;
+            node.stalled.send_replace(None);
+            tokio::select! {
+                () = self.lead(node, &duties) => {}
+                never = self.give_way_while_cut_off(node) => match never {},
+                () = async { _ = standings.wait_for(|it| it.leader != me).await } => {}
+            }
+        }
+    }
+
+    async fn lead<F: Future>(&self, node: &Node, duties: impl Fn() -> F) {
+        let resign = |why: &dyn std::fmt::Display| {
+            tracing::info!("this proposer no longer leads: {why}");
+            node.elect(|election, now| election.resign(ProcessId::generate().0 as u8, now));
+        };
+        let serving = match self.take_over(node).await {
+            Ok(holder) => holder.serve(node),
+            Err(why) => return resign(&why),
+        };
+        tracing::info!("this proposer now leads");
+        let has_published = Notify::new();
+        let work = async {
+            // If the keepers have forgotten, the time last published is an old one, and nothing may be planned by it.
+            has_published.notified().await;
+            duties().await
+        };
+        // It resigns before its duties are dropped, so that the election still knows of any that were failing.
+        tokio::select! {
+            () = async { resign(&serving.await.unwrap_err()) } => {}
+            () = async { resign(&self.cosigning.run(node, &has_published).await) } => {}
+            _ = work => unreachable!("a holder's duties never end"),
+        }
+    }
+
+    /// Waits for as long as it takes, unless another proposer comes between.
+    async fn take_over(&self, node: &Node) -> Result<Holder, Deposed> {
+        self.cosigning.miss_a_turn().await;
+        loop {
+            let waiting = "the ledger has a new leader, which waits to hear what its witnesses hold: see that they are up";
+            node.explain(Obstacle::Waiting(waiting.to_owned()));
+            // First, so that the keepers have all that the witnesses show, and one who cannot reach those outbids nobody.
+            let mut claims = self.cosigning.claims(node).await;
+            let chain = node.read_copy(|state| state.chain.clone());
+            let mut log = self.keepers.take_over(self.keepers.caller(Name::Log).with_list(chain));
+            let mut head = self.keepers.take_over(self.keepers.caller(Name::Head));
+            let (found, _) = tokio::try_join!(
+                with_keepers(node, &mut log, TakeOver::outcome),
+                with_keepers(node, &mut head, TakeOver::outcome)
+            )?;
+            let (log, head) = (log.into_leader(), head.into_leader());
+            let is_first = found.vote.is_none() && node.read_copy(|state| state.head.serial == 0);
+            let (list, old) = match is_first {
+                true => import::take_over(node, &self.old_keepers).await,
+                false => (log.machine.list().clone(), import::Remains::default()),
+            };
+            let last = head.machine.list().entries(0).next().map(|bytes| Head::from_bytes(bytes)).transpose();
+            let last = match last {
+                Ok(last) => last.unwrap_or_default(),
+                Err(why) => {
+                    node.explain(Obstacle::Refusing(why.to_string()));
+                    return std::future::pending().await;
+                }
+            };
+            match self.reconcile(node, &list, &mut claims).await {
+                Ok((mut draft, replaced)) => {
+                    node.change_copy(|copy| replaced.inspect(|from| _ = copy.splice(*from, Vec::new())));
+                    draft.adopt(&old.head);
+                    draft.adopt(&last);
+                    crate::configuring::log_first_version(node, &mut draft, &old.directory);
+                    return Holder::begin(node, log, head, draft).await;
+                }
+                Err(why) => self.wait_for_entries(node, why).await?,
+            }
+        }
+    }
+
+    /// The log to go on from, given the list that the keepers have, or why a quorum of witnesses would refuse it. With it comes
+    /// the number of the first entry that it replaces in this proposer's copy, if any.
+    async fn reconcile(
+        &self,
+        node: &Node,
+        found: &List,
+        claims: &mut Claims<'_>,
+    ) -> Result<(State, Option<u64>), String> {
+        loop {
+            let mut draft = node.read_copy(State::clone);
+            let (signed, shared) = (claims.signed(&draft), draft.chain.shared_with(found));
+            let mut replaced = None;
+            // Only keepers that have forgotten can lack any of our entries, and then we keep those that are signed.
+            if shared < found.length() && shared >= signed.max(draft.published_size()) {
+                replaced = Some(shared).filter(|from| *from < draft.tree.size());
+                let entries = found.entries(shared).cloned().collect();
+                let extend = move || {
+                    draft.splice(shared, entries);
+                    draft
+                };
+                draft = spawn_blocking(extend).await.map_err(|error| error.to_string())?;
+            }
+            let lacking = claims.lacking(&draft);
+            if !lacking.is_empty()
+                && refill(node, Source::all(node, &self.old_keepers), &lacking, signed).await
+            {
+                continue;
+            }
+            match claims.verdict(&draft) {
+                Some(verdict) => return verdict.map(|()| (draft, replaced)),
+                None => _ = timeout(LOOK_AGAIN_AFTER, claims.hear_another()).await,
+            }
+        }
+    }
+
+    /// It only reads the register, so that a proposer with another history does not keep outbidding a sound one.
+    async fn wait_for_entries(&self, node: &Node, mut why: String) -> Result<(), Deposed> {
+        let mut caller = self.keepers.caller(Name::Log);
+        loop {
+            node.explain(Obstacle::Refusing(why));
+            sleep(LOOK_AGAIN_AFTER).await;
+            let mut claims = self.cosigning.claims(node).await;
+            let mut reading = self.keepers.drive(caller.read());
+            with_keepers(node, &mut reading, Read::outcome).await?;
+            caller = reading.machine.into_caller();
+            match self.reconcile(node, caller.list(), &mut claims).await {
+                Ok(_) => return Ok(()),
+                Err(still) => why = still,
+            }
+        }
+    }
+
+    /// Another proposer may reach the keepers and witnesses. No other stall is a reason to give way: wrong clocks, above all,
+    /// would send the lead in search of a proposer that shares their error.
+    async fn give_way_while_cut_off(&self, node: &Node) -> Infallible {
+        let (mut duty, mut logged) = (node.duty("reach a quorum of witnesses"), Complaints::default());
+        loop {
+            sleep(LOOK_AGAIN_AFTER).await;
+            let stall = node.stalled.borrow().clone();
+            match (node.standing().obstacle, stall) {
+                (Some(obstacle), _) => {
+                    if logged.is_due(&obstacle.to_string(), Instant::now()) {
+                        tracing::warn!("{obstacle}");
+                    }
+                    duty.failed("it commits nothing");
+                }
+                (None, Some(stall)) if !self.cosigning.reaches_a_quorum().await => duty.failed(stall),
+                _ => duty.done(),
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Bringing a command to the holder of the registers, wherever that is, and waiting until its effect can be read here.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Router, body::Body, extract, routing::post};
+use protocol::encode;
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use transport::Problem;
+
+use crate::{
+    election::{Obstacle, Standing},
+    node::{Node, Unavailable},
+    peers,
+    state::{Command, State},
+};
+
+const PATH: &str = "/commands";
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// A command for the holder, or only the question whether it still is that.
+pub(crate) struct Proposal {
+    pub command: Option<Command>,
+    pub reply: oneshot::Sender<Outcome>,
+}
+
+/// The holder's verdict, and how far the state was committed when it gave that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    is_accepted: bool,
+    end: (u64, Hash),
+    head: (u64, u64, u64),
+}
+
+impl Outcome {
+    pub fn new(is_accepted: bool, state: &State) -> Self {
+        let end = state.checkpoint();
+        Self { is_accepted, end: (end.size, end.root), head: state.head.order() }
+    }
+
+    fn shows_in(&self, state: &State) -> bool {
+        state.tree.root(self.end.0) == Some(self.end.1) && state.head.order() >= self.head
+    }
+}
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    let forwarded = async |node: extract::State<Arc<Node>>, body: Body| {
+        Ok::<_, Problem>(encode(&node.queue_here(peers::request(body).await?).await))
+    };
+    Router::new().route(PATH, post(forwarded))
+}
+
+impl Node {
+    /// Has `command` judged by [`State::accept`] after all that is committed, and returns the verdict once its effect is
+    /// committed and can be read here. After an error it may still take effect.
+    pub async fn propose(&self, command: Command) -> Result<bool, Unavailable> {
+        self.submit(Some(command)).await
+    }
+
+    /// Waits until all that was committed before this call can be read here.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.submit(None).await.map(drop)
+    }
+
+    /// `None` unless this proposer holds the registers, and still does after the commit.
+    pub async fn queue_here(&self, command: Option<Command>) -> Option<Outcome> {
+        let (queue, (reply, outcome)) = (self.queue.borrow().clone()?, oneshot::channel());
+        queue.send(Proposal { command, reply }).await.ok()?;
+        outcome.await.ok()
+    }
+
+    async fn submit(&self, command: Option<Command>) -> Result<bool, Unavailable> {
+        let mut standings = self.standings();
+        let insist = async {
+            loop {
+                let Standing { leader, ballot, obstacle, .. } = standings.borrow_and_update().clone();
+                if let Some(obstacle @ Obstacle::Refusing(_)) = obstacle {
+                    return Err(Unavailable::Obstructed(obstacle));
+                }
+                let Some(holder) = leader.filter(|_| ballot.is_some()) else {
+                    _ = standings.changed().await;
+                    continue;
+                };
+                let outcome = tokio::select! {
+                    outcome = self.send_to(holder, &command) => outcome,
+                    () = async { _ = standings.wait_for(|now| now.leader != leader).await } => continue,
+                };
+                match outcome {
+                    Some(it) => {
+                        return self.wait_for(|state| it.shows_in(state).then_some(it.is_accepted)).await;
+                    }
+                    None => sleep(RETRY_AFTER).await,
+                }
+            }
+        };
+        let why_not = |_| self.standing().obstacle.map_or(Unavailable::NoHolder, Unavailable::Obstructed);
+        timeout(PATIENCE, insist).await.map_err(why_not)?
+    }
+
+    async fn send_to(&self, holder: usize, command: &Option<Command>) -> Option<Outcome> {
+        match self.peers.iter().find(|peer| peer.rank == holder) {
+            Some(peer) => peer.ask(PATH, command, PATIENCE).await.ok()?,
+            None => self.queue_here(command.clone()).await,
+        }
+    }
+}
