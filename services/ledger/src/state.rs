@@ -215,7 +215,7 @@ impl State {
     pub fn catch_up_with(&mut self, later: &Self) -> bool {
         let is_behind = later.holds(&self.checkpoint()) && self.head.order() <= later.head.order();
         if is_behind {
-            self.append(later.catalog.entries()[self.tree.size() as usize..].to_vec());
+            self.splice(self.tree.size(), later.catalog.entries()[self.tree.size() as usize..].to_vec());
             self.adopt(&later.head);
         }
         is_behind
