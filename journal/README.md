@@ -72,13 +72,14 @@ Where a later decision replaced part of a page, this index says so.
 - [Keepers apart from witnesses, so that stock witnesses serve](keepers-and-stock-witnesses.md)
 - [Wrong clocks](wrong-clocks.md)
 - [A ledger that lost its disks takes the log back from its witnesses, and releases from the fronts](refilling-the-ledger.md). Replaced in part (fronts' copies of the directory): see [one-configuration](one-configuration.md).
-- [The ledger reads blobs from its checkpoint](blobs-on-disk.md)
+- [The ledger reads blobs from its checkpoint](blobs-on-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 
 ## Replication, recovery and loss
 - [How a store keeps batches](the-store.md)
 - [Writing and sealing segments](segments.md)
 - [Searching the writer's and sealer's own code](searching-segments.md)
 - [One register for segments, the ledger and the issuer](register.md)
+- [The ledger without Raft](the-ledger-without-raft.md)
 - [The write-ahead log and checkpoints](write-ahead-log.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
 - [Restarts and cold start](restarts-and-cold-start.md)
 - [A cut that moves, and a step that nobody answers](a-cut-that-moves.md)
@@ -175,21 +176,21 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [G1: a stranger's short burst deadlocked a witness](bug-g1-a-burst-deadlocks-a-witness.md)
 - [G2: two fast clocks carried witnessed time ahead without limit](bug-g2-fast-witnesses-carried-time-ahead.md)
 - [G2b: fast witnesses gained 20 minutes at each election](bug-g2b-fast-witnesses-gained-at-each-election.md)
-- [G3: a ledger replica whose disk hung froze whoever followed it](bug-g3-a-hung-ledger-replica-froze-its-followers.md)
-- [G3b: a ledger replica that got heartbeats and no entries served its old state for ever](bug-g3b-a-ledger-replica-that-got-no-entries.md)
+- [G3: a ledger replica whose disk hung froze whoever followed it](bug-g3-a-hung-ledger-replica-froze-its-followers.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G3b: a ledger replica that got heartbeats and no entries served its old state for ever](bug-g3b-a-ledger-replica-that-got-no-entries.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 - [G4: a job's validity depended on the machine's logarithm](bug-g4-validity-depended-on-the-logarithm.md)
 - [G4b: a job on the edge of its check could still be offered](bug-g4b-a-job-on-the-edge-was-offered.md)
 - [G5, K21: one endorser could fill the log, and past 1 GiB no front could start](bug-g5-one-endorser-could-fill-the-log.md)
 - [G5b: callers with a token could have any number of blobs in flight](bug-g5b-callers-with-a-token-held-any-number-of-blobs.md)
 - [G6, K19: a restored ledger signed a second checkpoint of the same size](bug-g6-a-restored-ledger-signed-twice.md)
-- [G6b: a refilled ledger could not go on with three witnesses](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md)
-- [G6c: two backups that were restored in turn split the witnesses](bug-g6c-two-backups-split-the-witnesses.md)
-- [G6d: two ledgers with one key could split the witnesses for good](bug-g6d-two-ledgers-split-the-witnesses.md)
-- [G6e: a backup's unsigned end stopped the ledger, once another entry had been signed in its place](bug-g6e-a-backups-end-against-a-signed-entry.md)
-- [G6f: one lying witness could keep a restarted ledger shut](bug-g6f-a-lying-witness-kept-the-ledger-shut.md)
-- [G6g: a lying witness could keep a new leader bidding](bug-g6g-a-liar-kept-the-ledger-bidding.md)
-- [G6h: two votes that outlive their entries stop the ledger](bug-g6h-votes-that-outlive-their-entries.md)
-- [G6i: a disk that failed during a replacement left a witness's vote without its entries, or its disk full](bug-g6i-a-draft-and-a-failing-disk.md)
+- [G6b: a refilled ledger could not go on with three witnesses](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6c: two backups that were restored in turn split the witnesses](bug-g6c-two-backups-split-the-witnesses.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6d: two ledgers with one key could split the witnesses for good](bug-g6d-two-ledgers-split-the-witnesses.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6e: a backup's unsigned end stopped the ledger, once another entry had been signed in its place](bug-g6e-a-backups-end-against-a-signed-entry.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6f: one lying witness could keep a restarted ledger shut](bug-g6f-a-lying-witness-kept-the-ledger-shut.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6g: a lying witness could keep a new leader bidding](bug-g6g-a-liar-kept-the-ledger-bidding.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6h: two votes that outlive their entries stop the ledger](bug-g6h-votes-that-outlive-their-entries.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
+- [G6i: a disk that failed during a replacement left a witness's vote without its entries, or its disk full](bug-g6i-a-draft-and-a-failing-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 - [G7: the audit passed a log with withheld entries if no witness answered](bug-g7-silent-witnesses-passed-an-audit.md)
 - [G7b: an audit called a genuine release unlogged, if the front was behind](bug-g7b-a-front-that-was-behind-failed-a-release.md)
 - [G8: replacing an endorser made an honest log fail every audit](bug-g8-a-replaced-endorser-failed-the-past.md)
@@ -199,7 +200,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [G13: the planner logged an entry so long that every witness refused the log](bug-g13-an-entry-too-long-for-witnesses.md)
 - [G14: a 404 for a tile could be cached, and then failed honest audits](bug-g14-a-cached-404.md)
 - [G15: the auditor called a hidden offer a failed attempt](bug-g15-a-hidden-offer-called-an-attempt.md)
-- [G16: with about 480,000 blobs, an empty ledger replica could never catch up](bug-g16-a-list-of-parts-too-long-to-send.md)
+- [G16: with about 480,000 blobs, an empty ledger replica could never catch up](bug-g16-a-list-of-parts-too-long-to-send.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 - [G17: retiring a job's successor ended the job's own renewals](bug-g17-a-retired-successor-ended-renewals.md)
 - [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md)
 - [H1b: the day after an outage was released as a wave](bug-h1b-the-day-after-an-outage.md)
