@@ -146,6 +146,13 @@ async fn every_disk_is_wiped_or_damaged_in_turn_and_nothing_is_lost() {
             fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| !byte))).unwrap();
         }
         stage.recover().await;
+        eventually("the mending of its files", async || {
+            let [first, others @ ..] = nodes(&stage).map(|node| {
+                BTreeSet::from_iter(stored(node, "files").iter().map(|path| fs::read(path).ok()))
+            });
+            others.iter().all(|files| *files == first).then_some(()).ok_or("the stores differ")
+        })
+        .await;
     }
     stage.go_to(6).await;
     assert_eq!(stage.counted(long, hours(2, 3)).await, stage.acknowledged(hours(2, 3)));

@@ -15,7 +15,7 @@ use protocol::{
 use segment::{Contents, Segments};
 use serde::Serialize;
 
-use super::files::RootName;
+use super::files::{Kind, RootName};
 
 /// The mark of a close that names no checkpoint, since the key has had no uploads so far.
 pub(super) const NO_CHECKPOINT: Hash = Hash([0; 32]);
@@ -34,9 +34,8 @@ pub(super) enum Task {
     },
     /// Gives the ledger the numbers of a charged release.
     Publish(GroupId, ReleaseEntry),
-    /// Sees whether a checkpoint that other work waits for still exists, and logs its loss if not. For a count, the day's
-    /// earlier checkpoints follow, latest first, since it would fall back on them.
-    Check(Vec<RootName>),
+    /// Sees whether a checkpoint that other work waits for still exists, and logs its loss if not.
+    Check(Check),
 }
 
 /// A shard's first finished slot that is not closed.
@@ -50,11 +49,19 @@ pub(super) struct Count {
     pub previous: Option<RootName>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(super) struct Check {
+    /// For a count, the day's earlier checkpoints follow, latest first, since it would fall back on them.
+    pub roots: Vec<RootName>,
+    pub needs: Needs,
+}
+
 /// What is needed of a checkpoint, besides its root.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub(super) struct Needs {
-    pub state: bool,
-    pub digests: bool,
+    counts: bool,
+    ids: bool,
+    digests: bool,
 }
 
 /// Needs only end as the log grows, so an old agenda never lets a store delete too much.
@@ -73,6 +80,20 @@ pub(super) struct Agenda {
     pub keys_settled_below: Slot,
     /// By job: no release that covers an earlier slot needs counts.
     jobs_settled_below: BTreeMap<Hash, Slot>,
+}
+
+impl Needs {
+    pub const OF_A_COUNT: Self = Self { counts: true, ids: true, digests: false };
+    pub const OF_A_RELEASE: Self = Self { counts: true, ids: false, digests: false };
+    const OF_A_LATE_RETRY: Self = Self { counts: false, ids: false, digests: true };
+
+    pub fn include(self, kind: Kind) -> bool {
+        match kind {
+            Kind::Mutable | Kind::Cells(_) => self.counts,
+            Kind::Ids(_) => self.ids,
+            Kind::Digests(_) => self.digests,
+        }
+    }
 }
 
 impl Task {
@@ -138,8 +159,15 @@ impl Agenda {
 
     /// Those that a due count or a ready release is to read.
     pub fn awaited_checkpoints(&self) -> Vec<RootName> {
-        let awaited = |task: &Task| if let Task::Check(roots) = task { Some(roots[0]) } else { None };
+        let awaited = |task: &Task| if let Task::Check(check) = task { Some(check.roots[0]) } else { None };
         self.tasks.iter().filter_map(awaited).collect()
+    }
+
+    fn keep(&mut self, root: RootName, more: Needs) {
+        let needs = self.checkpoints.entry(root).or_default();
+        needs.counts |= more.counts;
+        needs.ids |= more.ids;
+        needs.digests |= more.digests;
     }
 
     fn keep_checkpoints_of(&mut self, catalog: &Catalog, keys: &[&CheckedKey]) {
@@ -147,7 +175,7 @@ impl Agenda {
             // Late retries get verdicts for as long as their key opens them.
             if key.slots.end > Slot::first_not_overdue(catalog.position().time()) {
                 for root in key.slots.iter().filter_map(|slot| root_at(catalog, key, slot)) {
-                    self.checkpoints.entry(root).or_default().digests = true;
+                    self.keep(root, Needs::OF_A_LATE_RETRY);
                 }
             }
             if let Some(open) = open_slots(catalog, key).next() {
@@ -157,7 +185,7 @@ impl Agenda {
             let may_count_more =
                 open_slots(catalog, key).next().is_some() || day >= self.finished_below.day();
             if let Some(latest) = roots_of(catalog, keys, day).first().filter(|_| may_count_more) {
-                self.checkpoints.entry(*latest).or_default().state = true;
+                self.keep(*latest, Needs::OF_A_COUNT);
             }
         }
     }
@@ -194,7 +222,8 @@ impl Agenda {
         }
         let roots = roots_of(catalog, keys, slot.day());
         let count = Task::Count(Count { shard, slot, keys: open_keys, previous: roots.first().copied() });
-        [count].into_iter().chain((!roots.is_empty()).then_some(Task::Check(roots))).collect()
+        let check = Some(Check { roots, needs: Needs::OF_A_COUNT }).filter(|check| !check.roots.is_empty());
+        [count].into_iter().chain(check.map(Task::Check)).collect()
     }
 
     fn plan_releases(
@@ -216,14 +245,14 @@ impl Agenda {
             let offers = catalog.offers_during(slots).filter(|offer| offer.offer().jobs.contains(&job));
             let keys = offers.flat_map(|it| it.keys()).filter(|key| may_be_shard(configuration, key.group));
             for root in keys.filter_map(|key| root_for(catalog, key, slots)) {
-                self.checkpoints.entry(root).or_default().state = true;
+                self.keep(root, Needs::OF_A_RELEASE);
             }
             let ReleaseStatus::Ready(keys) = standing else { continue };
             if let Some(key) = coordinator(job, slots, &keys).filter(is_shard) {
                 self.tasks.push(Task::Draft { shard: key.group, job, slots });
             }
             for root in keys.iter().filter(is_shard).filter_map(|key| root_for(catalog, key, slots)) {
-                let check = Task::Check(vec![root]);
+                let check = Task::Check(Check { roots: vec![root], needs: Needs::OF_A_RELEASE });
                 if !self.tasks.contains(&check) {
                     self.tasks.push(check);
                 }

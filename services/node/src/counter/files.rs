@@ -102,10 +102,6 @@ impl Kind {
             Self::Mutable | Self::Digests(_) => None,
         }
     }
-
-    pub fn is_digests(self) -> bool {
-        matches!(self, Self::Digests(_))
-    }
 }
 
 impl RootName {

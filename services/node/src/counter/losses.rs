@@ -5,7 +5,7 @@
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 
 use super::{
-    agenda::{closes, root_at},
+    agenda::{Check, Needs, closes, root_at},
     build_of, checkpoints,
     files::RootName,
     turns::Turn,
@@ -44,13 +44,13 @@ pub(super) async fn log(
     turn.try_to_log(shard, &Vec::from_iter(lost.into_iter().map(Entry::Close))).await
 }
 
-/// Logs the loss of the slots that name each of `roots`, up to the first of those that is whole.
-pub(super) async fn check(turn: &Turn, roots: &[RootName]) -> Result<(), Setback> {
+/// Logs the loss of the slots that name each of its roots, up to the first that is whole.
+pub(super) async fn check(turn: &Turn, Check { roots, needs }: &Check) -> Result<(), Setback> {
     let (asked, mut lost) = (Asked::now(&turn.node), Vec::new());
     for root in roots {
         let slots = slots_naming(&turn.node, *root);
         match slots.first() {
-            Some((key, _)) if !is_whole(turn, *root, key).await? => lost.extend(slots),
+            Some((key, _)) if !is_whole(turn, *root, *needs, key).await? => lost.extend(slots),
             _ => break,
         }
     }
@@ -79,11 +79,11 @@ pub(super) async fn strand(
     log(turn, asked, shard, closes([(key.public, slot)], Closing::Lost), "a release's numbers").await
 }
 
-/// Whether each of its files, and its secret, is on some node.
-async fn is_whole(turn: &Turn, name: RootName, key: &PublicKey) -> Result<bool, Setback> {
+/// Whether each file that is needed of it, and its secret, is on some node.
+async fn is_whole(turn: &Turn, name: RootName, needs: Needs, key: &PublicKey) -> Result<bool, Setback> {
     let Some(root) = checkpoints::root(turn.stores(), name).await? else { return Ok(false) };
     let (held, all_answered) = turn.stores().list().await;
-    if root.parts.iter().any(|part| !part.kind.is_digests() && !held.contains(&part.file(name.shard))) {
+    if root.parts.iter().any(|part| needs.include(part.kind) && !held.contains(&part.file(name.shard))) {
         return all_answered.map(|()| false);
     }
     let build = build_of(&turn.node, key).await?;

@@ -4,7 +4,7 @@ use configuration::{Configuration, Document};
 use protocol::{GroupId, Hash, ReleaseEntry, encode};
 use segment::NodeId;
 
-use super::agenda::Task;
+use super::agenda::{Check, Task};
 
 /// Each triple's nodes that are not lost, beginning with the triple that should keep the files of `shard`.
 ///
@@ -29,7 +29,7 @@ pub(super) fn nodes_for(configuration: &Configuration, task: &Task) -> Vec<NodeI
     let (shard, subject) = match task {
         Task::Close(shard, _) => (*shard, Vec::new()),
         Task::Count(count) => (count.shard, encode(&count.slot)),
-        Task::Check(roots) => (roots[0].shard, encode(&roots[0])),
+        Task::Check(Check { roots, .. }) => (roots[0].shard, encode(&roots[0])),
         Task::Draft { shard, job, slots } | Task::Publish(shard, ReleaseEntry { job, slots, .. }) => {
             (*shard, encode(&(job, slots)))
         }

@@ -24,8 +24,8 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
 const BATCHES_AT_ONCE: usize = 16;
-/// Everything is read again after this many silences, since damage is found only on reading.
-const SILENCES_PER_SCRUB: u32 = 60;
+/// Everything is read again after this many silences, which make a day, since damage is found only on reading.
+const SILENCES_PER_SCRUB: u32 = 24 * 60;
 
 /// Deletes what is spent, soon after the log has shown that.
 pub(super) async fn keep_sweeping(node: &Node) {

@@ -37,8 +37,7 @@ impl Retention {
                 unknown.insert((name.shard, name.day));
                 continue;
             };
-            let needed =
-                root.parts.iter().filter(|it| if it.kind.is_digests() { needs.digests } else { needs.state });
+            let needed = root.parts.iter().filter(|it| needs.include(it.kind));
             parts.extend(needed.map(|part| part.file(name.shard)));
         }
         Self { agenda, parts, unknown }

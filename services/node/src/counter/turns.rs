@@ -176,7 +176,7 @@ impl Turn {
             Task::Count(count) => count::count(self, count).await,
             Task::Draft { shard, job, slots } => release::draft(self, *shard, *job, *slots).await,
             Task::Publish(shard, entry) => release::publish(self, *shard, entry).await,
-            Task::Check(roots) => losses::check(self, roots).await,
+            Task::Check(check) => losses::check(self, check).await,
         }
     }
 
@@ -226,7 +226,7 @@ impl Turn {
             Task::Count(count) => format!("count slot {} of shard {}", count.slot.0, count.shard),
             Task::Draft { job, slots, .. } => format!("draft release {slots} of job {}", job.short()),
             Task::Publish(_, it) => format!("publish release {} of job {}", it.slots, it.job.short()),
-            Task::Check(roots) => format!("find a checkpoint of shard {}", roots[0].shard),
+            Task::Check(check) => format!("find a checkpoint of shard {}", check.roots[0].shard),
         };
         format!("it cannot {work} yet: {why}")
     }

@@ -4,7 +4,7 @@ use segment::NodeId;
 
 use super::world::*;
 use crate::counter::{
-    agenda::{Task, root_for},
+    agenda::{Check, Needs, Task, root_for},
     ranks::nodes_for,
 };
 
@@ -28,7 +28,8 @@ fn a_count_builds_on_the_latest_checkpoint_of_its_own_day() {
     world.pass(30);
     world.close(1, hours(0, 3), frozen(7));
     world.close(1, hours(3, 4), frozen(8));
-    assert_eq!(world.agenda().tasks, [count(4, &[1], Some(8)), Task::Check(vec![root(8), root(7)])]);
+    let check = Check { roots: vec![root(8), root(7)], needs: Needs::OF_A_COUNT };
+    assert_eq!(world.agenda().tasks, [count(4, &[1], Some(8)), Task::Check(check)]);
     world.close(1, hours(4, 24), frozen(9));
     assert_eq!(world.agenda().tasks, [count(24, &[2], None)]);
 }
@@ -92,7 +93,8 @@ fn a_release_is_drafted_until_it_is_charged_from_the_last_close_in_its_range() {
     world.close(1, hours(2, 3), frozen(8));
     world.close(1, hours(3, 4), frozen(9));
     let draft = Task::Draft { shard: SHARD, job: world.jobs[&3], slots: hours(0, 3) };
-    assert_eq!(world.agenda().tasks, [draft, Task::Check(vec![root(8)])]);
+    let check = Check { roots: vec![root(8)], needs: Needs::OF_A_RELEASE };
+    assert_eq!(world.agenda().tasks, [draft, Task::Check(check)]);
     assert_eq!(root_for(&world.catalog, world.catalog.key(&key(1)).unwrap().0, hours(0, 3)), Some(root(8)));
     world.charge(hours(0, 3), 1);
     assert_eq!(world.agenda().tasks, []);

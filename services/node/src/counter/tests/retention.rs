@@ -73,6 +73,19 @@ fn with_no_release_to_come_the_days_latest_state_still_stays() {
 }
 
 #[test]
+fn a_days_ids_go_with_its_last_close_though_a_long_release_keeps_its_counts() {
+    let mut world = World::new(&[48]);
+    world.pass(24);
+    let needs = |world: &mut World| {
+        [Kind::Ids(Hash::default()), Kind::Mutable].map(|it| world.agenda().checkpoints[&root(7)].include(it))
+    };
+    world.close(1, hours(0, 23), frozen(7));
+    assert_eq!(needs(&mut world), [true, true]);
+    world.close(1, hours(23, 24), frozen(7));
+    assert_eq!(needs(&mut world), [false, true]);
+}
+
+#[test]
 fn a_draft_stays_until_another_is_charged_or_its_numbers_have_replaced_it() {
     let mut world = World::new(&[1]);
     let job = world.jobs[&1];
