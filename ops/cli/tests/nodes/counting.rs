@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
+use aggregator::api::PartialId;
 use anyhow::ensure;
+use enclave_host::peers::{Pass, Peer, Wanted};
 use deployment::{Process, Role};
 use phone::Verdict;
 use protocol::{Catalog, Close, Closing, Domain, Entry, GroupId, Hash, Job, decode};
@@ -246,4 +248,23 @@ async fn a_slow_counter_cannot_log_the_loss_of_batches_that_a_fast_one_has_count
     assert!(matches!(log.closing(&key, slot(1)), Some(Closing::Frozen { uploads: 10, .. })));
     let read = log.position().size();
     eventually("a loss by the whole log", async || ledger.append_fenced(&loss, GroupId(0), read).await).await;
+}
+
+/// A coordinator whose log is ahead would take the counts so far for the whole range's.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_partial_is_given_until_the_nodes_own_log_has_every_close_of_its_range() {
+    let stage = Stage::on_nodes().await;
+    let job = stage.publish(&job(2, 2, 2)).await;
+    stage.go_to(2).await;
+    let key = stage.save_some().await[0].header.key;
+    stage.go_to(4).await;
+    stage.assert_whole(2).await;
+    let machine = stage.cluster.deployment().machine(&nodes(&stage)[0].node().machine);
+    let config: node::NodeConfig = serde_json::from_slice(&fs::read(machine.path().join("node.json")).unwrap()).unwrap();
+    let ask = |slots| {
+        let wanted = Wanted::Partial(PartialId { key, job, slots });
+        Peer::dial(&config.listen_partials, Pass::of(&config.peer_seed), wanted)
+    };
+    eventually("the closed hour's state", async || ask(hours(2, 1)).await).await;
+    assert!(ask(hours(2, 2)).await.is_err());
 }
