@@ -19,6 +19,7 @@ pub mod domain_name;
 mod expr;
 mod notes;
 mod sample;
+mod term;
 mod words;
 
 use std::{
@@ -34,6 +35,7 @@ pub use crate::{
     expr::{Expr, Row, Value},
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
+    term::{Operation, Term},
 };
 
 /// The table with a row for each warning that the user was shown.

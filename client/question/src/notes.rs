@@ -8,7 +8,7 @@ use std::{
 use protocol::{Hash, Job, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::Question;
+use crate::{Question, Term};
 
 /// A front works out every measure for every row, so these bound what one job can make it do.
 const MAX_MEASURES: usize = 48;
@@ -17,6 +17,8 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_BUCKETS: usize = 16;
 /// From 0 to 48.
 const MAX_AGES: usize = 49;
+/// In all of a job's [terms](Term) together.
+const MAX_NODES: usize = 256;
 /// The most terms of an order that count.
 pub const MAX_ORDER: usize = 8;
 
@@ -42,7 +44,7 @@ pub struct Notes {
     /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub measures: Vec<Measure>,
-    /// The counters that nobody selected, and that are there only for a measure.
+    /// The counters and measures that nobody selected, and that are there only for another number or a clause.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub parts: BTreeSet<String>,
     /// The least and the greatest value, when the job was made, of each column that it sums, averages or takes a
@@ -59,15 +61,34 @@ pub struct Notes {
     /// How a release's rows are sorted, by the released numbers. Otherwise they are in the order of their cohorts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub order: Vec<Order>,
+    /// The selected numbers that are arithmetic on counts and measures. They are kept apart from the measures, since
+    /// version 0.1 would discard notes that had a formula which it does not know.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub derived: Vec<(String, Term)>,
+    /// A released row is left out of the result unless this is true of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub having: Option<Term>,
+    /// How many rows the result has at most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u64>,
+    /// How many are skipped before those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset: Option<u64>,
 }
 
 /// One term of an `ORDER BY`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Order {
-    /// The name of a dimension, a count or a measure.
+    /// The name of a dimension or a number. Empty if there is a `term`.
     pub column: String,
+    /// What is sorted by, if it is not selected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term: Option<Term>,
     /// Whether the greatest comes first.
     pub is_descending: bool,
+    /// Otherwise it is least, as in BigQuery.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub is_null_greatest: bool,
 }
 
 /// One count under two caps. Columns are numbered as a released row's are, with `uploads` as 0.
@@ -98,7 +119,7 @@ impl Pair {
     }
 }
 
-/// A rate, an average, a percentile, or an estimate of the whole fleet's count in an hour.
+/// A rate, an average, a percentile, an estimate of the whole fleet's count in an hour, or arithmetic on other numbers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measure {
     /// The name of its column in a release.
@@ -141,6 +162,8 @@ pub enum Formula {
         /// The dimension that says which of them a cohort holds, if the job groups by `hours_ago`.
         dimension: Option<usize>,
     },
+    /// One of a job's [derived](Notes::derived) numbers.
+    Arithmetic(Term),
 }
 
 impl Formula {
@@ -152,7 +175,7 @@ impl Formula {
 
 impl Notes {
     /// Those of `job`. If they cannot be read, they are taken to be empty. If they have an [`excess`](Self::excess), they
-    /// are taken to have no measures. Likewise they have no pairs, unless all fit the job.
+    /// are taken to have no measures and no clauses. Likewise they have no pairs, unless all fit the job.
     pub fn of(job: &Job) -> Self {
         let mut notes = Self::as_written(job);
         notes.order.truncate(MAX_ORDER);
@@ -163,15 +186,45 @@ impl Notes {
         if !notes.pairs.is_empty() && !job.question.parse().is_ok_and(fit) {
             notes.pairs.clear();
         }
-        if notes.fit() { notes } else { Self { measures: Vec::new(), ..notes } }
+        if notes.fit() {
+            return notes;
+        }
+        let (measures, derived, having, order, limit, offset) = Default::default();
+        Self { measures, derived, having, order, limit, offset, ..notes }
+    }
+
+    /// The measures that a release shows: those that were selected, and then the derived numbers.
+    pub fn shown_measures(&self) -> Vec<Measure> {
+        let selected = self.measures.iter().filter(|it| !self.is_hidden(it)).cloned();
+        let derived = self.derived.iter().cloned();
+        selected
+            .chain(derived.map(|(name, term)| Measure { name, formula: Formula::Arithmetic(term) }))
+            .collect()
+    }
+
+    /// Whether `measure` is there only for some term.
+    pub fn is_hidden(&self, measure: &Measure) -> bool {
+        self.terms().next().is_some() && self.parts.contains(&measure.name)
+    }
+
+    /// Whether the result may lack rows that were released.
+    pub fn leaves_rows_out(&self) -> bool {
+        self.having.is_some() || self.limit.is_some() || self.offset.is_some()
+    }
+
+    /// All that are worked out for each row.
+    pub fn terms(&self) -> impl Iterator<Item = &Term> {
+        let derived = self.derived.iter().map(|(_, term)| term);
+        derived.chain(&self.having).chain(self.order.iter().flat_map(|it| &it.term))
     }
 
     /// Why nobody would work out the measures of `job`, if that is so.
     pub fn excess(job: &Job) -> Option<String> {
         (!Self::as_written(job).fit()).then(|| {
             format!(
-                "a job may have at most {MAX_MEASURES} rates, averages, percentiles and hourly estimates, each with a name \
-                 of at most {MAX_NAME_BYTES} bytes, at most {MAX_BUCKETS} buckets and at most {MAX_AGES} ages"
+                "a job may have at most {MAX_MEASURES} rates, averages, percentiles, hourly estimates and results of \
+                 arithmetic, each with a name of at most {MAX_NAME_BYTES} bytes, at most {MAX_BUCKETS} buckets and at most \
+                 {MAX_AGES} ages; and its arithmetic on aggregates may have {MAX_NODES} operations and operands"
             )
         })
     }
@@ -189,9 +242,15 @@ impl Notes {
                         buckets.len() <= MAX_BUCKETS && edges.len() <= MAX_BUCKETS + 1
                     }
                     Formula::Hourly { hours_ago, .. } => hours_ago.len() <= MAX_AGES,
+                    Formula::Arithmetic(_) => false,
                 }
         };
-        self.measures.len() <= MAX_MEASURES && self.measures.iter().all(fits)
+        // A label's expression is far quicker for its size.
+        let size = |node: &Term| if let Term::Label(expr) = node { 1 + expr.nodes().len() / 16 } else { 1 };
+        self.measures.len() + self.derived.len() <= MAX_MEASURES
+            && self.measures.iter().all(fits)
+            && self.derived.iter().all(|(name, _)| name.len() <= MAX_NAME_BYTES)
+            && self.terms().flat_map(Term::nodes).map(size).sum::<usize>() <= MAX_NODES
     }
 
     /// As a job holds them.

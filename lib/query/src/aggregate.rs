@@ -3,28 +3,52 @@
 //! Aggregators only add up counters. `COUNT`, `COUNTIF` and `SUM` are each one. A rate, an average or a percentile is a
 //! *measure*: a few counters, and a formula that a front applies to their noisy totals.
 
-use question::{CHECK_INS, Expr, Formula, Measure};
+use question::{CHECK_INS, Expr, Formula, Measure, Term};
 use sqlparser::{
-    ast::{BinaryOperator, Expr as Sql, Function, FunctionArg, FunctionArgExpr, Spanned},
+    ast::{Expr as Sql, Function, FunctionArg, FunctionArgExpr, Spanned},
     tokenizer::Span,
 };
 
 use crate::{
     Values,
-    arithmetic::is_arithmetic,
     error::{Result, SqlError, suggest},
     expression::{Table, Typed, between, is_named},
     nulls::may_be_null,
     options,
-    parse::{Item, call, decimal, number, unsupported},
+    parse::{call, decimal, number, unsupported},
+    syntax::nodes,
 };
 
 const PER_GROUP: &str = "contribution_bounds_per_group";
 const PER_ROW: &str = "contribution_bounds_per_row";
 const MAX_ROWS: &str = "max_rows_contributed";
 const NOISE: &str = "noise";
-const HINT: &str =
-    "select columns, COUNT, COUNTIF, SUM, AVG, PERCENTILE_CONT, or one count or sum divided by another";
+const HINT: &str = "the aggregates are COUNT, COUNTIF, SUM, AVG and PERCENTILE_CONT";
+/// BigQuery's, so that those which a job cannot have are refused by name.
+const AGGREGATES: [&str; 22] = [
+    "COUNT",
+    "COUNTIF",
+    "SUM",
+    "AVG",
+    "PERCENTILE_CONT",
+    "APPROX_QUANTILES",
+    "PERCENTILE_DISC",
+    "MIN",
+    "MAX",
+    "ANY_VALUE",
+    "APPROX_COUNT_DISTINCT",
+    "APPROX_TOP_COUNT",
+    "ARRAY_AGG",
+    "STRING_AGG",
+    "LOGICAL_AND",
+    "LOGICAL_OR",
+    "STDDEV",
+    "STDDEV_POP",
+    "STDDEV_SAMP",
+    "VARIANCE",
+    "VAR_POP",
+    "CORR",
+];
 
 /// How many of a phone's rows count in one cohort each day, unless the job says otherwise.
 const DEFAULT_ROWS: u32 = 3;
@@ -44,7 +68,17 @@ pub(crate) struct Count {
     pub most_per_row: i64,
 }
 
-/// What one selected aggregate asks for.
+/// An aggregate that a job needs.
+pub(crate) struct Wanted {
+    /// If it is not selected, this is only a suggestion.
+    pub name: String,
+    pub aggregate: Aggregate,
+    pub at: Span,
+    /// Otherwise it is an operand, or in a clause.
+    pub is_selected: bool,
+}
+
+/// What one aggregate asks for.
 pub(crate) enum Aggregate {
     Count(Count),
     Ratio { numerator: Count, denominator: Count, offset: i64, most_per_row: Option<u32> },
@@ -70,6 +104,10 @@ pub(crate) struct Counters {
     /// How many of `counts`, from the first, were selected. The rest are parts of measures.
     pub selected: usize,
     pub measures: Vec<Measure>,
+    /// The names of those that were not selected.
+    pub hidden: Vec<String>,
+    /// What each aggregate has become.
+    pub terms: Vec<Term>,
 }
 
 /// A call's arguments.
@@ -79,36 +117,20 @@ struct Arguments<'a> {
     named: Vec<(String, &'a Sql, Span)>,
 }
 
-/// Whether `sql` is to be aggregated, rather than grouped by.
+/// Whether `sql` is the call of an aggregate function.
 pub(crate) fn is_aggregate(sql: &Sql) -> bool {
-    match sql {
-        Sql::Nested(inner) => is_aggregate(inner),
-        Sql::Function(function)
-            if is_arithmetic(sql) || is_named(function, &["IF", "COALESCE", "IFNULL"]) =>
-        {
-            false
-        }
-        Sql::Function(_) => true,
-        Sql::BinaryOp { op, .. } => *op == BinaryOperator::Divide,
-        _ => false,
-    }
+    matches!(sql, Sql::Function(function) if is_named(function, &AGGREGATES))
 }
 
-/// Whether the aggregate `sql` gives any bounds or noise.
+/// Whether any aggregate in `sql` gives bounds or noise.
 pub(crate) fn has_settings(sql: &Sql) -> bool {
-    match sql {
-        Sql::Nested(inner) => has_settings(inner),
-        Sql::BinaryOp { left, right, .. } => has_settings(left) || has_settings(right),
-        Sql::Function(function) => call(function).unwrap_or_default().iter().any(|argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(inner)) => has_settings(inner),
-            FunctionArg::Unnamed(_) => false,
-            _ => true,
-        }),
-        _ => false,
-    }
+    let is_setting = |argument: &FunctionArg| !matches!(argument, FunctionArg::Unnamed(_));
+    nodes(sql)
+        .into_iter()
+        .any(|it| matches!(it, Sql::Function(it) if call(it).unwrap_or_default().iter().any(is_setting)))
 }
 
-/// What an aggregate that has no alias is called, such as `count` or `avg_score`. A quotient has no such name.
+/// What an aggregate that has no alias is called, such as `count` or `avg_score`.
 pub(crate) fn default_name(sql: &Sql) -> Option<String> {
     let Sql::Function(function) = sql else { return None };
     let name = function.name.to_string();
@@ -130,22 +152,66 @@ pub(crate) fn unused<'a>(mut name: String, taken: impl Iterator<Item = &'a Strin
 }
 
 impl Table<'_> {
-    /// `items` are all that the job selects. The sides of a division may refer to them by name.
-    pub fn aggregate(self, sql: &Sql, items: &[Item]) -> Result<Aggregate> {
-        match sql {
-            Sql::Nested(inner) => self.aggregate(inner, items),
-            Sql::BinaryOp { left, op: BinaryOperator::Divide, right } => self.ratio(left, right, items),
-            Sql::Function(function) => match function.name.to_string().to_uppercase().as_str() {
-                "SAFE_DIVIDE" => {
-                    let arguments = Arguments::of(function, &[])?;
-                    let [numerator, denominator] = arguments.values("SAFE_DIVIDE(count, count)")?;
-                    self.ratio(numerator, denominator, items)
-                }
-                "AVG" => self.average(function),
-                "PERCENTILE_CONT" => self.percentile(function),
-                _ => self.count(function).map(Aggregate::Count),
-            },
-            other => Err(unsupported(other, HINT)),
+    /// The aggregates that add up to `function`, each with its weight. Only a sum that may be negative has several.
+    pub fn aggregate(self, function: &Function) -> Result<Vec<(Aggregate, i64)>> {
+        let only = match function.name.to_string().to_uppercase().as_str() {
+            "AVG" => self.average(function),
+            "PERCENTILE_CONT" => self.percentile(function),
+            "SUM" if let Some(parts) = self.signed_sum(function)? => return Ok(parts),
+            _ => self.count(function).map(Aggregate::Count),
+        };
+        Ok(vec![(only?, 1)])
+    }
+
+    /// Whether `sql` is an aggregate that one counter holds.
+    pub fn is_one_count(self, sql: &Sql) -> bool {
+        matches!(sql, Sql::Function(function) if self.count(function).is_ok())
+    }
+
+    /// The positive values, less the negative ones. `None` if there can be none of those.
+    fn signed_sum(self, function: &Function) -> Result<Option<Vec<(Aggregate, i64)>>> {
+        let arguments = Arguments::of(function, &[PER_GROUP, NOISE])?;
+        let (value, least @ ..0, most) = self.number(arguments.values::<1>("SUM(number)")?[0])? else {
+            return Ok(None);
+        };
+        let Some((above, below)) = self.part(&value.expr, false).zip(self.part(&value.expr, true)) else {
+            return self.shifted_sum(&arguments).map(Some);
+        };
+        let rows = i64::from(self.rows_by_default());
+        let (low, high) = match arguments.bounds()? {
+            None => (least.saturating_mul(rows), most.saturating_mul(rows)),
+            Some((low, high, at)) if low >= 0 || high < most.clamp(0, 1) => {
+                let hint = format!(
+                    "write {PER_GROUP} => (-M, N), which bound its negative values and its positive ones"
+                );
+                return Err(SqlError::new(
+                    at,
+                    "these bounds cannot be used for a sum that may be negative",
+                    hint,
+                ));
+            }
+            Some((low, high, _)) if self.name == CHECK_INS => (low.max(least), high.min(most)),
+            Some((low, high, _)) => (low, high),
+        };
+        let sides = [(above, high, most, 1), (below, low.saturating_neg(), least.saturating_neg(), -1)];
+        let side = |(adds, cap, most_per_row, weight)| {
+            let count = Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, most_per_row };
+            Ok((Aggregate::Count(count), weight))
+        };
+        sides.into_iter().filter(|(_, _, most, _)| *most > 0).map(side).collect::<Result<_>>().map(Some)
+    }
+
+    /// What the values are above the least that they can be, plus that for each row. It needs no list of them, and is noisier.
+    fn shifted_sum(self, arguments: &Arguments<'_>) -> Result<Vec<(Aggregate, i64)>> {
+        match (self.average(arguments.function), arguments.named.first()) {
+            (_, Some((name, _, at))) => {
+                let message = format!("a sum with so many negative values cannot take {name}");
+                Err(SqlError::new(*at, message, "leave it out, or use AVG"))
+            }
+            (Ok(Aggregate::Ratio { numerator, denominator, offset, .. }), None) => {
+                Ok(vec![(Aggregate::Count(numerator), 1), (Aggregate::Count(denominator), offset)])
+            }
+            (other, None) => other.map(|it| vec![(it, 1)]),
         }
     }
 
@@ -167,7 +233,7 @@ impl Table<'_> {
                 match self.number(sql)? {
                     (value, 0.., high @ 1..) => (value.expr, high),
                     _ => {
-                        let hint = "a sum cannot hold negative numbers; use AVG, or SUM(IF(test, value, 0))";
+                        let hint = "sum something that can be other than 0";
                         return Err(SqlError::new(sql.span(), format!("{sql} cannot be summed"), hint));
                     }
                 }
@@ -187,18 +253,11 @@ impl Table<'_> {
         Ok(Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, most_per_row })
     }
 
-    fn ratio(self, numerator: &Sql, denominator: &Sql, items: &[Item]) -> Result<Aggregate> {
-        let side = |mut sql: &Sql| {
-            while let Sql::Nested(inner) = sql {
-                sql = inner;
-            }
-            let is_it = |item: &&Item| matches!((sql, &item.alias), (Sql::Identifier(name), Some(alias)) if name.value.eq_ignore_ascii_case(&alias.value));
-            match items.iter().find(is_it).map_or(sql, |item| &item.expression) {
-                named @ Sql::Function(function) => {
-                    self.budget.visit(named).and_then(|()| self.count(function))
-                }
-                _ => Err(unsupported(sql, "divide one COUNT, COUNTIF or SUM by another")),
-            }
+    /// Of two aggregates that are each [one count](Self::is_one_count).
+    pub fn ratio(self, numerator: &Sql, denominator: &Sql) -> Result<Aggregate> {
+        let side = |sql: &Sql| match sql {
+            Sql::Function(function) => self.budget.visit(sql).and_then(|()| self.count(function)),
+            _ => Err(unsupported(sql, HINT)),
         };
         let (top, bottom) = (side(numerator)?, side(denominator)?);
         // Both sides must count the same rows, and those in full, or the bounds would cut one more than the other.
@@ -285,7 +344,11 @@ impl Table<'_> {
         let typed = self.value(sql)?;
         match typed.values {
             Values::Range { from, to } => Ok((typed, from, to)),
-            _ => Err(SqlError::new(sql.span(), format!("{sql} is not a number"), "count names with COUNTIF")),
+            _ => Err(SqlError::new(
+                sql.span(),
+                format!("{sql} is not a whole number"),
+                "round it, or count names with COUNTIF",
+            )),
         }
     }
 
@@ -442,39 +505,52 @@ impl Count {
 }
 
 impl Counters {
-    /// The counters for these named aggregates. Measures share counters with each other and with what is selected,
+    /// The counters for these aggregates. Measures share counters with each other and with what is selected,
     /// since each further counter takes a part of the budget. `taken` are the names that a part cannot have.
-    pub fn of(aggregates: &[(String, Aggregate, Span)], taken: &[String]) -> Result<Self> {
-        let mut counters = Self::default();
-        for (name, aggregate, _) in aggregates {
-            if let Aggregate::Count(count) = aggregate {
-                counters.counts.push((name.clone(), count.clone()));
+    pub fn of(aggregates: &[Wanted], taken: &[String]) -> Result<Self> {
+        let mut counters = Self { terms: vec![Term::Null; aggregates.len()], ..Self::default() };
+        let mut others = Vec::new();
+        for (at, wanted) in aggregates.iter().enumerate() {
+            match &wanted.aggregate {
+                Aggregate::Count(count) if wanted.is_selected => {
+                    counters.counts.push((wanted.name.clone(), count.clone()));
+                    counters.terms[at] = Term::Count(counters.counts.len());
+                    counters.check_room(wanted)?;
+                }
+                _ => others.push((at, wanted)),
             }
         }
         counters.selected = counters.counts.len();
+        others.sort_by_key(|(_, it)| !it.is_selected);
         let mut histograms = Vec::new();
-        for (name, aggregate, _) in aggregates {
+        for (_, Wanted { name, aggregate, .. }) in &others {
             match aggregate {
+                Aggregate::Count(count) => _ = counters.column(count, name.clone(), taken),
                 Aggregate::Ratio { numerator, denominator, .. } => {
                     counters.column(numerator, format!("{name}_numerator"), taken);
                     counters.column(denominator, format!("{name}_denominator"), taken);
                 }
-                Aggregate::Percentile { histogram, .. } if !histograms.contains(&histogram) => {
-                    histograms.push(histogram)
+                Aggregate::Percentile { histogram, .. } => {
+                    histograms.extend((!histograms.contains(&histogram)).then_some(histogram))
                 }
-                _ => {}
             }
         }
         // Histograms share whatever counters are left.
         let room = MAX_COUNTERS.saturating_sub(counters.counts.len()) / histograms.len().max(1);
-        for (name, aggregate, at) in aggregates {
-            counters.add_measure(name, aggregate, room.max(2), taken);
-            if counters.counts.len() > MAX_COUNTERS {
-                let hint = "a rate takes two, and a percentile at least two; group by a column instead, or split the job";
-                return Err(SqlError::new(*at, "a job may have at most 16 counts", hint));
-            }
+        for (at, wanted) in others {
+            counters.terms[at] = counters.add(wanted, room.max(2), taken);
+            counters.check_room(wanted)?;
         }
         Ok(counters)
+    }
+
+    fn check_room(&self, latest: &Wanted) -> Result<()> {
+        let hint =
+            "a rate takes two, and a percentile at least two; group by a column instead, or split the job";
+        match self.counts.len() {
+            ..=MAX_COUNTERS => Ok(()),
+            _ => Err(SqlError::new(latest.at, "a job may have at most 16 counts", hint)),
+        }
     }
 
     /// The name of a selected count, if some part of a measure counts rows that no selected count does. A phone keeps the
@@ -488,9 +564,14 @@ impl Counters {
         selected.first().filter(|_| !parts.iter().all(adds_no_rows)).map(|(name, _)| name.as_str())
     }
 
-    fn add_measure(&mut self, name: &str, aggregate: &Aggregate, buckets: usize, taken: &[String]) {
+    fn add(
+        &mut self,
+        Wanted { name, aggregate, is_selected, .. }: &Wanted,
+        buckets: usize,
+        taken: &[String],
+    ) -> Term {
         let formula = match *aggregate {
-            Aggregate::Count(_) => return,
+            Aggregate::Count(ref count) => return Term::Count(self.column(count, String::new(), taken)),
             Aggregate::Ratio { ref numerator, ref denominator, offset, most_per_row } => Formula::Ratio {
                 numerator: self.column(numerator, String::new(), taken),
                 denominator: self.column(denominator, String::new(), taken),
@@ -509,7 +590,17 @@ impl Counters {
                 Formula::Percentile { quantile, buckets: edges.windows(2).map(bucket).collect(), edges }
             }
         };
-        self.measures.push(Measure { name: name.into(), formula });
+        if let Some(same) = self.measures.iter().find(|it| !is_selected && it.formula == formula) {
+            return Term::Measure(same.name.clone());
+        }
+        let name = if *is_selected { name.clone() } else { self.unused(name.clone(), taken) };
+        self.hidden.extend((!is_selected).then(|| name.clone()));
+        self.measures.push(Measure { name: name.clone(), formula });
+        Term::Measure(name)
+    }
+
+    fn unused(&self, name: String, taken: &[String]) -> String {
+        unused(name, taken.iter().chain(self.counts.iter().map(|(known, _)| known)).chain(&self.hidden))
     }
 
     /// The column of a release that holds `count`. If there is none yet, one is added under `name`.
@@ -521,7 +612,7 @@ impl Counters {
                 && known.noise.zip(count.noise).is_none_or(|(one, other)| one == other)
         };
         let place = self.counts.iter().position(|(_, known)| serves(known)).unwrap_or_else(|| {
-            let name = unused(name, taken.iter().chain(self.counts.iter().map(|(known, _)| known)));
+            let name = self.unused(name, taken);
             self.counts.push((name, count.clone()));
             self.counts.len() - 1
         });

@@ -13,7 +13,7 @@ use crate::error::{Result, SqlError};
 /// Many times what the largest job that fits in an entry needs.
 const TOTAL: usize = 4 << 20;
 /// For each node that is made, beside a unit for each byte of its text.
-const NODE: usize = 128;
+pub(crate) const NODE: usize = 128;
 
 /// What is left.
 pub(crate) struct Budget(Cell<usize>);

@@ -7,7 +7,7 @@ use protocol::{CheckedJob, Counter, Job, Slots};
 use question::{CHECK_INS, Expr, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, Values, noise::can_run_out};
+use crate::{Schema, noise::can_run_out};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
@@ -36,7 +36,7 @@ pub enum Caveat {
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
     /// sure that those are still the whole ranges.
     MayBeOutgrown,
-    /// The schema has widened a column that the job sums, averages, takes a percentile of or does arithmetic on.
+    /// The schema has widened a column that the job sums, averages, takes a percentile of or puts through a function. Names are numbered from 0.
     Outgrown {
         /// Its name.
         column: String,
@@ -105,8 +105,8 @@ impl Caveat {
         let ranges = Notes::of(job).ranges;
         let outgrown = schema.columns(&question.from).filter_map(|column| {
             let &(from, to) = ranges.get(&column.name)?;
-            matches!(column.values, Values::Range { from: least, to: most } if least < from || to < most)
-                .then(|| Self::Outgrown { column: column.name.clone(), from, to })
+            let (least, most) = column.values.ends();
+            (least < from || to < most).then(|| Self::Outgrown { column: column.name.clone(), from, to })
         });
         outgrown.take(MAX_OUTGROWN).collect()
     }
@@ -146,9 +146,9 @@ impl Caveat {
                     .into()
             }
             Self::Outgrown { column, from, to } => format!(
-                "Outgrown: this job was made when {column} ran from {from} to {to}, and the schema has since widened it. \
-                 Its sums, averages and percentiles of {column} may cut the newer values, and its arithmetic is wrong \
-                 for them. Replace the job."
+                "Outgrown: this job was made when {column} ran from {from} to {to} (names are numbered from 0), and the \
+                 schema has since widened it. Its sums, averages and percentiles of {column} may cut the newer values, and \
+                 its arithmetic and functions are wrong for them. Replace the job."
             ),
         }
     }

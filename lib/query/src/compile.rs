@@ -2,50 +2,29 @@
 
 use std::cell::RefCell;
 
-use phone::UPLOADS;
 use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
-use question::{CHECK_INS, Expr, MAX_ORDER, Notes, Order, Question};
-use sqlparser::{
-    ast::{Expr as Sql, FunctionArg, FunctionArgExpr, Spanned},
-    tokenizer::Span,
-};
+use question::{CHECK_INS, Expr, Notes, Question};
 
 use crate::{
     Schema, Values,
-    aggregate::{Aggregate, Counters, default_name, has_settings, is_aggregate},
+    aggregate::has_settings,
     budget::Budget,
     error::{Result, SqlError},
-    expression::{Table, Typed},
+    expression::Table,
     hourly,
     narrowing::passing,
     needs::needs,
     noise::{Noise, calibrate},
     nulls::{self, may_be_null},
+    numbers::Numbers,
     options::{MAX_GROUPS, Options},
-    parse::{self, Item, call, number},
+    parse,
     sampling::Draft,
+    select::{Key, Selection},
 };
 
 /// The value that `ROLLUP` adds to a list of names, to stand for all the others.
 const ALL: &str = "(all)";
-
-/// Something selected that is not an aggregate, and so must be grouped by.
-struct Key<'a> {
-    name: String,
-    item: &'a Item,
-    value: Typed,
-    at: Span,
-}
-
-/// All that is selected.
-#[derive(Default)]
-struct Selected<'a> {
-    names: Vec<String>,
-    /// Each item's, `uploads` included.
-    item_names: Vec<String>,
-    keys: Vec<Key<'a>>,
-    aggregates: Vec<(String, Aggregate, Span)>,
-}
 
 /// The calibrated job that `sql` describes.
 ///
@@ -56,22 +35,24 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let options = Options::read(&statement.options, statement.options_at, earliest)?;
     let (budget, tabulated) = (Budget::new(), RefCell::default());
     let table = Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget, &tabulated)?;
-    let has_bounds = options.has_bounds || statement.items.iter().any(|it| has_settings(&it.expression));
+    let has_bounds = options.has_bounds || statement.results().any(has_settings);
     let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
-    let Selected { names, item_names, mut keys, aggregates } = select(&statement.items, table)?;
-    let counters = Counters::of(&aggregates, &names)?;
+    let selection = Selection::of(&statement.items, &statement.groups, table)?;
+    let Numbers { aggregates, counters, derived, having, order } =
+        Numbers::of(&statement, &selection, table)?;
+    let (keys, names) = (&selection.keys, [selection.taken(), counters.hidden.clone()].concat());
     // `uploads` cannot be weighted, so a job that has nothing else would gain nothing by a draw.
     let is_sampled = table.is_sampled && !counters.counts.is_empty();
 
     let mut question = Question::of(table.name);
     question.filter = statement.filter.as_ref().map(|test| table.filter(test)).transpose()?;
-    question.rollup = group(&statement.groups, &statement.items, &mut keys, table)?;
+    question.rollup = selection.rollup;
     let dimensions = keys.iter().map(|key| dimension(key, &question, keys.len(), table));
     let dimensions = dimensions.collect::<Result<Vec<_>>>()?;
     let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
-    let cohorts = cohorts_of_one_phone(&keys, &dimensions, question.rollup, table);
+    let cohorts = cohorts_of_one_phone(keys, &dimensions, question.rollup, table);
     if let Some(count) = counters.outvoted().filter(|_| !is_sampled && cohorts > options.max_cohorts.into()) {
-        let at = aggregates.iter().find(|(name, ..)| name == count).map_or(statement.options_at, |it| it.2);
+        let at = aggregates.iter().find(|it| it.name == count).map_or(statement.options_at, |it| it.at);
         let message = format!(
             "a rate, an average or a percentile beside {count} would lower it, by changing which cohorts a phone keeps"
         );
@@ -87,13 +68,16 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.select.extend(conditional.map(|(name, count)| (name.clone(), count.adds.clone())));
     question.needs = needs(&counters.counts, table);
 
-    let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
+    let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone());
+    let parts = parts.chain(counters.hidden).collect();
     let mut measured = tabulated.take();
-    measured.extend(aggregates.iter().flat_map(|(_, it, _)| it.measured_columns()).map(String::from));
+    measured.extend(aggregates.iter().flat_map(|it| it.aggregate.measured_columns()).map(String::from));
     let ranges = schema.columns(table.name).filter(|it| !it.is_built_in() && measured.contains(&it.name));
     let ranges = ranges.map(|column| (column.name.clone(), column.values.ends())).collect();
     let one_cohort = table.is_sampled && !keys.iter().any(|key| table.varies(&key.value.expr));
-    let mut notes = Notes { measures: counters.measures, parts, ranges, one_cohort, ..options.notes };
+    let (measures, limit, offset) = (counters.measures, statement.limit, statement.offset);
+    let mut notes =
+        Notes { measures, parts, ranges, one_cohort, derived, having, order, limit, offset, ..options.notes };
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
     if options.is_worst_case && given.iter().any(Option::is_some) {
@@ -121,10 +105,17 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     };
     let hourly = hourly::measures(&job, &question, counters.selected);
     notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));
-    notes.order = order(&statement.order, &statement.items, &item_names, &keys, table)?;
     job.notes = notes.text();
     if let Some(why) = Notes::excess(&job) {
         return Err(SqlError::new(statement.options_at, why, "select fewer, or give them shorter names"));
+    }
+    if Notes::of(&job).terms().count() != notes.terms().count() {
+        let hint = "work some of it out from the release";
+        return Err(SqlError::new(
+            statement.options_at,
+            "the arithmetic on aggregates is nested too deeply",
+            hint,
+        ));
     }
     let fitting = |job: Job| match job.question.len() + job.notes.len() {
         ..=MAX_ENTRY_BYTES => Ok(job),
@@ -142,148 +133,8 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     fitting(calibrated.map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))?)
 }
 
-fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {
-    let mut selected = Selected::default();
-    let aggregates = items.iter().filter(|item| is_aggregate(&item.expression)).count();
-    for item in items {
-        let at = item.alias.as_ref().map_or_else(|| item.expression.span(), |alias| alias.span);
-        let refuse = |message: &str, hint: &str| SqlError::new(at, message, hint);
-        let alias = item.alias.as_ref().map(|alias| alias.value.to_lowercase());
-        let unnamed = || refuse("this has no name", "add AS and a name");
-        let name;
-        if is_aggregate(&item.expression) {
-            let aggregate = table.aggregate(&item.expression, items)?;
-            name = alias.or_else(|| default_name(&item.expression)).ok_or_else(unnamed)?;
-            // The column that every release has counts phones. If that is all that is asked, it needs no counter.
-            if name == UPLOADS
-                && aggregates == 1
-                && matches!(&aggregate, Aggregate::Count(it) if it.is_plain())
-            {
-                if has_settings(&item.expression) {
-                    let hint = "it counts each phone once; set its noise with the option noise, or choose another name";
-                    return Err(refuse("uploads takes no bounds or noise", hint));
-                }
-                selected.item_names.push(name);
-                continue;
-            }
-            selected.aggregates.push((name.clone(), aggregate, at));
-        } else {
-            let value = table.value(&item.expression)?;
-            if item.is_bare && item.alias.as_ref().is_some_and(|alias| table.column(alias).is_ok()) {
-                return Err(refuse(
-                    "this column follows another with no comma",
-                    "add a comma, or AS if it is an alias",
-                ));
-            }
-            let column = if let Expr::Column(column) = &value.expr { Some(column.clone()) } else { None };
-            name = alias.or(column).ok_or_else(unnamed)?;
-            selected.keys.push(Key { name: name.clone(), item, value, at });
-        }
-        if name == UPLOADS {
-            return Err(refuse("every release already has a column named uploads", "choose another name"));
-        }
-        if selected.names.contains(&name) {
-            return Err(refuse(
-                &format!("{name} is selected twice"),
-                "each column of a release needs its own name",
-            ));
-        }
-        selected.item_names.push(name.clone());
-        selected.names.push(name);
-    }
-    Ok(selected)
-}
-
-/// Checks that what is grouped by and the `keys` are the same. Returns whether they are rolled up, in which case it puts
-/// the keys in the order of the `ROLLUP`.
-fn group(groups: &[Sql], items: &[Item], keys: &mut [Key<'_>], table: Table<'_>) -> Result<bool> {
-    let (groups, rollup): (Vec<_>, _) = match groups {
-        [Sql::Identifier(all)] if all.to_string().eq_ignore_ascii_case("ALL") => return Ok(false),
-        [Sql::Function(function)] if function.name.to_string().eq_ignore_ascii_case("ROLLUP") => {
-            let mut inside = Vec::new();
-            for argument in call(function)? {
-                let FunctionArg::Unnamed(FunctionArgExpr::Expr(group)) = argument else {
-                    return Err(parse::unsupported(&groups[0], "write ROLLUP (column, column)"));
-                };
-                inside.push(group);
-            }
-            (inside, true)
-        }
-        _ => (groups.iter().collect(), false),
-    };
-    let mut grouped = Vec::new();
-    for group in groups {
-        let by_place =
-            number(group).and_then(|place| items.get(place.parse::<usize>().ok()?.checked_sub(1)?));
-        let is_named = |key: &&Key<'_>| {
-            by_place.is_some_and(|item| std::ptr::eq(item, key.item))
-                || matches!(group, Sql::Identifier(name) if name.value.eq_ignore_ascii_case(&key.name))
-        };
-        let key = match keys.iter().find(is_named) {
-            Some(key) => Some(key),
-            None => table.value(group).map(|value| keys.iter().find(|key| key.value.expr == value.expr))?,
-        };
-        let unselected = || {
-            SqlError::new(
-                group.span(),
-                format!("{group} is grouped by but not selected"),
-                "add it to the SELECT list",
-            )
-        };
-        grouped.push(key.ok_or_else(unselected)?.name.clone());
-    }
-    if let Some(Key { name, at, .. }) = keys.iter().find(|key| !grouped.contains(&key.name)) {
-        return Err(SqlError::new(
-            *at,
-            format!("{name} is selected but not grouped by"),
-            format!("add GROUP BY {name}"),
-        ));
-    }
-    if rollup {
-        keys.sort_by_key(|key| grouped.iter().position(|name| *name == key.name));
-    }
-    Ok(rollup)
-}
-
-/// `names` are those of the `items`.
-fn order(
-    terms: &[(Sql, bool)],
-    items: &[Item],
-    names: &[String],
-    keys: &[Key<'_>],
-    table: Table<'_>,
-) -> Result<Vec<Order>> {
-    let term = |(sql, is_descending): &(Sql, bool)| {
-        let by_place = number(sql).and_then(|place| names.get(place.parse::<usize>().ok()?.checked_sub(1)?));
-        let mut known = names.iter().map(String::as_str).chain([UPLOADS]);
-        let by_name =
-            known.find(|name| matches!(sql, Sql::Identifier(it) if it.value.eq_ignore_ascii_case(name)));
-        let by_text = items.iter().position(|item| item.expression == *sql).map(|at| &names[at]);
-        let by_value = || {
-            let value = table.value(sql).ok()?;
-            keys.iter().find(|key| key.value.expr == value.expr).map(|key| key.name.as_str())
-        };
-        let column =
-            by_place.map(String::as_str).or(by_name).or(by_text.map(String::as_str)).or_else(by_value);
-        let unselected = || {
-            SqlError::new(
-                sql.span(),
-                format!("{sql} is ordered by but not selected"),
-                "select it, and order by its name",
-            )
-        };
-        Ok(Order { column: column.ok_or_else(unselected)?.into(), is_descending: *is_descending })
-    };
-    match terms.get(MAX_ORDER) {
-        Some((excess, _)) => {
-            Err(SqlError::new(excess.span(), "this is too many columns to order by", "keep the first few"))
-        }
-        None => terms.iter().map(term).collect(),
-    }
-}
-
 /// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.
-fn cohorts_of_one_phone(keys: &[Key<'_>], dimensions: &[Dimension], rollup: bool, table: Table<'_>) -> u64 {
+fn cohorts_of_one_phone(keys: &[Key], dimensions: &[Dimension], rollup: bool, table: Table<'_>) -> u64 {
     let varying = keys.iter().zip(dimensions).filter(|(key, _)| table.varies(&key.value.expr));
     let size = |domain: &Domain| match domain {
         Domain::Opaque => u64::MAX,
@@ -292,7 +143,7 @@ fn cohorts_of_one_phone(keys: &[Key<'_>], dimensions: &[Dimension], rollup: bool
     varying.fold(1, |cohorts, (_, dimension)| cohorts.saturating_mul(size(&dimension.domain)))
 }
 
-fn dimension(key: &Key<'_>, question: &Question, keys: usize, table: Table<'_>) -> Result<Dimension> {
+fn dimension(key: &Key, question: &Question, keys: usize, table: Table<'_>) -> Result<Dimension> {
     let column = table.schema.columns(table.name).find(|it| key.value.expr == Expr::column(&it.name));
     // A release has no cohort for NULL, so such rows would be missing from every sum over it. Nobody adds up domains.
     let may_lack = |name: &str| {

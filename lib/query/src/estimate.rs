@@ -69,6 +69,8 @@ impl Interval {
 /// the cohort has any rows to measure.
 pub fn estimate(formula: &Formula, row: &[Total], slots: Slots, labels: &[Value]) -> Option<Interval> {
     match formula {
+        // It is worked out from the other numbers, by `Released`.
+        Formula::Arithmetic(_) => None,
         Formula::Hourly { column, hours_ago, dimension } => {
             let label = dimension.and_then(|at| labels.get(at));
             let is_held = |age: &u32| label.is_none_or(|label| *label == Value::Integer((*age).into()));

@@ -4,23 +4,16 @@
 use std::{cell::RefCell, collections::BTreeSet};
 
 use question::{Expr, Value};
-use sqlparser::ast::{
-    BinaryOperator as Op, CaseWhen, DataType, Expr as Sql, Function, FunctionArg, FunctionArgExpr, Ident,
-    InTarget, Spanned, UnaryOperator,
-};
+use sqlparser::ast::{BinaryOperator as Op, CaseWhen, Expr as Sql, Function, Ident, Spanned, UnaryOperator};
 
 use crate::{
     Column, Schema, Subject, Values,
-    arithmetic::is_arithmetic,
     budget::Budget,
     error::{Result, SqlError, suggest},
     narrowing::passing,
-    parse::{call, decimal, integer, number, text, unsupported},
+    parse::{decimal, integer, number, text, unsupported},
+    syntax::{applied, bare, is_null, listed, truth},
 };
-
-const TESTS: &str =
-    "compare a column with values, using =, <>, <, <=, >, >=, IN, BETWEEN, IS NULL, AND, OR and NOT";
-const VALUES: &str = "give a column, a value, a test, arithmetic on one column, CASE, IF or COALESCE";
 
 /// The table that a job reads.
 #[derive(Clone, Copy)]
@@ -29,10 +22,12 @@ pub(crate) struct Table<'a> {
     pub name: &'a str,
     pub alias: Option<&'a Ident>,
     pub budget: &'a Budget,
-    /// The columns on which [arithmetic](crate::arithmetic) has been worked out, for the values that they have now.
+    /// The columns on which expressions have been [tabulated](crate::tabulate), for the values that they have now.
     pub tabulated: &'a RefCell<BTreeSet<String>>,
     /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
     pub is_sampled: bool,
+    /// Names that stand for expressions, as the aliases of keys do in `HAVING`. They hide columns.
+    pub aliases: &'a [(&'a str, &'a Sql)],
 }
 
 /// An expression, and what is known of its value.
@@ -50,12 +45,12 @@ impl<'a> Table<'a> {
         tabulated: &'a RefCell<BTreeSet<String>>,
     ) -> Result<Self> {
         let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
-        found.map(|name| Self { schema, name, alias, budget, tabulated, is_sampled: false }).ok_or_else(
-            || {
+        found
+            .map(|name| Self { schema, name, alias, budget, tabulated, is_sampled: false, aliases: &[] })
+            .ok_or_else(|| {
                 let hint = suggest(&name.value, schema.table_names());
                 SqlError::new(name.span, format!("there is no table {name}"), hint)
-            },
-        )
+            })
     }
 
     pub fn column(self, name: &Ident) -> Result<&'a Column> {
@@ -84,6 +79,13 @@ impl<'a> Table<'a> {
             },
             _ => Ok(None),
         }
+    }
+
+    /// What `sql` is an alias for, and the table in which to read that.
+    pub fn alias_for(self, sql: &Sql) -> Option<(Self, &'a Sql)> {
+        let Sql::Identifier(name) = sql else { return None };
+        let (_, meant) = self.aliases.iter().find(|(alias, _)| name.value.eq_ignore_ascii_case(alias))?;
+        Some((Self { aliases: &[], ..self }, meant))
     }
 
     /// Whether one phone's rows can differ in `expr`.
@@ -116,25 +118,26 @@ impl<'a> Table<'a> {
         if let Some(name) = text(sql) {
             return constant(Value::Name(name.into()), Values::Names(vec![name.into()]));
         }
-        if number(sql).is_some() {
-            let integer = integer(sql).ok_or_else(|| unsupported(sql, "give a whole number"))?;
+        if number(sql).is_some() || truth(sql).is_some() {
+            let integer = integer(sql).or(truth(sql).map(i64::from));
+            let integer = integer.ok_or_else(|| unsupported(sql, "give a whole number"))?;
             return constant(Value::Integer(integer), Values::Range { from: integer, to: integer });
+        }
+        if let Some((table, meant)) = self.alias_for(sql) {
+            return table.value(meant);
         }
         if let Some(Column { name, values, .. }) = self.column_named_by(sql)? {
             self.budget.spend(names_in(values), sql)?;
             return Ok(Typed { expr: Expr::column(name), values: values.clone() });
         }
-        match sql {
-            Sql::Nested(inner) => self.value(inner),
-            _ if is_arithmetic(sql) => self.arithmetic(sql),
-            Sql::Function(function) if is_named(function, &["COALESCE", "IFNULL"]) => match call(function)? {
-                [
-                    FunctionArg::Unnamed(FunctionArgExpr::Expr(first)),
-                    FunctionArg::Unnamed(FunctionArgExpr::Expr(second)),
-                ] => self.case(vec![(self.known(first)?, first)], Some(second)),
-                _ => Err(unsupported(sql, "write COALESCE(value, other value)")),
-            },
-            Sql::Case { operand, conditions, else_result, .. } => {
+        let (name, operands) = applied(sql).unwrap_or_default();
+        match (sql, name.as_str(), &operands[..]) {
+            (_, "()", [inner]) => self.value(inner),
+            (_, "COALESCE" | "IFNULL", [first @ .., last]) if !first.is_empty() => {
+                let cases = first.iter().map(|it| Ok((self.known(it)?, *it)));
+                self.case(sql, cases.collect::<Result<_>>()?, Some(last))
+            }
+            (Sql::Case { operand, conditions, else_result, .. }, ..) => {
                 let test = |condition: &Sql| match operand {
                     Some(operand) => {
                         self.budget.visit(condition)?;
@@ -144,21 +147,21 @@ impl<'a> Table<'a> {
                 };
                 let cases =
                     conditions.iter().map(|CaseWhen { condition, result }| Ok((test(condition)?, result)));
-                self.case(cases.collect::<Result<_>>()?, else_result.as_deref())
+                self.case(sql, cases.collect::<Result<_>>()?, else_result.as_deref())
             }
-            Sql::Function(function) if is_named(function, &["IF"]) => {
-                let argument = |at| match call(function)?.get(at) {
-                    Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))) => Ok(argument),
-                    _ => Err(unsupported(sql, "write IF(test, value, other value)")),
-                };
-                match call(function)?.len() {
-                    ..=3 => self.case(vec![(self.test(argument(0)?)?, argument(1)?)], Some(argument(2)?)),
-                    _ => Err(unsupported(sql, "write IF(test, value, other value)")),
-                }
+            (_, "IF", [test, then, otherwise]) => {
+                self.case(sql, vec![(self.test(test)?, then)], Some(otherwise))
             }
-            Sql::Function(_) => Err(unsupported(sql, VALUES)),
-            Sql::Cast { expr, data_type: DataType::Int64, .. } => self.test_as_number(expr),
-            test => self.test_as_number(test),
+            (_, "IF", _) => Err(unsupported(sql, "write IF(test, value, other value)")),
+            (_, "CAST AS INT64" | "CAST AS FLOAT64", [inner])
+                if let Ok(whole @ Typed { values: Values::Range { .. }, .. }) = self.value(inner) =>
+            {
+                Ok(whole)
+            }
+            _ => match self.test_by_phones(sql)? {
+                Some(expr) => Ok(Typed { expr, values: Values::Range { from: 0, to: 1 } }),
+                None => self.tabulated(sql),
+            },
         }
     }
 
@@ -167,15 +170,20 @@ impl<'a> Table<'a> {
         self.value(sql).map(|Typed { expr, values }| is_known(expr, &values))
     }
 
-    fn test_as_number(self, sql: &Sql) -> Result<Typed> {
-        Ok(Typed { expr: self.test(sql)?, values: Values::Range { from: 0, to: 1 } })
-    }
-
-    fn case<'s>(self, mut cases: Vec<(Expr, &'s Sql)>, otherwise: Option<&'s Sql>) -> Result<Typed> {
-        let otherwise = otherwise.filter(|sql| !sql.to_string().eq_ignore_ascii_case("NULL"));
+    fn case<'s>(
+        self,
+        whole: &Sql,
+        mut cases: Vec<(Expr, &'s Sql)>,
+        otherwise: Option<&'s Sql>,
+    ) -> Result<Typed> {
+        let otherwise = otherwise.filter(|sql| !is_null(sql));
         cases.extend(otherwise.map(|result| (Expr::ONE, result)));
         let (mut compiled, mut all) = (Vec::new(), None);
         for (test, sql) in cases {
+            if is_null(sql) {
+                compiled.push((true_when(test), null()));
+                continue;
+            }
             let result = self.value(sql)?;
             self.budget.spend(all.as_ref().map_or(0, names_in), sql)?;
             let mixed = || {
@@ -185,13 +193,19 @@ impl<'a> Table<'a> {
             all = Some(union(all.unwrap_or_else(|| result.values.clone()), result.values).ok_or_else(mixed)?);
             compiled.push((true_when(test), result.expr));
         }
-        Ok(Typed { expr: Expr::Case(compiled), values: all.expect("a CASE has a WHEN") })
+        let always_null = || SqlError::new(whole.span(), "this is always NULL", "give it a result");
+        Ok(Typed { expr: Expr::Case(compiled), values: all.ok_or_else(always_null)? })
     }
 
     fn test(self, sql: &Sql) -> Result<Expr> {
+        self.test_by_phones(sql)?.map_or_else(|| self.tabulated_test(sql), Ok)
+    }
+
+    /// `None` unless it is a test that phones can make as it is written.
+    fn test_by_phones(self, sql: &Sql) -> Result<Option<Expr>> {
         self.budget.visit(sql)?;
         let negated_if = |negated: bool, test: Expr| if negated { test.negated() } else { test };
-        match sql {
+        let test = match sql {
             Sql::Nested(inner) => self.test(inner),
             Sql::UnaryOp { op: UnaryOperator::Not, expr } => Ok(self.test(expr)?.negated()),
             Sql::BinaryOp { left, op: op @ (Op::And | Op::Or), right } => {
@@ -200,39 +214,65 @@ impl<'a> Table<'a> {
                     (Expr::And(terms), Op::And) | (Expr::Or(terms), Op::Or) => Ok(terms),
                     (term, _) => Ok::<_, SqlError>(vec![term]),
                 };
-                let terms = terms(left)?.into_iter().chain(terms(right)?).collect();
-                Ok(if *op == Op::And { Expr::And(terms) } else { Expr::Or(terms) })
+                let mut terms: Vec<_> = terms(left)?.into_iter().chain(terms(right)?).collect();
+                Ok(match (op, &terms[..]) {
+                    // As in `WHERE 1 = 1 AND ...`.
+                    (Op::And, [always, _]) if *always == Expr::ONE => terms.remove(1),
+                    (Op::And, _) => Expr::And(terms),
+                    _ => Expr::Or(terms),
+                })
             }
             Sql::BinaryOp {
                 left,
                 op: op @ (Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq),
                 right,
-            } => self.comparison(left, op, right),
-            Sql::In { expr, target: InTarget::List(list), negated, .. } => {
-                let operand = self.operand(expr)?;
+            } if self.is_operand(left) && is_literal(right) || is_literal(left) && self.is_operand(right) => {
+                self.comparison(left, op, right)
+            }
+            Sql::In { expr, target, negated, .. } => {
+                let subquery =
+                    || SqlError::new(expr.span(), "IN with a subquery is not supported", "list the values");
+                let list = listed(target).ok_or_else(subquery)?;
+                if !self.is_operand(expr) {
+                    return Ok(None);
+                }
+                let operand = self.value(expr)?;
                 // Each value is looked for among the names, which is far quicker than making a node.
                 self.budget.spend(list.len() * names_in(&operand.values) / 64, sql)?;
                 let values = list.iter().map(|value| operand.declared(value)).collect::<Result<_>>()?;
                 Ok(negated_if(*negated, Expr::In(operand.expr.into(), values)))
             }
-            Sql::In { expr, .. } => {
-                Err(SqlError::new(expr.span(), "IN with a subquery is not supported", "list the values"))
-            }
-            Sql::Between { expr, negated, low, high } => {
-                let operand = self.operand(expr)?;
+            Sql::Between { expr, negated, low, high }
+                if self.is_operand(expr) && number(low).and(number(high)).is_some() =>
+            {
+                let operand = self.value(expr)?;
                 let (low, high) = (operand.bound(low, f64::ceil)?, operand.bound(high, f64::floor)?);
                 Ok(negated_if(*negated, between(&operand.expr, operand.values.ends(), Some(low), Some(high))))
             }
             Sql::IsNotNull(inner) => Ok(never_null(self.known(inner)?)),
             Sql::IsNull(inner) => Ok(never_null(self.known(inner)?).negated()),
-            other => Err(unsupported(other, TESTS)),
-        }
+            Sql::IsTrue(inner) => Ok(never_null(self.test(inner)?)),
+            Sql::IsNotTrue(inner) => Ok(never_null(self.test(inner)?).negated()),
+            Sql::IsFalse(inner) => Ok(never_null(self.test(inner)?.negated())),
+            Sql::IsNotFalse(inner) => Ok(never_null(self.test(inner)?.negated()).negated()),
+            // A schema has no type for truth, so a column of 0 and 1 serves as one.
+            Sql::Identifier(_) | Sql::CompoundIdentifier(_) => match self.value(sql)? {
+                Typed { expr, values: Values::Range { from: 0, to: 1 } } => {
+                    Ok(Expr::In(expr.into(), vec![Value::Integer(1)]))
+                }
+                _ => {
+                    Err(SqlError::new(sql.span(), format!("{sql} is not a test"), "compare it with a value"))
+                }
+            },
+            _ => return Ok(None),
+        };
+        test.map(Some)
     }
 
-    fn comparison(self, left: &Sql, op: &Op, right: &Sql) -> Result<Expr> {
-        let flipped = number(left).is_some() || text(left).is_some();
-        let (operand, value) =
-            if flipped { (self.operand(right)?, left) } else { (self.operand(left)?, right) };
+    /// Of anything with a literal.
+    pub fn comparison(self, left: &Sql, op: &Op, right: &Sql) -> Result<Expr> {
+        let flipped = is_literal(left);
+        let (operand, value) = if flipped { (self.value(right)?, left) } else { (self.value(left)?, right) };
         if matches!(op, Op::Eq | Op::NotEq) {
             let equals = Expr::In(operand.expr.clone().into(), vec![operand.declared(value)?]);
             return Ok(if *op == Op::Eq { equals } else { equals.negated() });
@@ -260,16 +300,13 @@ impl<'a> Table<'a> {
         })
     }
 
-    /// What a test compares with values.
-    fn operand(self, sql: &Sql) -> Result<Typed> {
-        match sql {
-            Sql::Identifier(_)
-            | Sql::CompoundIdentifier(_)
-            | Sql::Nested(_)
-            | Sql::Case { .. }
-            | Sql::Function(_) => self.value(sql),
-            _ if is_arithmetic(sql) => self.value(sql),
-            other => Err(unsupported(other, TESTS)),
+    /// Whether phones compare `sql` with literals themselves. Any other comparison is tabulated whole, which is shorter, unless
+    /// its operand must be found among the keys.
+    fn is_operand(self, sql: &Sql) -> bool {
+        match bare(sql) {
+            Sql::Identifier(_) | Sql::CompoundIdentifier(_) | Sql::Case { .. } => true,
+            Sql::Function(function) if is_named(function, &["IF", "COALESCE", "IFNULL"]) => true,
+            other => self.aliases.iter().any(|(_, key)| bare(key) == other),
         }
     }
 }
@@ -310,7 +347,10 @@ impl Typed {
             return Err(SqlError::new(sql.span(), message, "use =, <> or IN"));
         }
         let rounded = || decimal(sql).filter(|it| it.abs() < 1e15).map(|it| round(it) as i64);
-        integer(sql).or_else(rounded).ok_or_else(|| self.wrong_type(sql, "a number"))
+        integer(sql)
+            .or(truth(sql).map(i64::from))
+            .or_else(rounded)
+            .ok_or_else(|| self.wrong_type(sql, "a number"))
     }
 
     fn wrong_type(&self, sql: &Sql, wanted: &str) -> SqlError {
@@ -346,6 +386,15 @@ pub(crate) fn is_known(expr: Expr, values: &Values) -> Expr {
         Values::Range { .. } => expr.between(None, None),
         Values::Names(_) | Values::Domains => expr.is_one_of(&[]).negated(),
     }
+}
+
+pub(crate) fn is_literal(sql: &Sql) -> bool {
+    number(sql).is_some() || text(sql).is_some() || truth(sql).is_some()
+}
+
+/// Phones have no word for NULL, but it is the result of a `CASE` in which no test holds.
+pub(crate) fn null() -> Expr {
+    Expr::Case(vec![(Expr::ONE.negated(), Expr::Value(Value::Integer(0)))])
 }
 
 /// 1 if `test` holds, and otherwise 0.

@@ -17,7 +17,6 @@
 //! ```
 
 mod aggregate;
-mod arithmetic;
 mod budget;
 mod caveats;
 mod chances;
@@ -25,6 +24,7 @@ mod compile;
 pub mod coverage;
 mod crowd;
 mod cuts;
+mod derived;
 mod error;
 mod estimate;
 mod estimator;
@@ -37,11 +37,18 @@ mod narrowing;
 mod needs;
 mod noise;
 mod nulls;
+mod numbers;
 mod options;
 mod parse;
 mod plan;
 mod sampling;
+mod scalar;
+mod select;
 mod set;
+mod signed;
+mod syntax;
+mod tabulate;
+mod terms;
 mod weighted;
 mod words;
 
@@ -50,6 +57,7 @@ pub use caveats::Caveat;
 pub use compile::compile;
 pub use crowd::{Crowd, DrawnRow, PhoneDay};
 pub use cuts::without_bounds;
+pub use derived::Released;
 pub use error::SqlError;
 pub use estimate::{Interval, Total, Z_95, estimate};
 pub use estimator::{Estimated, Estimator};

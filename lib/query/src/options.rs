@@ -126,12 +126,15 @@ impl Options {
 }
 
 fn check_names(written: &[(Ident, Expr)]) -> Result<()> {
-    for (index, (name, _)) in written.iter().enumerate() {
+    for (index, (name, value)) in written.iter().enumerate() {
         let is = |other: &str| name.value.eq_ignore_ascii_case(other);
         let (message, hint) = if written[..index].iter().any(|(earlier, _)| is(&earlier.value)) {
             (format!("{name} is given twice"), "keep one".into())
         } else if is("privacy_unit_column") {
-            (format!("{name} is not supported"), "leave it out: the unit is always one phone".into())
+            if value.to_string().eq_ignore_ascii_case("phone") {
+                continue;
+            }
+            (format!("{name} cannot be {value}"), "leave it out: the unit is always one phone".into())
         } else if !NAMES.into_iter().any(is) {
             (format!("there is no option {name}"), suggest(&name.value, NAMES.into_iter()))
         } else {

@@ -17,7 +17,7 @@ const MAX_NESTING: usize = 12;
 
 const OPENING: &str = "a job begins SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)";
 const SHAPE: &str = "a job is SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (...) columns, counts FROM table \
-                     [WHERE ...] [GROUP BY columns] [ORDER BY columns]";
+                     [WHERE ...] [GROUP BY ...] [HAVING ...] [ORDER BY ...] [LIMIT n]";
 /// The words that begin a clause, and so are never an alias unless they are quoted.
 const CLAUSES: [&str; 19] = [
     "FROM",
@@ -50,8 +50,17 @@ pub(crate) struct Statement {
     pub table_alias: Option<Ident>,
     pub filter: Option<Expr>,
     pub groups: Vec<Expr>,
-    /// Each with whether it is descending.
-    pub order: Vec<(Expr, bool)>,
+    pub having: Option<Expr>,
+    pub order: Vec<Ordering>,
+    pub limit: Option<u64>,
+    pub offset: Option<u64>,
+}
+
+/// One term of an `ORDER BY`.
+pub(crate) struct Ordering {
+    pub by: Expr,
+    pub is_descending: bool,
+    pub is_null_greatest: bool,
 }
 
 /// One thing selected.
@@ -60,6 +69,21 @@ pub(crate) struct Item {
     pub alias: Option<Ident>,
     /// Whether the alias follows with no `AS`, as it would if a comma were missing.
     pub is_bare: bool,
+}
+
+impl Statement {
+    /// The expressions that may have aggregates.
+    pub fn results(&self) -> impl Iterator<Item = &Expr> {
+        let items = self.items.iter().map(|item| &item.expression);
+        items.chain(&self.having).chain(self.order.iter().map(|it| &it.by))
+    }
+}
+
+impl Item {
+    /// Where an error about it points.
+    pub fn at(&self) -> Span {
+        self.alias.as_ref().map_or_else(|| self.expression.span(), |alias| alias.span)
+    }
 }
 
 struct Reader {
@@ -83,21 +107,38 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
     if reader.sees("(") {
         return Err(SqlError::new(reader.here(), "a subquery is not supported", "select from a table"));
     }
-    let table = reader.run(Parser::parse_identifier)?;
+    let table = reader.table()?;
     let table_alias = reader.alias()?;
     let filter = reader.take("WHERE").then(|| reader.expression()).transpose()?;
     let mut groups = Vec::new();
     if reader.take("GROUP") {
         reader.expect("BY", SHAPE)?;
-        groups = reader.list(";", Reader::expression)?;
+        if !reader.parser.consume_tokens(&[Token::LParen, Token::RParen]) {
+            groups = reader.list(";", Reader::expression)?;
+        }
     }
+    let having = reader.take("HAVING").then(|| reader.expression()).transpose()?;
     let mut order = Vec::new();
     if reader.take("ORDER") {
         reader.expect("BY", SHAPE)?;
         order = reader.list(";", Reader::ordering)?;
     }
+    let limit = reader.take("LIMIT").then(|| reader.rows("LIMIT", 1)).transpose()?;
+    let offset = (limit.is_some() && reader.take("OFFSET")).then(|| reader.rows("OFFSET", 0)).transpose()?;
     reader.finish()?;
-    Ok(Statement { options_at, options, items, table, table_alias, filter, groups, order })
+    Ok(Statement {
+        options_at,
+        options,
+        items,
+        table,
+        table_alias,
+        filter,
+        groups,
+        having,
+        order,
+        limit,
+        offset,
+    })
 }
 
 /// `sql` without a byte order mark, and with each line ending as `\n`. Only that ends a comment for the tokenizer, which
@@ -155,7 +196,10 @@ pub(crate) fn call(function: &Function) -> Result<&[FunctionArg]> {
             "every release has the column uploads, which counts phones each day",
         )
     } else if function.over.is_some() {
-        refuse("OVER", "work out running totals from the releases")
+        refuse(
+            "OVER",
+            "a sum over cohorts would miss the withheld ones; GROUP BY ROLLUP (...) gives a total that has them",
+        )
     } else if function.to_string() != format!("{}({arguments})", function.name) {
         refuse(&function.to_string(), "give it only arguments")
     } else {
@@ -168,9 +212,6 @@ pub(crate) fn unsupported(expression: &Expr, hint: &str) -> SqlError {
     let name = match expression {
         Expr::Function(function) => function.name.to_string().to_uppercase(),
         Expr::BinaryOp { op, .. } => format!("the operator {op}"),
-        Expr::Like { .. } | Expr::ILike { .. } => "LIKE".into(),
-        Expr::Case { .. } => "CASE".into(),
-        Expr::Cast { .. } => "CAST".into(),
         Expr::Subquery(_) | Expr::Exists { .. } => "a subquery".into(),
         other => other.to_string(),
     };
@@ -222,8 +263,35 @@ impl Reader {
         (self.take("AS") || is_name).then(|| self.run(Parser::parse_identifier)).transpose()
     }
 
-    fn ordering(&mut self) -> Result<(Expr, bool)> {
-        Ok((self.expression()?, !self.take("ASC") && self.take("DESC")))
+    /// Its name, without any project and data set before it.
+    fn table(&mut self) -> Result<Ident> {
+        let path = self.run(|parser| parser.parse_object_name(true))?;
+        let last = path.0.last().and_then(|part| part.as_ident()).cloned();
+        last.ok_or_else(|| self.unexpected("a table", SHAPE))
+    }
+
+    fn ordering(&mut self) -> Result<Ordering> {
+        let (by, is_descending) = (self.expression()?, !self.take("ASC") && self.take("DESC"));
+        let mut is_null_greatest = false;
+        if self.take("NULLS") {
+            let is_first = self.take("FIRST");
+            if !is_first {
+                self.expect("LAST", "write NULLS FIRST or NULLS LAST")?;
+            }
+            is_null_greatest = is_first == is_descending;
+        }
+        Ok(Ordering { by, is_descending, is_null_greatest })
+    }
+
+    fn rows(&mut self, clause: &str, least: u64) -> Result<u64> {
+        let given = self.expression()?;
+        number(&given).and_then(|digits| digits.parse().ok()).filter(|rows| *rows >= least).ok_or_else(|| {
+            SqlError::new(
+                given.span(),
+                format!("{clause} cannot be {given}"),
+                format!("give a whole number from {least} up"),
+            )
+        })
     }
 
     fn expression(&mut self) -> Result<Expr> {
@@ -247,13 +315,10 @@ impl Reader {
         let (name, hint) = match self.parser.peek_token_ref().token.to_string().to_uppercase().as_str() {
             _ if self.at_end() => return Ok(()),
             _ if ended => ("a second statement".into(), "put each job in a file of its own"),
-            "HAVING" => ("HAVING".into(), "the option threshold withholds small cohorts"),
             "JOIN" | "INNER" | "LEFT" | "RIGHT" | "FULL" | "CROSS" | "," => {
                 ("JOIN".into(), "make a job for each table, and join their releases")
             }
-            word @ ("LIMIT" | "OFFSET" | "QUALIFY" | "WINDOW") => {
-                (word.into(), "a release has every cohort that is large enough; cut it down afterwards")
-            }
+            word @ ("QUALIFY" | "WINDOW") => (word.into(), "use HAVING, or ORDER BY and LIMIT"),
             word @ ("UNION" | "INTERSECT" | "EXCEPT") => (word.into(), "make a job for each SELECT"),
             _ => return Err(self.unexpected("the end of the job", SHAPE)),
         };

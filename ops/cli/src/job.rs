@@ -268,8 +268,10 @@ pub fn definition(job: &Job) -> String {
             Formula::Hourly { .. } => {
                 lines.push(format!("estimate   {name}: what the whole fleet sees in an hour"))
             }
+            Formula::Arithmetic(_) => {}
         }
     }
+    lines.extend(clauses(job, &notes));
     lines.push(format!(
         "bounds     an upload names up to {} cohort(s){}; those with under {} phones are withheld",
         job.max_cohorts,
@@ -277,6 +279,21 @@ pub fn definition(job: &Job) -> String {
         job.k
     ));
     lines.iter().map(|line| one_line(line)).collect::<Vec<_>>().join("\n")
+}
+
+/// What is done with the released numbers.
+fn clauses(job: &Job, notes: &Notes) -> Vec<String> {
+    let columns: Vec<_> = ["uploads"].into_iter().chain(job.counters.iter().map(|it| &*it.name)).collect();
+    let derived =
+        notes.derived.iter().map(|(name, term)| format!("worked out {name}: {}", term.words(&columns)));
+    let having = notes.having.iter().map(|test| format!("having     {}", test.words(&columns)));
+    let order = notes.order.iter().map(|it| {
+        let by = it.term.as_ref().map_or(it.column.clone(), |term| term.words(&columns));
+        format!("ordered by {by}, {} first", if it.is_descending { "greatest" } else { "least" })
+    });
+    let skipped = notes.offset.map(|rows| format!(", after the first {rows}")).unwrap_or_default();
+    let limit = notes.limit.map(|rows| format!("limit      {rows} row(s){skipped}"));
+    derived.chain(having).chain(order).chain(limit).collect()
 }
 
 fn show_noise(job: &Job) {

@@ -109,6 +109,13 @@ pub fn at_least(is_lower_bound: bool) -> &'static str {
     if is_lower_bound { "at least " } else { "" }
 }
 
+/// What goes below a table that lacks so many released `rows`.
+pub fn left_out(rows: usize) -> String {
+    format!(
+        "{rows} more row(s) were released, which the job's HAVING or LIMIT leaves out by their noisy numbers."
+    )
+}
+
 /// What goes below a table that has the column `beyond_bounds`.
 pub const BEYOND_BOUNDS: &str = "Beyond bounds: in the marked cohorts, about so many uploads had more events than even the wide cap holds.";
 

@@ -15,11 +15,12 @@ mod verifying;
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
 use query::{Caveat, Interval};
-use question::{Formula, Measure, Value};
+use question::{Formula, Measure, Term, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
     report::{label, label_rows, logged_caveats},
+    sql::why_refused_by_any,
     sums::{SumError, sum},
 };
 pub use admission::spending::Spending;
@@ -231,7 +232,7 @@ pub struct ReleaseReport {
     pub columns: Vec<Column>,
     /// A cohort appears only if its noisy count of uploads reaches this.
     pub threshold: u64,
-    /// What each row's measures are: the rates, averages and percentiles that the job selected.
+    /// What each row's measures are: the rates, averages, percentiles and arithmetic that the job selected.
     pub measures: Vec<Measure>,
     /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero. `None` for a job that
     /// groups by domains, of which there is no list.
@@ -244,6 +245,9 @@ pub struct ReleaseReport {
     /// The subtotals of a `ROLLUP` that were released. Each has labels only for its first few dimensions, and covers
     /// every value of the rest. Phones counted them directly, so they include the cohorts that were withheld.
     pub totals: Vec<LabelledRow>,
+    /// The cohorts and subtotals that were released, and that the job's `HAVING` or `LIMIT` leaves out of the two lists above.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<LabelledRow>,
 }
 
 /// One number that every released cohort has.
@@ -277,7 +281,15 @@ pub struct LabelledRow {
 impl LabelledRow {
     /// Whether the measure with this `formula` scales up a count that is only a lower bound.
     pub fn is_lower_bound(&self, formula: &Formula) -> bool {
-        matches!(formula, Formula::Hourly { column, .. } if self.estimates.get(*column).is_some_and(|it| it.at_least))
+        let is_low = |column: &usize| self.estimates.get(*column).is_some_and(|it| it.at_least);
+        match formula {
+            Formula::Hourly { column, .. } => is_low(column),
+            Formula::Arithmetic(term) => {
+                term.rises_with_counts()
+                    && term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_low(at)))
+            }
+            _ => false,
+        }
     }
 }
 

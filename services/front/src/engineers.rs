@@ -1,6 +1,7 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
 mod auth;
+mod clauses;
 pub(crate) mod coverage;
 mod create;
 mod export;
@@ -8,14 +9,13 @@ mod health;
 pub(crate) mod held_back;
 mod jobs;
 mod metrics;
-mod order;
 mod publish;
 mod releases;
 pub(crate) mod report;
 mod room;
 mod schema;
 mod series;
-mod sql;
+pub(crate) mod sql;
 pub(crate) mod sums;
 mod transparency;
 mod trial;

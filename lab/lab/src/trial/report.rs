@@ -1,12 +1,12 @@
 //! What a trial found. `--json` prints it, and the console draws it.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, Result};
-use front::api::{Estimate, LabelledRow, ReleaseReport, label_rows};
+use front::api::{LabelledRow, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row};
-use query::{Caveat, Interval, Total};
-use question::{Formula, Value, domain_name};
+use query::{Caveat, Interval, Released, Total};
+use question::{Formula, Notes, Value, domain_name};
 use serde::Serialize;
 
 use super::{
@@ -41,6 +41,8 @@ pub struct Report {
     pub cohorts_released: usize,
     /// Of those that had any rows.
     pub cohorts_withheld: usize,
+    /// Of those that were released, by the job's `HAVING` or `LIMIT`.
+    pub cohorts_left_out: usize,
     pub shares: Shares,
     /// Whether the job has bounds of its own, which its author can raise.
     #[serde(skip)]
@@ -123,31 +125,30 @@ impl Report {
             Source::File { scale, .. } => scale,
         };
         let outcome = release::make(trial, &uploads, scale)?;
-        let released: BTreeMap<_, _> = outcome.release.rows.iter().map(|row| (row.cohort, row)).collect();
+        let released: BTreeSet<_> = outcome.release.rows.iter().map(|row| row.cohort).collect();
         let mut withheld: Vec<_> =
-            uploads.truth.keys().copied().filter(|it| !released.contains_key(it)).collect();
+            uploads.truth.keys().copied().filter(|it| !released.contains(it)).collect();
         withheld.sort_by_key(|cohort| (Reverse(uploads.truth[cohort][0] as u64), *cohort));
-        let mut listed: Vec<_> =
-            released.keys().chain(withheld.iter().take(MAX_WITHHELD_ROWS)).copied().collect();
-        listed.sort();
 
-        // A front names the cohorts and works out the intervals. A withheld cohort goes through it only to be named.
-        let row = |cohort: &CohortKey| {
-            let blank = || Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
-            released.get(cohort).map_or_else(blank, |row| (*row).clone())
+        // A front names the cohorts, works out the intervals and applies the job's clauses.
+        let label = |shown: &[Row]| {
+            label_rows(&trial.job, &trial.domains, &outcome.release, shown, Hash::default(), [0, 0])
+                .context("the release does not fit its job")
         };
-        let shown: Vec<_> = listed.iter().map(row).collect();
-        let labelled =
-            label_rows(&trial.job, &trial.domains, &outcome.release, &shown, Hash::default(), [0, 0]);
-        let labelled = labelled.context("the release does not fit its job")?;
-        let keyed = labelled.rows.iter().chain(&labelled.totals).map(|row| Some((key_of(row)?, row)));
+        let (labelled, notes) = (label(&outcome.release.rows)?, Notes::of(&trial.job));
+        // A withheld cohort goes through it only to be named. It has no numbers by which it could pass a clause.
+        let listed = withheld.iter().take(if notes.leaves_rows_out() { 0 } else { MAX_WITHHELD_ROWS });
+        let blank = |cohort: &CohortKey| Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
+        let blanks = label(&BTreeSet::from_iter(listed).into_iter().map(blank).collect::<Vec<_>>())?;
+        let shown = labelled.rows.iter().chain(&labelled.totals).chain(blanks.every_row());
+        let keyed = shown.map(|row| Some((key_of(row)?, row)));
         let mut keyed: Vec<_> = keyed.collect::<Option<_>>().context("a cohort has no name")?;
-        match labelled.is_ordered {
-            true => keyed.sort_by_key(|(key, _)| !released.contains_key(key)),
-            false => keyed.sort_by_key(|(key, _)| *key),
+        if !labelled.is_ordered {
+            keyed.sort_by_key(|(key, _)| *key);
         }
-        let cohort =
-            |(key, row)| Cohort::new(&labelled, row, (&uploads, key), scale, !released.contains_key(&key));
+        let cohort = |(key, row)| {
+            Cohort::new((&labelled, &notes), row, (&uploads, key), scale, !released.contains(&key))
+        };
         let rows = keyed.into_iter().map(cohort).collect();
 
         let counts = selected_counts(&labelled).map(|at| (&labelled.columns[at].name, Kind::Count));
@@ -168,6 +169,7 @@ impl Report {
             is_ordered: labelled.is_ordered,
             cohorts_released: released.len(),
             cohorts_withheld: withheld.len(),
+            cohorts_left_out: labelled.left_out.len(),
             shares: Shares::of(trial, &uploads, &outcome, &labelled),
             has_bounds: trial.question.sample.is_none(),
             notes: Vec::new(),
@@ -205,35 +207,39 @@ impl Report {
 
 impl Cohort {
     fn new(
-        release: &ReleaseReport,
+        (release, notes): (&ReleaseReport, &Notes),
         row: &LabelledRow,
         (uploads, key): (&Uploads, CohortKey),
         scale: f64,
         is_withheld: bool,
     ) -> Self {
         let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (sum * scale).round()).collect();
-        let counts = selected_counts(release).map(|at| {
-            let Estimate { value, low, high, at_least } = row.estimates[at];
-            (
-                (Some(Interval { value: value as f64, low: low as f64, high: high as f64 }), Some(truth[at])),
-                at_least,
-            )
-        });
+        let counts = selected_counts(release)
+            .map(|at| ((Some(row.estimates[at].interval()), Some(truth[at])), row.estimates[at].at_least));
         let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
-        let measures = release.measures.iter().enumerate().map(|(at, measure)| match &measure.formula {
-            Formula::Percentile { quantile, .. } => {
-                (row.measures[at], uploads.true_percentile(key, at, *quantile))
+        let true_measure = |name: &str| {
+            let at = notes.measures.iter().position(|it| it.name == name)?;
+            match &notes.measures[at].formula {
+                Formula::Percentile { quantile, .. } => uploads.true_percentile(key, at, *quantile),
+                // An estimate would keep within the bounds.
+                Formula::Ratio { numerator, denominator, offset, .. } => {
+                    let (above, below) = (truth[*numerator], truth[*denominator]);
+                    (below > 0.0).then(|| *offset as f64 + above / below)
+                }
+                formula => query::estimate(formula, &exact, release.slots, &row.labels).map(|it| it.value),
             }
-            // An estimate would keep within the bounds.
-            Formula::Ratio { numerator, denominator, offset, .. } => {
-                let (above, below) = (truth[*numerator], truth[*denominator]);
-                (row.measures[at], (below > 0.0).then(|| *offset as f64 + above / below))
-            }
-            formula => (
-                row.measures[at],
-                query::estimate(formula, &exact, release.slots, &row.labels).map(|it| it.value),
-            ),
-        });
+        };
+        let true_row = Released {
+            dimensions: &release.dimensions,
+            labels: &row.labels,
+            count: &|at| truth.get(at).copied().map(Interval::exactly),
+            measure: &|name| true_measure(name).map(Interval::exactly),
+        };
+        let measures =
+            row.measures.iter().copied().zip(release.measures.iter().map(|it| match &it.formula {
+                Formula::Arithmetic(term) => true_row.work_out(term).map(|it| it.value),
+                _ => true_measure(&it.name),
+            }));
         let measures = measures.zip(release.measures.iter().map(|it| row.is_lower_bound(&it.formula)));
         let number = |((released, truth), at_least): ((Option<_>, _), bool)| {
             let released = released.filter(|_| !is_withheld);

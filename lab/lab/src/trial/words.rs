@@ -67,7 +67,7 @@ pub fn notes(report: &Report) -> Vec<String> {
             .into(),
     );
     let Shares { column, released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts } = &report.shares;
-    if report.rows.is_empty() {
+    if report.cohorts_released + report.cohorts_withheld == 0 {
         notes.push("No event matched the job, so the release is empty.".into());
         return notes;
     }
@@ -91,6 +91,7 @@ pub fn notes(report: &Report) -> Vec<String> {
             HumanCount(report.threshold),
         ));
     }
+    notes.extend((report.cohorts_left_out > 0).then(|| output::left_out(report.cohorts_left_out)));
     if *cut_by_bounds > WORTH_ADVICE {
         notes.push(match report.has_bounds {
             true => "To cut less, leave out the job's bounds and noise, or raise the bounds. Either means more noise.".into(),

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
-use front::api::{Client, JobState, JobSummary, NamedSql, Query};
+use front::api::{Client, JobState, JobSummary, NamedSql, Query, move_long_lists_out, why_refused_by_any};
 use platform::Clock;
 use protocol::Job;
 use query::{Fleet, Plan, Together};
@@ -52,10 +52,13 @@ pub async fn run(
     if let Some(client) = &client {
         all.extend(others(&all, client).await?);
     }
-    let plan = |job| {
-        anyhow::Ok(Planned { plan: query::plan(job, &schema, fleet)?.beside(job, &all), name: &job.name })
+    let mut as_logged = all.clone();
+    as_logged.iter_mut().for_each(|job| _ = move_long_lists_out(job));
+    let plan = |at: usize| {
+        let plan = query::plan(&all[at], &schema, fleet)?.beside(&as_logged[at], &as_logged);
+        anyhow::Ok(Planned { plan, name: &all[at].name })
     };
-    let jobs = all[..paths.len()].iter().map(plan).collect::<Result<Vec<_>>>()?;
+    let jobs = (0..paths.len()).map(plan).collect::<Result<Vec<_>>>()?;
     let only = if let [only] = &jobs[..] { Some(&only.plan) } else { None };
     print(&Report { only, jobs: &jobs, together: query::together(&all) }, json, |report| {
         match only {
@@ -75,28 +78,16 @@ pub async fn run(
             show_together(&report.together);
         }
     })?;
-    if let Some((name, why)) = jobs.iter().find_map(|job| Some((job.name, job.plan.servers.refusal.clone()?)))
-    {
-        return Err(anyhow!(why).context(format!("the aggregators have no room for {name}")));
-    }
-    match jobs.iter().find_map(|job| Some((job.name, job.plan.phone.refusal.clone()?))) {
-        Some((_, why)) if only.is_some() => Err(anyhow!(why).context("phones would refuse this job")),
-        Some((name, why)) => Err(anyhow!(why).context(format!("phones would refuse {name}"))),
-        None => match &client {
-            Some(client) => ask_front(&files, client).await,
-            None => Ok(()),
-        },
-    }
-}
-
-/// Fails unless the front would admit all the `files`, in order. Only it knows of names, renewals and the offer's size.
-async fn ask_front(files: &[JobFile], client: &Client) -> Result<()> {
-    let Some((last, earlier)) = files.split_last() else { return Ok(()) };
-    let after = earlier.iter().map(JobFile::query).map(|Query { name, sql, .. }| NamedSql { name, sql });
-    match client.why_refused(&Query { after: after.collect(), ..last.query() }).await? {
-        Some(why) => Err(anyhow!(why).context("`tally job create` would be refused")),
-        None => Ok(()),
-    }
+    // The verdict is that of the check which creates jobs. With no deployment, it runs here.
+    let mut named: Vec<_> = files.iter().map(JobFile::query).map(|Query { name, sql, .. }| NamedSql { name, sql }).collect();
+    let refusal = match client.zip(files.last()) {
+        Some((client, last)) => {
+            named.pop();
+            client.why_refused(&Query { after: named, ..last.query() }).await?
+        }
+        None => why_refused_by_any(named, &schema, now),
+    };
+    refusal.map_or(Ok(()), |why| Err(anyhow!(why).context("`tally job create` would be refused")))
 }
 
 /// The logged jobs that run at the same time as any of `planned`. Of each name there is one at most.

@@ -60,12 +60,7 @@ impl Comparison {
                 labels.resize(report.dimensions.len(), "(all)".into());
                 (labels.remove(at) == *value).then_some(labels)
             };
-            report
-                .rows
-                .iter()
-                .chain(&report.totals)
-                .filter_map(|row| Some((split(row)?, row)))
-                .collect::<Vec<_>>()
+            report.every_row().filter_map(|row| Some((split(row)?, row))).collect::<Vec<_>>()
         };
         let before: std::collections::HashMap<_, _> = with(first).into_iter().collect();
         let (is_any_beyond, mut is_of_lower_bounds) = (is_any_beyond(report), false);
@@ -141,9 +136,17 @@ fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String 
 
 fn footer(report: &ReleaseReport) -> String {
     let ranges = "A range in brackets is a 95% interval for the noise and for chance together.";
+    let has = |is_arithmetic| {
+        report.measures.iter().any(|it| matches!(it.formula, Formula::Arithmetic(_)) == is_arithmetic)
+    };
     let lines = ["± is a 95% interval.".to_owned()].into_iter();
     lines
-        .chain(report.measures.first().map(|_| ranges.into()))
+        .chain(has(false).then(|| ranges.into()))
+        .chain(
+            has(true).then(|| {
+                "The range of arithmetic holds every result that its operands' intervals allow.".into()
+            }),
+        )
         .chain(report.measures.iter().filter_map(hourly))
         .chain(
             report
@@ -186,8 +189,10 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
     });
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
+    let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
     withheld(report)
         .into_iter()
+        .chain(left_out)
         .chain((missed > 0).then_some(partial))
         .chain(uneven)
         .chain(beyond)
@@ -209,7 +214,7 @@ pub fn bounds(job: &Job) -> String {
         let column = match formula {
             Formula::Ratio { numerator, .. } => numerator,
             Formula::Percentile { buckets, .. } => buckets.first()?,
-            Formula::Hourly { .. } => return None,
+            Formula::Hourly { .. } | Formula::Arithmetic(_) => return None,
         };
         let counter = job.counters.get(column.checked_sub(1)?)?;
         let rows =
@@ -270,11 +275,14 @@ pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query
     if is_large { format!("{warning}\n{estimate}") } else { estimate }
 }
 
-fn withheld(ReleaseReport { withheld, threshold, rows, totals, .. }: &ReleaseReport) -> Option<String> {
+fn withheld(
+    report @ ReleaseReport { withheld, threshold, dimensions, totals, .. }: &ReleaseReport,
+) -> Option<String> {
     let Some(withheld) = *withheld else {
         return Some(format!("Domains that under about {threshold} phones named are withheld."));
     };
-    let cohorts = withheld.saturating_add(rows.len() as u64);
+    let released = report.every_row().filter(|row| row.labels.len() == dimensions.len()).count();
+    let cohorts = withheld.saturating_add(released as u64);
     let included = if totals.is_empty() { "" } else { " The rows marked (all) include them." };
     (withheld > 0).then(|| {
         format!(

@@ -299,7 +299,7 @@ fn sources(job: &Job) -> Vec<Source> {
     for at in 0..columns.names.len() {
         sources.extend([Part::Value, Part::Low, Part::High].map(|part| count(at, part)));
     }
-    for measure in Notes::of(job).measures {
+    for measure in Notes::of(job).shown_measures() {
         sources.extend(
             [Part::Value, Part::Low, Part::High]
                 .map(|part| Source::Measure { name: measure.name.clone(), part }),

@@ -219,6 +219,13 @@ impl Shared {
 }
 
 impl Neighbours {
+    /// Those in a real deployment that has logged nothing by this Unix `time`.
+    pub fn none(time: u64) -> Self {
+        let (jobs, renewing, retired) = Default::default();
+        let (now, earliest) = (Slot::at(time), admission::earliest_start(time));
+        Self { trust: crate::keyless_trust().into(), now, earliest, jobs, renewing, retired, logged: 0 }
+    }
+
     pub fn trust(&self) -> &Trust {
         &self.trust
     }

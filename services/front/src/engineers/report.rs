@@ -63,11 +63,12 @@ pub fn label_rows(
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns: columns.described(&scheduled.calibration.variances),
         threshold: scheduled.calibration.threshold,
-        measures: columns.notes.measures.clone(),
+        measures: Vec::new(),
         withheld: None,
         is_ordered: false,
         rows: Vec::new(),
         totals: Vec::new(),
+        left_out: Vec::new(),
     };
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
@@ -77,9 +78,10 @@ pub fn label_rows(
         let row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
-    report.sort(&columns.notes.order);
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
-    Some(ReleaseReport { withheld: (!job.is_opaque()).then(withheld), ..report })
+    report.withheld = (!job.is_opaque()).then(withheld);
+    report.apply(&columns.notes);
+    Some(report)
 }
 
 /// A released row's `values`, with their noise.
@@ -231,7 +233,8 @@ impl ReleaseReport {
         self.can_answer = if coverage::matters_to(job) { measured } else { Some(coverage::ALL) };
         if !self.can_answer.is_some_and(coverage::is_nearly_all) {
             self.caveats.push(Caveat::OlderSdks);
-            let counts = self.rows.iter_mut().chain(&mut self.totals).flat_map(|row| &mut row.estimates);
+            let rows = self.rows.iter_mut().chain(&mut self.totals).chain(&mut self.left_out);
+            let counts = rows.flat_map(|row| &mut row.estimates);
             counts.for_each(|count| count.at_least = true);
         }
         self

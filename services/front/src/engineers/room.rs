@@ -68,8 +68,9 @@ pub(super) fn keep_largest(job: &CheckedJob, domains: &[Domain], rows: &mut Vec<
 
 /// How many numbers a labelled row has, and the length of all their names.
 fn numbers_of(job: &CheckedJob) -> (usize, usize) {
-    let (columns, measures) = (Columns::of(job), Notes::of(job).measures);
-    let names = columns.names.iter().chain(measures.iter().map(|measure| &measure.name));
+    let (columns, Notes { measures, derived, order, .. }) = (Columns::of(job), Notes::of(job));
+    let worked_out = derived.iter().map(|(name, _)| name).chain(order.iter().map(|it| &it.column));
+    let names = columns.names.iter().chain(measures.iter().map(|measure| &measure.name)).chain(worked_out);
     names.fold((0, 0), |(count, bytes), name| (count + 1, bytes + name.len()))
 }
 

@@ -53,6 +53,23 @@ fn admitted(prospect: Prospect) -> Result<Job, Problem> {
     }
 }
 
+/// Why a new deployment would refuse one of these `jobs`, if they were created in order at the Unix time `now`.
+pub fn why_refused_by_any(jobs: Vec<NamedSql>, schema: &Schema, now: u64) -> Option<String> {
+    let mut neighbours = Neighbours::none(now);
+    jobs.into_iter().try_for_each(|job| neighbours.take(job, schema, "engineer")).err().map(|problem| problem.detail)
+}
+
+impl Neighbours {
+    /// Adds this job, if creating it would succeed.
+    fn take(&mut self, NamedSql { name, sql }: NamedSql, schema: &Schema, token: &str) -> Result<(), Problem> {
+        let query = Query { name, sql, fleet: Fleet::default(), after: Vec::new() };
+        let named = |it: Problem| Problem { detail: format!("{}: {}", query.name, it.detail), ..it };
+        let job = prospect(&query, schema, self, token).and_then(admitted).map_err(named)?;
+        self.add(prepare(job, self.trust())?.0);
+        Ok(())
+    }
+}
+
 impl Shared {
     async fn prospect(&self, mut query: Query, Caller(token): Caller) -> Result<Prospect, Problem> {
         if query.after.len() > MAX_JOBS_BEFORE {
@@ -64,15 +81,10 @@ impl Shared {
         let (schema, mut neighbours) =
             (Arc::new(self.schema().await?), self.read(|catalog| Ok(self.neighbours(catalog)))?);
         // Each job takes a turn of its own, so that other requests get theirs, and the work ends if the caller hangs up.
-        for NamedSql { name, sql } in std::mem::take(&mut query.after) {
+        for earlier in std::mem::take(&mut query.after) {
             let (schema, token) = (schema.clone(), token.clone());
             neighbours = compute_plan(move || {
-                let earlier = Query { name, sql, fleet: Fleet::default(), after: Vec::new() };
-                let named =
-                    |it: Problem| Problem { detail: format!("{}: {}", earlier.name, it.detail), ..it };
-                let job =
-                    prospect(&earlier, &schema, &neighbours, &token).and_then(admitted).map_err(named)?;
-                neighbours.add(prepare(job, neighbours.trust())?.0);
+                neighbours.take(earlier, &schema, &token)?;
                 Ok(neighbours)
             })
             .await?;

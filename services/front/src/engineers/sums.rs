@@ -10,7 +10,7 @@ use query::{Caveat, Estimator, Interval, Total};
 use question::{Notes, Value};
 
 use super::report::{Columns, noisy};
-use crate::api::ReleaseReport;
+use crate::api::{LabelledRow, ReleaseReport};
 
 /// Why some releases cannot be added up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,6 +67,7 @@ pub fn sum(
         dimensions: kept.iter().map(|at| first.dimensions[*at].clone()).collect(),
         rows: Vec::new(),
         totals: Vec::new(),
+        left_out: Vec::new(),
         ..last.clone()
     };
     for (at, column) in report.columns.iter_mut().enumerate() {
@@ -86,8 +87,10 @@ pub fn sum(
         row.estimates.iter_mut().for_each(|it| it.at_least |= sum.rows < whole);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
-    report.sort(&Notes::of(job).order);
     report.withheld = first.withheld.map(|_| size(&kept) - report.rows.len() as u64);
+    // `HAVING` and `LIMIT` are about the job's own cohorts, and not about sums of several.
+    let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
+    report.apply(&if summed.is_empty() { notes } else { Notes { having, limit, offset, ..notes } });
     for caveat in reports().flat_map(|it| &it.caveats).filter(|it| **it != Caveat::OlderSdks) {
         if !report.caveats.contains(caveat) {
             report.caveats.push(caveat.clone());
@@ -107,8 +110,9 @@ fn add_up(
     let mut sums = BTreeMap::<Vec<Value>, Sum>::new();
     for (job, report) in releases {
         let Some(scheduled) = job.scheduled(report.slots) else { continue };
-        let subtotals = report.totals.iter().filter(|_| kept.len() == report.dimensions.len());
-        for row in report.rows.iter().chain(subtotals) {
+        let is_of_use =
+            |row: &&LabelledRow| [kept.len(), row.labels.len()].contains(&report.dimensions.len());
+        for row in report.every_row().filter(is_of_use) {
             let labels = kept.iter().filter_map(|at| row.labels.get(*at).cloned()).collect();
             let totals = noisy(job, &scheduled, &columns.as_released(row));
             let none = || Sum {
@@ -141,8 +145,8 @@ fn add_up(
 /// As the terms of a job that renews itself do.
 fn asks_the_same(one: &Job, other: &Job) -> bool {
     let notes = |job| {
-        let Notes { measures, parts, pairs, fleet_since, .. } = Notes::of(job);
-        (measures, parts, pairs, fleet_since)
+        let Notes { measures, derived, parts, pairs, fleet_since, .. } = Notes::of(job);
+        (measures, derived, parts, pairs, fleet_since)
     };
     (&one.question, &one.dimensions, &one.counters, one.max_cohorts)
         == (&other.question, &other.dimensions, &other.counters, other.max_cohorts)

@@ -1,0 +1,99 @@
+//! A job's arithmetic on aggregates, and its `HAVING`, `ORDER BY` and `LIMIT`. They work on released numbers, so they cost
+//! no privacy. Every form of a release, and every sum of releases, goes through here. No I/O.
+
+use std::{cmp::Ordering, mem::take};
+
+use query::{Interval, Released};
+use question::{Expr, Formula, Notes, Order, Term, Value};
+
+use crate::api::{Estimate, LabelledRow, ReleaseReport};
+
+/// Where a row stands by one term of the order. One term gives only one kind.
+#[derive(PartialEq, PartialOrd)]
+enum Rank {
+    Label(Value),
+    Number(f64),
+}
+
+impl ReleaseReport {
+    /// The cohorts and subtotals that were released, whether or not the job's clauses left them out.
+    pub fn every_row(&self) -> impl Iterator<Item = &LabelledRow> {
+        self.rows.iter().chain(&self.totals).chain(&self.left_out)
+    }
+
+    /// Makes the job's result from rows that have each of the `notes`' measures.
+    pub(super) fn apply(&mut self, notes: &Notes) {
+        self.measures = notes.shown_measures();
+        let order = self.order(notes);
+        self.is_ordered = !order.is_empty();
+        let mut ranked = Vec::new();
+        for mut row in take(&mut self.rows).into_iter().chain(take(&mut self.totals)) {
+            let count = |at: usize| row.estimates.get(at).copied().map(Estimate::interval);
+            let measure = |name: &str| row.measures[notes.measures.iter().position(|it| it.name == name)?];
+            let released = Released {
+                dimensions: &self.dimensions,
+                labels: &row.labels,
+                count: &count,
+                measure: &measure,
+            };
+            let passes = notes.having.as_ref().is_none_or(|test| released.passes(test));
+            let ranks: Vec<_> = order.iter().map(|(term, _)| Rank::of(term, released)).collect();
+            let selected = row.measures.iter().zip(&notes.measures).filter(|(_, it)| !notes.is_hidden(it));
+            let derived = notes.derived.iter().map(|(_, term)| released.work_out(term));
+            row.measures = selected.map(|(found, _)| *found).chain(derived).collect();
+            if passes { ranked.push((ranks, row)) } else { self.left_out.push(row) }
+        }
+        ranked.sort_by(|(a, _), (b, _)| {
+            let by_term = order.iter().zip(a.iter().zip(b)).map(|((_, how), (a, b))| compare(how, a, b));
+            by_term.fold(Ordering::Equal, Ordering::then)
+        });
+        let first = notes.offset.unwrap_or(0);
+        let wanted = first..first.saturating_add(notes.limit.unwrap_or(u64::MAX));
+        for (place, (_, row)) in (0..).zip(ranked) {
+            match (wanted.contains(&place), row.labels.len() < self.dimensions.len()) {
+                (false, _) => self.left_out.push(row),
+                (true, false) => self.rows.push(row),
+                (true, true) => self.totals.push(row),
+            }
+        }
+    }
+
+    /// A `LIMIT` with no `ORDER BY` keeps the largest cohorts.
+    fn order(&self, notes: &Notes) -> Vec<(Term, Order)> {
+        let term = |Order { column, term, .. }: &Order| {
+            let label = || self.dimensions.contains(column).then(|| Term::Label(Expr::column(column)));
+            let count = || self.columns.iter().position(|it| it.name == *column).map(Term::Count);
+            let measure = || match &self.measures.iter().find(|it| it.name == *column)?.formula {
+                Formula::Arithmetic(term) => Some(term.clone()),
+                _ => Some(Term::Measure(column.clone())),
+            };
+            term.clone().or_else(label).or_else(count).or_else(measure)
+        };
+        let largest = Order { term: Some(Term::Count(0)), is_descending: true, ..Order::default() };
+        let unsaid = (notes.order.is_empty() && notes.limit.is_some()).then_some(largest);
+        notes.order.iter().cloned().chain(unsaid).filter_map(|it| Some((term(&it)?, it))).collect()
+    }
+}
+
+impl Rank {
+    fn of(term: &Term, row: Released<'_>) -> Option<Self> {
+        match term {
+            Term::Label(expr) => expr.value(&row, 0).map(|it| Self::Label(it.into_owned())),
+            term => row.work_out(term).map(|it| Self::Number(it.value)),
+        }
+    }
+}
+
+/// What is unknown is NULL.
+fn compare(how: &Order, a: &Option<Rank>, b: &Option<Rank>) -> Ordering {
+    let rising = a.partial_cmp(b).unwrap_or(Ordering::Equal);
+    let is_null_moved = how.is_null_greatest && (a.is_none() || b.is_none());
+    if how.is_descending == is_null_moved { rising } else { rising.reverse() }
+}
+
+impl Estimate {
+    /// Its value and its ends.
+    pub fn interval(self) -> Interval {
+        Interval { value: self.value as f64, low: self.low as f64, high: self.high as f64 }
+    }
+}
