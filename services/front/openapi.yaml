@@ -746,7 +746,7 @@ components:
               is_part: { type: boolean, description: Whether it is there only for a measure or an estimate }
         measures:
           type: array
-          description: The job's rates, averages, percentiles and hourly estimates. Columns are given by their places in `columns`
+          description: The job's rates, averages, percentiles, hourly estimates and arithmetic. Columns are given by their places in `columns`
           items:
             type: object
             required: [name]
@@ -767,6 +767,8 @@ components:
                   quantile: { type: number }
                   buckets: { type: array, items: { type: integer } }
                   edges: { type: array, items: { type: integer }, description: Where each bucket starts and the last ends }
+              arithmetic:
+                description: How it follows from the row's other numbers. `tally job show` gives it in words
               hourly:
                 type: object
                 description: What the whole fleet counts in an hour, estimated from events whose age is known
@@ -784,6 +786,9 @@ components:
         totals:
           $ref: "#/components/schemas/Rows"
           description: The subtotals of a `ROLLUP`, which include withheld cohorts. Each has only its first few labels
+        left_out:
+          $ref: "#/components/schemas/Rows"
+          description: The released rows and subtotals that the job's `HAVING` or `LIMIT` leaves out of the other two lists, if any
     Rows:
       type: array
       items:

@@ -15,7 +15,7 @@ use crate::{
     narrowing::passing,
     needs::needs,
     noise::{Noise, calibrate},
-    nulls::{self, may_be_null},
+    nulls::is_ever_null,
     numbers::Numbers,
     options::{MAX_GROUPS, Options},
     parse,
@@ -146,11 +146,9 @@ fn cohorts_of_one_phone(keys: &[Key], dimensions: &[Dimension], rollup: bool, ta
 fn dimension(key: &Key, question: &Question, keys: usize, table: Table<'_>) -> Result<Dimension> {
     let column = table.schema.columns(table.name).find(|it| key.value.expr == Expr::column(&it.name));
     // A release has no cohort for NULL, so such rows would be missing from every sum over it. Nobody adds up domains.
-    let may_lack = |name: &str| {
-        table.is_optional(name)
-            && !question.filter.as_ref().is_some_and(|filter| nulls::needs(true, filter, name))
-    };
-    if key.value.values != Values::Domains && may_be_null(&key.value.expr, &may_lack) {
+    if key.value.values != Values::Domains
+        && is_ever_null(&key.value.expr, table.schema.columns(table.name), question.filter.as_ref())
+    {
         return Err(SqlError::new(
             key.at,
             format!("{} can be NULL, and rows in which it is would be in no cohort", key.name),

@@ -94,10 +94,6 @@ impl<'a> Table<'a> {
         expr.columns().any(|name| of_events().any(|column| column.name == name))
     }
 
-    pub fn is_optional(self, column: &str) -> bool {
-        self.schema.columns(self.name).any(|it| it.name == column && it.optional)
-    }
-
     /// A test that some row could pass. One that none could would spend the whole budget on counting nothing.
     pub fn filter(self, sql: &Sql) -> Result<Expr> {
         let test = true_when(self.test(sql)?);

@@ -1,6 +1,55 @@
 //! Whether an expression can be NULL.
 
-use question::Expr;
+use question::{Expr, Row, Value};
+
+use crate::{Column, Values, narrowing::passing};
+
+/// Of the rows that are tried, times the size of the expression.
+const MAX_WORK: u64 = 1 << 22;
+
+/// A row that has only these columns.
+struct Tried<'a>(Vec<(&'a str, Option<Value>)>);
+
+/// Whether `expr` is NULL in some row that `columns` allow and `filter` may pass. It tries every such row, if there are few.
+pub(crate) fn is_ever_null<'a>(
+    expr: &Expr,
+    columns: impl Iterator<Item = &'a Column>,
+    filter: Option<&Expr>,
+) -> bool {
+    let read: Vec<_> = columns.filter(|column| expr.columns().any(|name| name == column.name)).collect();
+    let may_lack = |it: &Column| it.optional && !filter.is_some_and(|filter| needs(true, filter, &it.name));
+    if !may_be_null(expr, &|name| read.iter().any(|it| it.name == name && may_lack(it))) {
+        return false;
+    }
+    let work = read
+        .iter()
+        .fold(expr.nodes().len() as u64, |work, it| work.saturating_mul(it.values.size().saturating_add(1)));
+    if work > MAX_WORK || read.iter().any(|it| it.values == Values::Domains) {
+        return true;
+    }
+    let values = |column: &&Column| {
+        let left = passing(filter.unwrap_or(&Expr::ONE), column);
+        left.members()
+            .map(|at| Some(column.values.value(at)))
+            .chain(may_lack(column).then_some(None))
+            .collect()
+    };
+    let values: Vec<Vec<_>> = read.iter().map(values).collect();
+    (0..values.iter().map(Vec::len).product()).any(|mut number: usize| {
+        let cells = read.iter().zip(&values).map(|(column, values)| {
+            let value = values[number % values.len()].clone();
+            number /= values.len();
+            (column.name.as_str(), value)
+        });
+        expr.value(&Tried(cells.collect()), 0).is_none()
+    })
+}
+
+impl Row for Tried<'_> {
+    fn get(&self, column: &str) -> Option<&Value> {
+        self.0.iter().find(|(name, _)| *name == column)?.1.as_ref()
+    }
+}
 
 /// Whether `expr` may be NULL in a row that may lack the columns for which `is_optional` holds.
 pub(crate) fn may_be_null(expr: &Expr, is_optional: &dyn Fn(&str) -> bool) -> bool {

@@ -13,7 +13,7 @@ use crate::error::{Result, SqlError};
 const MAX_BYTES: usize = 32 << 10;
 /// These two bound the depth of an expression, and so the stack that it takes. `Budget` bounds the time and the memory.
 const MAX_WORDS: usize = 600;
-const MAX_NESTING: usize = 12;
+const MAX_NESTING: usize = 24;
 
 const OPENING: &str = "a job begins SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)";
 const SHAPE: &str = "a job is SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (...) columns, counts FROM table \

@@ -7,6 +7,7 @@ use sqlparser::ast::{BinaryOperator, Expr as Sql, Spanned};
 
 use crate::{
     Column, Values,
+    aggregate::is_aggregate,
     error::{Result, SqlError},
     expression::{Table, Typed, is_known, is_literal, null},
     parse::{call, decimal, text, unsupported},
@@ -106,6 +107,9 @@ impl<'a> Table<'a> {
             let at = columns.iter().position(|it| it.name == column.name).unwrap_or(columns.len());
             columns.extend((at == columns.len()).then_some(column));
             return Ok(Box::new(move |values| values[at].clone()));
+        }
+        if is_aggregate(sql) {
+            return Err(unsupported(sql, "this is about one row; test an aggregate in HAVING"));
         }
         if let Sql::Function(function) = sql {
             call(function)?;

@@ -257,7 +257,7 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         ("OPTIONS (epsilon = 4,", "§OPTIONS (", "no epsilon"),
         ("epsilon = 4", "epsilon = §0", "above 0"),
         ("epsilon = 4", "epsilon = 4, §EPSILON = 1", "given twice"),
-        ("days = 28", "§privacy_unit_column = phone", "always one phone"),
+        ("days = 28", "§privacy_unit_column = user_id", "always one phone"),
         ("days = 28", "noise = §0", "worst case"),
         ("days = 28", "noise = §'least'", "worst case"),
         (count, "COUNT(*, noise => §'none')", "above 0"),
@@ -272,10 +272,10 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         ("'6h, 1d'", "§'5w'", "longer than the job"),
         ("  model_version, region,", "§*,", "SELECT * is not supported"),
         ("  model_version, region,", "model_version, §regoin,", "did you mean region?"),
-        ("  model_version, region,", "model_version, region, §score > 7,", "has no name"),
+        ("  model_version, region,", "model_version, region, §score > 7,", "not grouped by"),
         ("  model_version, region,", "model_version, region, §sender,", "add GROUP BY sender"),
         (count, "§MAX(score)", "MAX is not supported"),
-        (count, "SUM(§region)", "not a number"),
+        (count, "SUM(§region)", "not a whole number"),
         (count, "PERCENTILE_CONT(score, §50)", "0.5 for the median"),
         (count, "AVG(score, §contribution_bounds_per_row => (9, 5))", "LOW below HIGH"),
         (
@@ -286,15 +286,16 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         (count, "IF(score > 7, 'high', §0)", "of one kind"),
         (count, "§COUNT(DISTINCT region)", "COUNT(DISTINCT ...) is not"),
         (count, "§COUNT(region, score)", "write COUNT(*)"),
-        (count, "SUM(§score / 2)", "not a whole number if score is 5"),
-        (count, "SUM(§confidence - 500)", "changes more than 128 times"),
-        (count, "SUM(score + §confidence)", "use one column of numbers"),
+        (count, "SUM(§SQRT(score))", "not a whole number"),
+        (count, "SUM(§score * confidence)", "changes more than 256 times"),
+        (count, "SUM(§DIV(9, score - 5))", "cannot be worked out if score is 5"),
+        (count, "SUM(score - 7, §contribution_bounds_per_group => (0, 3))", "(-M, N)"),
         (count, "SUM(IF(score > 7, §0.5, 0))", "give a whole number"),
         ("  model_version, region,", "model_version §region,", "add a comma"),
         (count, "§COUNT(*) OVER ()", "OVER is not"),
         (count, "§COUNT(*, contribution_bounds_per_group => (0, 3) LIMIT 1)", "is not supported"),
         (count, "COUNT(*, §contribution_bounds_per_group => (1, 3))", "(0, N)"),
-        (count, "COUNT(*) / §2", "divide one COUNT"),
+        (count, "COUNT(*) / §score", "neither grouped by nor aggregated"),
         ("AS reported", "AS §uploads", "already has a column"),
         ("AS reported", "AS §region", "selected twice"),
         ("AS reported", "reported §again", "separated by commas"),
@@ -307,16 +308,18 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         (filter, "score = §'high'", "give a number"),
         (filter, "score = §3", "from 5 to 9"),
         (filter, "§score > 7 AND score < 6", "no row could pass"),
-        (filter, "§region LIKE 'A%'", "LIKE is not"),
+        (filter, "§link_domain LIKE '%.top'", "nobody lists the domains"),
         (filter, "§w.region = 'PT'", "not a column of warnings"),
-        (filter, "§LOWER(region) = 'pt'", "LOWER is not"),
+        (filter, "§LOWER(region) = 'PT'", "is never true"),
+        (filter, "2 * IF(sender = §'gruop', 1, 0) < score", "did you mean group?"),
+        (filter, "§COUNT(*) > 5", "in HAVING"),
         (filter, "§region IN (SELECT 1)", "subquery is not"),
         (filter, "score = §)", "expected an expression"),
         (filter, "region = '§PT", "missing quote"),
-        (end, "GROUP BY model_version, region, §score", "not selected"),
-        (end, "GROUP BY 1, 2 §HAVING warnings > 5", "the option threshold"),
-        (end, "GROUP BY 1, 2 ORDER BY §score", "ordered by but not selected"),
-        (end, "GROUP BY 1, 2 §LIMIT 5", "LIMIT is not"),
+        (end, "GROUP BY 1, 2, §3", "is an aggregate"),
+        (end, "GROUP BY 1, 2 HAVING §score > 5", "WHERE tests single rows"),
+        (end, "GROUP BY 1, 2 ORDER BY §score", "neither grouped by nor aggregated"),
+        (end, "GROUP BY 1, 2 LIMIT §0.5", "a whole number"),
         (end, "GROUP BY 1, 2; §SELECT 1", "a second statement"),
         (end, "GROUP§", "found nothing"),
     ];
@@ -344,6 +347,24 @@ fn what_an_analyst_types_by_habit_is_the_same_job_as_its_plain_form() {
             "AVG(IF(score >= 7.5, 1.0, 0.00)) AS m FROM warnings",
             "AVG(IF(score >= 8, 1, 0)) AS m FROM warnings",
         ),
+        (
+            "sender FROM `a-b.c.warnings` WHERE 1 = 1 AND was_blocked GROUP BY (sender)",
+            "sender FROM warnings WHERE was_blocked = 1 GROUP BY 1",
+        ),
+        (
+            "COUNT(*) FROM warnings WHERE UPPER(sender) LIKE '%R%' GROUP BY ()",
+            "COUNT(*) FROM warnings WHERE sender IN UNNEST(['stranger', 'group'])",
+        ),
+        (
+            "1.0 * COUNTIF(score > 7) / NULLIF(COUNT(*), 0) FROM warnings",
+            "COUNTIF(score > 7) / COUNT(*) AS f0_ FROM warnings",
+        ),
+        (
+            "APPROX_QUANTILES(score, 4)[OFFSET(3)] m FROM warnings",
+            "PERCENTILE_CONT(score, 0.75) m FROM warnings",
+        ),
+        ("AVG(confidence / 1000) m FROM warnings", "AVG(confidence) / 1000 m FROM warnings"),
+        ("COUNT(*) FROM warnings GROUP BY sender", "sender, COUNT(*) FROM warnings GROUP BY 1"),
         ("COUNT(confidence) AS n FROM warnings", "COUNTIF(confidence IS NOT NULL) AS n FROM warnings"),
         (
             "sender, COUNT(*) AS n FROM warnings w GROUP BY 1 ORDER BY COUNT(*) DESC, w.sender ASC",
@@ -366,6 +387,29 @@ fn a_bucket_by_arithmetic_has_no_cohort_for_null_or_for_a_value_that_the_schema_
         [Some(599), Some(600), Some(999), Some(1000), None].map(of),
         [500, 600, 900, 901, 0].map(|it| (it > 0).then_some(it))
     );
+}
+
+#[test]
+fn phones_put_a_row_in_the_bucket_that_bigquery_would() {
+    for (bucket, value, expected) in [
+        ("IFNULL(FLOOR(confidence / 100), -1)", None, "-1"),
+        ("IF(confidence IS NULL, 0, confidence)", Some(612), "612"),
+        ("ROUND(IFNULL(confidence, 0), -2)", Some(650), "700"),
+        ("CASE WHEN score < 7 THEN 'low' WHEN score >= 7 THEN 'high' END", Some(7), "high"),
+        ("RANGE_BUCKET(score, [6, 8])", Some(8), "2"),
+        ("score / 10", Some(7), "0.7"),
+        ("score * 10 + model_version", Some(6), "66"),
+        ("CONCAT('v', CAST(model_version AS STRING))", Some(4), "v4"),
+    ] {
+        let job = job(&select("", &format!("{bucket} AS b FROM warnings GROUP BY b"))).expect(bucket);
+        let (question, value) = (job.question.parse::<Question>().unwrap(), value.map(Value::Integer));
+        assert_eq!(
+            question.select["b"].value(&EveryColumn(value.as_ref()), 0).unwrap().to_string(),
+            expected
+        );
+    }
+    let gap = "CASE WHEN score < 7 THEN 'low' WHEN score > 7 THEN 'high' END AS b FROM warnings GROUP BY b";
+    assert!(job(&select("", gap)).unwrap_err().message.contains("can be NULL"));
 }
 
 #[test]

@@ -45,6 +45,7 @@ const FILES: &[(&str, &[u8])] = files![
     "results/chart.js",
     "results/measures.js",
     "results/outgrown.js",
+    "results/result.js",
     "results/states.js",
     "results/style.css",
     "results/tables.js",

@@ -227,7 +227,7 @@ mod tests {
     use transport::{Client, RoleToken};
 
     use super::*;
-    use crate::{settings::Settings, spares::Spares, test_trust};
+    use crate::{keyless_trust, settings::Settings, spares::Spares};
 
     /// 2030-01-01, at midnight.
     const START: Slot = Slot(21_915 * 24);
@@ -238,7 +238,7 @@ mod tests {
         let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &RoleToken::generate());
         tokio::spawn(transport::serve(listener, routes));
         let spares = Spares::open(folder.path(), "test").unwrap();
-        let mirror = Mirror::follow(ledger.clone(), test_trust().into(), platform::Clock::system());
+        let mirror = Mirror::follow(ledger.clone(), keyless_trust().into(), platform::Clock::system());
         let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
         let settings = Arc::new(Settings::default());
         let groups = Groups::follow(Vec::new(), Default::default(), Client::plain(), settings.clone());
@@ -292,7 +292,7 @@ mod tests {
 
     fn hear_of(mirror: &Mirror, job: &Job) -> Hash {
         mirror.hear_of(vec![encode(&Entry::Job(job.clone())).into()], START.time());
-        job.clone().check(&test_trust()).unwrap().id()
+        job.clone().check(&keyless_trust()).unwrap().id()
     }
 
     /// Runs `request` on a front that hears of `job` only half a second later.
@@ -333,7 +333,7 @@ mod tests {
     #[tokio::test]
     async fn a_front_that_is_behind_does_not_say_that_it_has_created_a_retired_job() {
         let job = job(0.5, START.plus(24));
-        let id = job.clone().check(&test_trust()).unwrap().id();
+        let id = job.clone().check(&keyless_trust()).unwrap().id();
         let latest = move || (2, Configuration { retired: [id].into(), ..Configuration::default() });
         let folder = tempfile::tempdir().unwrap();
         let routes = ledger_with(latest, || ()).route("/v1/jobs/{count}", post(async || ()));
@@ -408,7 +408,7 @@ mod tests {
         let (first, successor) = (job(0.5, START), job(0.25, START.plus(7 * 24)));
         log(&first);
         log(&successor);
-        let id = successor.check(&test_trust()).unwrap().id();
+        let id = successor.check(&keyless_trust()).unwrap().id();
         let term = shared.read(|catalog| Ok(admission::term_to_resume(catalog, &[id].into(), &id)));
 
         // As other retirements would hold them, each waiting for a second.
@@ -445,7 +445,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let shared = front_before(Router::new().route("/v1/blobs/public/{hash}", get(slowly)), &folder).await;
 
-        let job = job.check(&test_trust()).unwrap();
+        let job = job.check(&keyless_trust()).unwrap();
         for domains in join_all((0..20).map(|_| shared.domains(&job))).await {
             assert_eq!(domains.unwrap()[0], listed);
         }

@@ -31,12 +31,10 @@ pub use config::{Config, Group};
 pub use console::{page_with_banner, router as console_pages};
 pub use server::run;
 
-/// A deployment that has no witnesses.
-#[cfg(test)]
-fn test_trust() -> protocol::Trust {
+/// A deployment that has no witnesses, and no keys of its own. It serves to check jobs.
+fn keyless_trust() -> protocol::Trust {
     let log = tlog::Signer::log("log", &[0; 32]).vkey();
-    let (ledger, vendor) =
-        (tlog::Policy { log, witnesses: Vec::new(), quorum: 0 }, attest::VendorKey::default());
+    let (ledger, vendor) = (tlog::Policy { log, witnesses: Vec::new(), quorum: 0 }, Default::default());
     protocol::Trust {
         deployment: "test".into(),
         no_noise_jobs: false,

@@ -168,7 +168,7 @@ impl Mirror {
 
         let witness = Signer::witness("witness", &[1; 32]);
         let policy =
-            tlog::Policy { witnesses: vec![witness.vkey()], quorum: 1, ..crate::test_trust().ledger };
+            tlog::Policy { witnesses: vec![witness.vkey()], quorum: 1, ..crate::keyless_trust().ledger };
         let mut tree = self.look(|log| log.tree.clone()).unwrap_or_default();
         entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
         let size = tree.size();
@@ -190,7 +190,7 @@ mod tests {
     use tokio::{io::AsyncReadExt, net::TcpListener, time::timeout};
 
     use super::*;
-    use crate::{blobs::Blobs, spares::Spares, test_trust};
+    use crate::{blobs::Blobs, keyless_trust, spares::Spares};
 
     /// Has `mirror` hear of the log's entry number `size`, counting from 1.
     fn grow(mirror: &Mirror, size: u8) {
@@ -200,7 +200,7 @@ mod tests {
     #[tokio::test]
     async fn a_slow_reader_holds_up_neither_the_log_nor_other_readers() {
         let ledger = Ledger::new(Vec::new(), &transport::RoleToken::generate());
-        let mirror = Mirror::follow(ledger, test_trust().into(), Clock::system());
+        let mirror = Mirror::follow(ledger, keyless_trust().into(), Clock::system());
         grow(&mirror, 1);
         let ((report, reports), other) = (mpsc::channel(), mirror.clone());
         mirror.look(|slowly_read| {
@@ -221,7 +221,7 @@ mod tests {
             (Ledger::new(vec![address], &transport::RoleToken::generate()), listener)
         };
         let ((silent, _kept_open), (ledger, listener)) = (listen().await, listen().await);
-        let mirror = Mirror::follow(silent, test_trust().into(), Clock::system());
+        let mirror = Mirror::follow(silent, keyless_trust().into(), Clock::system());
         let (folder, hash) = (tempfile::tempdir().unwrap(), Hash::of(b"numbers"));
         let spares = Spares::open(folder.path(), "test").unwrap();
         spares.store((ledger_client::Visibility::Private, hash), Bytes::from("numbers")).await.unwrap();

@@ -79,7 +79,8 @@ pub async fn run(
         }
     })?;
     // The verdict is that of the check which creates jobs. With no deployment, it runs here.
-    let mut named: Vec<_> = files.iter().map(JobFile::query).map(|Query { name, sql, .. }| NamedSql { name, sql }).collect();
+    let mut named: Vec<_> =
+        files.iter().map(JobFile::query).map(|Query { name, sql, .. }| NamedSql { name, sql }).collect();
     let refusal = match client.zip(files.last()) {
         Some((client, last)) => {
             named.pop();

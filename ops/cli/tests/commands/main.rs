@@ -8,6 +8,7 @@ mod bad_input;
 mod bench;
 mod caches;
 mod changing;
+mod clauses;
 mod clocks;
 mod company;
 mod console;

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Without noise, so that every number can be checked. Cohorts of fewer than two phones are withheld.
-async fn create(stage: &Stage, name: &str, what: &str) -> Hash {
+pub async fn create(stage: &Stage, name: &str, what: &str) -> Hash {
     let options = "epsilon = 1, max_groups_contributed = 1, threshold = 2, days = 1, releases = '1h', start = '2030-01-01'";
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {what}");
     let job = query::compile(name, &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();

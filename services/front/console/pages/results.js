@@ -5,6 +5,7 @@ import { aside, complaint, field, h, heading, notice, page, redraw, select } fro
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
+import { hasClauses, result } from "../results/result.js";
 import { TIME_OF_DAY, TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { isSampled, size, total } from "../results/totals.js";
@@ -252,7 +253,9 @@ function cohorts({ job, release, metric, series, filter, by }) {
   const unnamed = by && filter[by.at] === null ? size(job, by.at) - rows.length : 0;
   const { withheld, threshold } = release.report;
   return [
-    breakdown(by ? spaced(by.name) : "Cohort", series, rows),
+    hasClauses(job) && result(release.report),
+    // The result has a row for each cohort, so this adds something only if it sums or compares them.
+    (!hasClauses(job) || job.dimensions.length > 1 || series.length > 1) && breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(`${whatIsCounted(job, metric)} ${canAnswer(release.report)}`),
     caveats(release, "older_apps").length > 0 &&
@@ -285,7 +288,7 @@ function whatIsCounted(job, metric) {
 
 function bounds(job, { column, measure }) {
   const { from, select, rollup } = parsed(job.question);
-  const counter = job.counters[(column ?? measure.ratio?.numerator ?? measure.hourly?.column ?? measure.percentile.buckets[0]) - 1];
+  const counter = job.counters[(column ?? measure.ratio?.numerator ?? measure.hourly?.column ?? measure.percentile?.buckets[0]) - 1];
   const cohorts = count(Math.floor((job.max_cohorts ?? 1) / (rollup ? 1 + job.dimensions.length : 1)), "cohort");
   const opening = `Each day a phone adds to at most ${cohorts}`;
   if (!counter) return `${opening}.`;

@@ -22,17 +22,18 @@ export const isSampled = (job) => Boolean(parsed(job.question).sample);
 /** The query for a release whose rows are added up as `wanted` needs. Empty if the release's own rows will do. */
 export function summedBy(job, wanted) {
   const kept = job.dimensions.filter((_, at) => wanted[at] !== null).map(({ column }) => encodeURIComponent(column));
-  return isSampled(job) && kept.length < wanted.length ? `?by=${kept.join(",")}` : "";
+  return (isSampled(job) || parsed(job.notes).derived) && kept.length < wanted.length ? `?by=${kept.join(",")}` : "";
 }
 
 /** What can be charted: the job's rates, averages and percentiles, its counts, and last its uploads. */
 export function metrics(job) {
-  const { measures: written = [], parts = [] } = parsed(job.notes);
+  const { measures: written = [], derived = [], parts = [] } = parsed(job.notes);
   // As in `notes.rs`, a job that was logged with more than SQL can ask for has no measures.
   const measures = written.length > 48 || written.some(({ percentile }) => percentile?.buckets.length > 16) ? [] : written;
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 }));
   return [
-    ...measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) })),
+    ...derived.map(([name, arithmetic]) => ({ name, measure: { name, arithmetic } })),
+    ...measures.filter(({ name }) => !parts.includes(name)).map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) })),
     ...counts.filter(({ name }) => !parts.includes(name)),
     { name: "uploads", column: 0 },
   ];
@@ -95,8 +96,9 @@ function inReport(job, release, metric, wanted) {
   const atLeast = column !== undefined && rows.some(({ estimates }) => estimates[column].at_least);
   const found = { state: "released", withheld: cohorts - rows.length, atLeast };
   if (metric.measure?.hourly) return perHour(report, rows, metric.measure, found);
-  const added = addedUp(job, release, metric, wanted, rows, Boolean(subtotal));
-  if (!isSampled(job)) return added ? { ...found, ...added } : { state: "unknown" };
+  const isArithmetic = Boolean(metric.measure?.arithmetic);
+  const added = isArithmetic ? null : addedUp(job, release, metric, wanted, rows, Boolean(subtotal));
+  if (!isSampled(job) && !isArithmetic) return added ? { ...found, ...added } : { state: "unknown" };
 
   const kept = wanted.filter((value) => value !== null);
   const row = subtotal ?? (sums?.[summedBy(job, wanted)] ?? report).rows.find(({ labels }) => matches(labels.map(label), kept));

@@ -3,6 +3,7 @@
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
 import { outgrown } from "./outgrown.js";
+import { withEveryRow } from "./result.js";
 import { isComparable, isOfLength, isSampled, metrics, releasedValues, summedBy, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
@@ -30,7 +31,7 @@ export async function load(series, { summary, job }, query, fetched) {
     if (release.standing !== "released") return release;
     if (!isComparable(jobs.get(release.job), job)) return { ...release, standing: "other_job" };
     const { start, end } = release.slots;
-    const report = await once(`jobs/${release.job}/releases/${start}/${end}`);
+    const report = withEveryRow(await once(`jobs/${release.job}/releases/${start}/${end}`));
     // It has no rows because nobody was asked, and not because too few answered.
     const isEmpty = report.hours_missed >= end - start && report.rows.length + report.totals.length === 0;
     return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length, outgrown: lacks };

@@ -165,7 +165,9 @@ impl Client {
             ("/planned/plan/phone/refusal", "phones would refuse this job: "),
             ("/planned/plan/servers/refusal", "the aggregators have no room for this job: "),
         ];
-        Ok(reasons.iter().find_map(|(at, who)| Some(format!("{}: {who}{}", query.name, prospect.pointer(at)?.as_str()?))))
+        Ok(reasons
+            .iter()
+            .find_map(|(at, who)| Some(format!("{}: {who}{}", query.name, prospect.pointer(at)?.as_str()?))))
     }
 
     /// Has offers leave out the job with this id, or every job with this name, for good.

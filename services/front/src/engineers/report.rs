@@ -289,7 +289,7 @@ mod tests {
             counters: Vec::new(),
             dimensions: Vec::new(),
         };
-        job.calibrated().unwrap().check(&crate::test_trust()).unwrap()
+        job.calibrated().unwrap().check(&crate::keyless_trust()).unwrap()
     }
 
     #[test]
@@ -342,9 +342,9 @@ mod tests {
                 Notes { measures: vec![Measure { name: "a".into(), formula }; count], ..Notes::default() };
             let job =
                 Job { question: Question::of("warnings").text(), notes: notes.text(), ..Job::clone(&job()) };
-            assert_eq!(crate::engineers::create::prepare(job.clone(), &crate::test_trust()).is_ok(), fits);
+            assert_eq!(crate::engineers::create::prepare(job.clone(), &crate::keyless_trust()).is_ok(), fits);
             // The operator can log it anyway.
-            let job = job.check(&crate::test_trust()).unwrap();
+            let job = job.check(&crate::keyless_trust()).unwrap();
             let rows = vec![Row { cohort: 0.into(), values: vec![1000] }];
             let release =
                 Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 6), rows };

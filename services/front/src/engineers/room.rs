@@ -112,7 +112,7 @@ mod tests {
             dimensions: ["label", "site"].into_iter().zip(&domains).map(dimension).collect(),
         };
         let rows = (0..40_000u64).map(|cohort| Row { cohort: cohort.into(), values: vec![cohort as i64] });
-        (job.calibrated().unwrap().check(&crate::test_trust()).unwrap(), domains, rows.collect())
+        (job.calibrated().unwrap().check(&crate::keyless_trust()).unwrap(), domains, rows.collect())
     }
 
     #[tokio::test]

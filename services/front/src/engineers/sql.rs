@@ -56,12 +56,20 @@ fn admitted(prospect: Prospect) -> Result<Job, Problem> {
 /// Why a new deployment would refuse one of these `jobs`, if they were created in order at the Unix time `now`.
 pub fn why_refused_by_any(jobs: Vec<NamedSql>, schema: &Schema, now: u64) -> Option<String> {
     let mut neighbours = Neighbours::none(now);
-    jobs.into_iter().try_for_each(|job| neighbours.take(job, schema, "engineer")).err().map(|problem| problem.detail)
+    jobs.into_iter()
+        .try_for_each(|job| neighbours.take(job, schema, "engineer"))
+        .err()
+        .map(|problem| problem.detail)
 }
 
 impl Neighbours {
     /// Adds this job, if creating it would succeed.
-    fn take(&mut self, NamedSql { name, sql }: NamedSql, schema: &Schema, token: &str) -> Result<(), Problem> {
+    fn take(
+        &mut self,
+        NamedSql { name, sql }: NamedSql,
+        schema: &Schema,
+        token: &str,
+    ) -> Result<(), Problem> {
         let query = Query { name, sql, fleet: Fleet::default(), after: Vec::new() };
         let named = |it: Problem| Problem { detail: format!("{}: {}", query.name, it.detail), ..it };
         let job = prospect(&query, schema, self, token).and_then(admitted).map_err(named)?;

@@ -1,0 +1,68 @@
+// A release as its job's SQL asks for it. The front has done the arithmetic, `HAVING`, `ORDER BY` and `LIMIT`: see `clauses.rs`.
+
+import { aside, h, table } from "../dom.js";
+import { count, label, parsed, spaced } from "../words.js";
+import { beyondBounds, chip, figures, markChip } from "./states.js";
+import { isRate } from "./measures.js";
+
+/** @typedef {{ value: number, low: number, high: number, at_least?: boolean }} Interval */
+/** @typedef {{ labels: any[], estimates: Interval[], measures: (Interval | null)[], beyond_bounds?: number }} Row */
+/**
+ * @typedef {object} Report
+ * @property {string[]} dimensions
+ * @property {{ name: string, is_part: boolean }[]} columns
+ * @property {any[]} measures
+ * @property {Row[]} rows
+ * @property {Row[]} totals
+ * @property {Row[]} [left_out]
+ * @property {Row[]} [result]
+ */
+
+const MAX_ROWS = 100;
+
+/** Whether the job does anything with its released numbers. @param {{ notes: string }} job */
+export const hasClauses = (job) => ["derived", "having", "order", "limit"].some((key) => key in parsed(job.notes));
+
+/**
+ * `report`, with its rows as `result`. Charts and sums need every cohort, so those that were left out are put back.
+ * @param {Report} report
+ * @returns {Report}
+ */
+export function withEveryRow(report) {
+  const { rows, totals, dimensions, left_out: leftOut = [] } = report;
+  return {
+    ...report,
+    result: [...rows, ...totals],
+    rows: [...rows, ...leftOut.filter(({ labels }) => labels.length === dimensions.length)],
+    totals: [...totals, ...leftOut.filter(({ labels }) => labels.length < dimensions.length)],
+  };
+}
+
+/** @param {Report} report */
+export function result({ dimensions, columns, measures, result: rows = [], left_out: leftOut = [] }) {
+  /** @param {any} total */
+  const cell = (total) => {
+    const [figure, interval] = figures(total);
+    return [h("strong", {}, figure), " ", h("span", { class: "aside" }, interval)];
+  };
+  /** @param {Row} row */
+  const cells = ({ labels, estimates, measures: found, beyond_bounds: beyond }) => [
+    [
+      dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
+      beyond && [" ", markChip(beyondBounds(beyond), beyondBounds(beyond).words)],
+    ],
+    ...estimates
+      .filter((_, at) => !columns[at].is_part)
+      .map(({ value, high, at_least: atLeast }) => cell({ value, margin: high - value, atLeast })),
+    ...found.map((it, at) => (it ? cell({ ...it, isRate: isRate(measures[at]) }) : chip("unknown"))),
+  ];
+  const names = [...columns.filter((column) => !column.is_part), ...measures].map(({ name }) => spaced(name));
+  const shown = table([dimensions.map(spaced).join(" · ") || "Cohort", ...names], rows.slice(0, MAX_ROWS).map(cells));
+  shown.className = "result";
+  return [
+    rows.length > 0 && shown,
+    rows.length > MAX_ROWS && aside(`These are the first ${MAX_ROWS} of ${count(rows.length, "row")}. The CSV has them all.`),
+    leftOut.length > 0 &&
+      aside(`The job’s HAVING or LIMIT leaves out ${count(leftOut.length, "more row")}. Charts and sums include them.`),
+  ];
+}
