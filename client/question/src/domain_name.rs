@@ -30,13 +30,18 @@ const HASH_DIGITS: usize = MAX_LENGTH - HEAD - TAIL - 2 * GAP.len();
 /// One that does not fit in a key is abbreviated, as in `secure-account-verificat..in.example..c9c90666e9`. That has its
 /// start, its end and the start of its SHA-256, so different domains stay different.
 pub fn registrable(link: &str) -> Option<String> {
+    in_full(link).map(|domain| if is_whole(&domain) { domain.to_string() } else { abbreviate(&domain) })
+}
+
+/// As [`registrable`], but never abbreviated.
+pub fn in_full(link: &str) -> Option<Zeroizing<String>> {
     let host = host(link)?;
     let domain = psl2::lookup(host.trim_end_matches('.'))?.registrable_domain()?;
     let is_address = domain.rsplit('.').next()?.starts_with(|first: char| first.is_ascii_digit());
     if is_address || domain.split('.').any(str::is_empty) {
         return None;
     }
-    Some(if is_whole(domain) { domain.to_owned() } else { abbreviate(domain) })
+    Some(domain.to_owned().into())
 }
 
 /// The host that a browser would go to, in ASCII. The link may have brought along the spaces and punctuation around it.
@@ -103,7 +108,8 @@ fn fits(text: &str) -> bool {
     text.len() <= MAX_LENGTH && text.bytes().all(|byte| ALPHABET.contains(&byte))
 }
 
-fn is_abbreviation(text: &str) -> bool {
+/// Whether `text` is what [`registrable`] gives for a domain that does not fit in a key.
+pub fn is_abbreviation(text: &str) -> bool {
     let is_hash = |hash: &str| hash.len() == HASH_DIGITS && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
     fits(text) && text.rsplit_once(GAP).is_some_and(|(start, hash)| start.contains('.') && is_hash(hash))
 }

@@ -353,7 +353,7 @@ fn what_an_analyst_types_by_habit_is_the_same_job_as_its_plain_form() {
         ),
         (
             "COUNT(*) FROM warnings WHERE UPPER(sender) LIKE '%R%' GROUP BY ()",
-            "COUNT(*) FROM warnings WHERE sender IN UNNEST(['stranger', 'group'])",
+            "COUNT(*) FROM warnings WHERE LOWER(sender) IN UNNEST(['stranger', 'group'])",
         ),
         (
             "1.0 * COUNTIF(score > 7) / NULLIF(COUNT(*), 0) FROM warnings",

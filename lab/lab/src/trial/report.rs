@@ -85,6 +85,9 @@ pub enum Kind {
 pub struct Cohort {
     /// Its value in each dimension. A subtotal of a `ROLLUP` has fewer.
     pub labels: Vec<Value>,
+    /// What a real release would call it, if it is a domain that phones abbreviate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub released_as: Option<String>,
     pub is_withheld: bool,
     /// How many uploads truly had rows in it.
     pub uploads: u64,
@@ -178,6 +181,7 @@ impl Report {
             report.sort_by_size();
         }
         report.notes = words::notes(&report);
+        report.spell_out_domains();
         // Only a count can say "at least".
         if labelled.caveats.contains(&Caveat::Bounded) && !labelled.measures.is_empty() {
             report.notes.push(Caveat::Bounded.explanation());
@@ -187,6 +191,21 @@ impl Report {
             report.notes.push(words::PER_HOUR_FROM_A_FILE.into());
         }
         Ok(report)
+    }
+
+    /// Names each domain as the user's file does, so that it can be looked up there.
+    fn spell_out_domains(&mut self) {
+        let Source::File { account, .. } = &self.source else { return };
+        for cohort in &mut self.rows {
+            if let [Value::Name(name)] = &mut cohort.labels[..] {
+                cohort.released_as =
+                    account.long_domains.get(name).map(|whole| std::mem::replace(name, whole.clone()));
+            }
+        }
+        self.notes.extend(self.rows.iter().find_map(|cohort| {
+            let (short, whole) = (cohort.released_as.as_ref()?, &cohort.labels[0]);
+            Some(format!("Domains are spelt as in the file. A real release abbreviates those that do not fit: {whole} is {short} there."))
+        }));
     }
 
     /// Lists no more than `rows` cohorts.
@@ -248,6 +267,7 @@ impl Cohort {
         let numbers = counts.chain(measures).map(number).collect();
         Self {
             labels: row.labels.clone(),
+            released_as: None,
             is_withheld,
             uploads: truth[0] as u64,
             beyond_bounds: row.beyond_bounds.filter(|_| !is_withheld),

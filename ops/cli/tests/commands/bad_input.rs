@@ -19,6 +19,35 @@ fn up_fails(site: &Site, line: &str, advice: &[&str]) {
 }
 
 #[test]
+fn a_plan_with_no_deployment_refuses_just_what_a_front_would() {
+    let site = Site::empty();
+    let flags: Vec<_> = (0..17).map(|at| format!("flag_{at}")).collect();
+    let names: Vec<_> = (0..15_000).map(|at| format!("town_{at}")).collect();
+    let schema: String = flags
+        .iter()
+        .map(|it| format!("[[column]]\nname = '{it}'\nof = 'phone'\nfrom = 0\nto = 1\n"))
+        .collect();
+    std::fs::write(
+        site.path("s.toml"),
+        format!("{schema}[[column]]\nname = 'town'\nof = 'phone'\nvalues = {names:?}"),
+    )
+    .unwrap();
+    for (file, options, by) in [
+        ("towns", "", "town"),
+        ("flags", "", &flags.join(", ")),
+        ("late", ", start = '2020-01-01'", "flag_0"),
+    ] {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {by} FROM check_ins GROUP BY ALL"
+        );
+        std::fs::write(site.path(&format!("{file}.sql")), sql).unwrap();
+    }
+    site.ok("job plan towns.sql --schema s.toml");
+    site.fails("job plan flags.sql --schema s.toml", "would be refused");
+    site.fails("job plan late.sql --schema s.toml", "in the past");
+}
+
+#[test]
 fn without_a_deployment() {
     let site = Site::empty();
     for line in ["up", "status", "job list", "machine lost ledger-1"] {

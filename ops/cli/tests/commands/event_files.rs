@@ -178,6 +178,21 @@ fn every_row_is_accounted_for() {
 }
 
 #[test]
+fn a_long_domain_is_counted_under_its_own_name_and_the_report_says_how_a_release_spells_it() {
+    let site = site_with("", "link_domain, COUNT(*) AS warnings FROM warnings GROUP BY link_domain");
+    let long = "secure-account-verification-center-support-login.example";
+    let report = tried_on(
+        &site,
+        format!("link_domain\nhttps://bücher.example/\nhttps://a.{long}/b\n"),
+        "--scale 100000",
+    );
+    assert_eq!(truth(&report), json!({ "xn--bcher-kva.example": [100_000], long: [100_000] }));
+    let short = "secure-account-verificat..in.example..c9c90666e9";
+    assert_eq!(report["rows"][0]["released_as"], short);
+    assert!(report["notes"].to_string().contains(short));
+}
+
+#[test]
 fn days_are_never_merged_in_silence() {
     let site = by_sender();
     let report = tried_on(&site, CLEAN.replace("time", "Timestamp"), "");

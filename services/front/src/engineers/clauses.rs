@@ -97,3 +97,64 @@ impl Estimate {
         Interval { value: self.value as f64, low: self.low as f64, high: self.high as f64 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Hash, Release, Row, Slot, Slots};
+    use question::Question;
+
+    use super::*;
+
+    struct Score(Value);
+
+    impl question::Row for &Score {
+        fn get(&self, _: &str) -> Option<&Value> {
+            Some(&self.0)
+        }
+    }
+
+    /// The counting is the phones', and the noise the aggregators'. The truths are worked out here by hand.
+    #[test]
+    fn intervals_of_arithmetic_hold_the_truth() {
+        const PHONES: [(i64, u64); 3] = [(5, 10_000), (7, 20_000), (9, 30_000)];
+        let (a, b) = ("COUNTIF(score = 9)", "COUNTIF(score = 5)");
+        for options in ["", ", max_groups_contributed = 1"] {
+            for (term, truth) in [
+                (format!("{a} / 24"), 1250.0),
+                (format!("{a} - {b}"), 20_000.0),
+                (format!("{a} / ({a} + {b})"), 0.75),
+                (format!("ROUND(100 * {a} / COUNT(*), 2)"), 50.0),
+                (format!("LN({a}) - LN({b})"), 3f64.ln()),
+                ("SUM(score - 8)".into(), -20_000.0),
+            ] {
+                let sql = format!(
+                    "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {term} FROM warnings"
+                );
+                let job =
+                    query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+                let (job, slots) = (job.check_for(false).unwrap(), Slots::starting(Slot(0), 24));
+                let (question, mut exact) =
+                    (job.question.parse::<Question>().unwrap(), vec![0; job.columns()]);
+                for (score, phones) in PHONES {
+                    for cell in question.cells(&job, [&Score(Value::Integer(score))].into_iter(), &(), || 0) {
+                        let sent = [1].into_iter().chain(cell.counts.iter().copied());
+                        exact.iter_mut().zip(sent).for_each(|(sum, it)| *sum += phones * u64::from(it));
+                    }
+                }
+                let (mut noise, mut held) = (privacy::Noise::from_seed([3; 32]), 0);
+                for _ in 0..2000 {
+                    let values =
+                        job.scheduled(slots).unwrap().calibration.release(&exact, &mut noise).unwrap();
+                    let rows = vec![Row { cohort: 0.into(), values }];
+                    let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+                    let report = crate::api::label(&job, &[], &release, Hash::default(), 0, 0).unwrap();
+                    held += u32::from(
+                        report.rows[0].measures[0].is_some_and(|it| (it.low..=it.high).contains(&truth)),
+                    );
+                }
+                println!("{term}{options}: {held} of 2,000");
+                assert!(held >= 1870, "{term}{options}");
+            }
+        }
+    }
+}

@@ -23,6 +23,9 @@ pub struct Account {
     pub rows_without_events: u64,
     /// Cells in columns of domains that held no domain.
     pub not_domains: u64,
+    /// The whole name of each domain that phones abbreviate, by its abbreviation.
+    #[serde(skip)]
+    pub long_domains: BTreeMap<String, String>,
     /// If not, each row was taken for a phone of its own.
     pub names_phones: bool,
     pub time_column: Option<String>,

@@ -42,6 +42,8 @@ pub struct Cells<'a> {
     pub is_action: Option<Action>,
     /// How many cells of a column of domains held something else, which phones record as NULL.
     pub not_domains: u64,
+    /// The whole name of each domain that phones abbreviate, by its abbreviation.
+    pub long_domains: HashMap<String, String>,
     /// The schema's names, by what each is with its case and its accents' form set aside.
     names: HashMap<String, Vec<&'a String>>,
     /// For each text, its place in `values`, and whether it counts in `not_domains`.
@@ -58,8 +60,8 @@ impl<'a> Cells<'a> {
         if let Values::Names(listed) = &column.values {
             listed.iter().for_each(|name| names.entry(folded(name)).or_default().push(name));
         }
-        let (remembered, values, places) = Default::default();
-        Self { column, is_action, not_domains: 0, names, remembered, values, places }
+        let (long_domains, remembered, values, places) = Default::default();
+        Self { column, is_action, not_domains: 0, long_domains, names, remembered, values, places }
     }
 
     pub fn get(&self, event: u32) -> Option<&Value> {
@@ -73,6 +75,12 @@ impl<'a> Cells<'a> {
                 let text = text(cell, &self.column.name)?;
                 let value = self.value(text)?;
                 let is_not_domain = value.is_none() && !NULLS.contains(&text);
+                if let (Values::Domains, Some(Value::Name(kept))) = (&self.column.values, &value)
+                    && domain_name::is_abbreviation(kept)
+                {
+                    self.long_domains
+                        .extend(domain_name::in_full(text).map(|whole| (kept.clone(), whole.to_string())));
+                }
                 let known = (self.values.insert_full(value).0 as u32, is_not_domain);
                 if self.remembered.len() < MAX_REMEMBERED {
                     self.remembered.insert(cell.into(), known);

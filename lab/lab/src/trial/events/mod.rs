@@ -151,6 +151,7 @@ impl<'a> Reading<'a, '_> {
         account.from_action =
             layout.columns.into_iter().filter_map(|(name, action)| action.map(|_| name)).collect();
         account.not_domains = columns.0.iter().map(|(_, cells)| cells.not_domains).sum();
+        account.long_domains = columns.0.iter().flat_map(|(_, cells)| cells.long_domains.clone()).collect();
         Ok(Events { list, columns, account })
     }
 
