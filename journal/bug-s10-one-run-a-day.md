@@ -1,10 +1,10 @@
 # S10: a phone that runs once a day skips the day on which it fetches a token
 
 ## The problem
-A fetch and a check-in never share a run. So a phone with one run a day has no check-in on one day in 16, and on every other day while its fetches fail.
+A fetch and a check-in never shared a run. So a phone with one run a day had no check-in on one day in 16, and on every other day while its fetches fail.
 Its events go with the next day's upload. Counts of phones for each day are lower by that share of such phones, and their events are a day late.
 
-## Why it is not fixed
+## Why we first left it
 The issuer sees an account and a time, and the front sees an upload and a time. The operator runs both. A run lasts seconds, so two requests in it are matched by their times.
 At 463 uploads a second that leaves some thousands of candidates, but the operator need not be passive. He can shut everyone else out for a minute, and then he knows whose upload he holds.
 With a broken enclave he then has that account's counts, and through the token those of up to 15 other days. Blind tokens and the relay exist to prevent just that.
@@ -22,6 +22,26 @@ None of these was built.
 | Seal on that day, and send on the next | Its slot has closed by then |
 | Ask a failing issuer less often | A phone has two days' margin for its next token, and without that it has no check-in at all |
 
-## What an app can do
-Any second run in the day is enough, if it comes when the timetable asks for it. An app may also call `fetchTokens` when it is opened, since the operator sees the account then anyway.
-On a day when that comes first, the daily run has nothing to ask the issuer, and checks in.
+## What we had got wrong
+- **The operator cannot shut out "everyone else".** Behind a relay he cannot tell their requests from the target's. He needs a handle: one request that waits for the answer to the other. With none, he has only what a passive watcher has.
+- **Skipping the day hid less than we thought.** Such a phone wakes at much the same time each day, so its fetch dated its uploads anyway. To a broken enclave, the token's missing day then marked it as one of those that fetched on that day, which is a thirteenth of them.
+- **The fetch need not win.** It has 13 days in which to find a spare run, and the check-in has one.
+
+## The fix
+| Part | What it gains alone |
+|---|---|
+| The day's last run checks in first, and an earlier late run takes the fetch | A phone with two runs a day checks in on 319 days of 319, and never shares a run |
+| After two days with a single run, and with three days of its token left, a phone fetches beside its check-in | With one run a day: 319 days of 319 at each of 24 hours, where one in 16 was skipped. The same if the issuer answers only on the last of the three days |
+
+The fetch leaves from its own thread, at a moment drawn beforehand. Its token is taken in only once the check-in has ended, and a retry of the upload is moved by 15 minutes or more, since the issuer chose when the run ended.
+
+## What it costs
+This narrows the match, and does not end it. The account's upload is among those of the run's spare seconds. By arithmetic, 20 s hold 9,000 uploads of 40 million phones, and 46 of 200,000. Android's 300 s hold 15 times as many.
+An honest enclave links no two days, so that is all. A broken one does, and an issuer that refuses an account gets three such windows for one token, which will usually single it out. We bounded that at three by sharing no run earlier.
+
+Two designs would end it, and neither is the phone's alone. We built neither.
+
+| Option | Why not now |
+|---|---|
+| The relay holds an encrypted request for hours, and keeps the answer for the next day | Relays would need disks, and a credential would have to outlive the wait |
+| One anonymous credential that yields each run's token, so that only the first fetch names the account | A new proof inside the enclave, and a ban would never take effect |

@@ -49,7 +49,7 @@ A check-in was due at a random moment of the next day. A phone that was woken on
 
 Phones that were woken once or twice a day, at each of the 24 hours, now check in on all 319 days after their first. A phone that dozes for long checks in earlier in the day than it did, which we did not measure.
 
-**One day in 16 is still skipped by a phone with one run a day**: the one on which it fetches a token. The issuer knows the account, so a fetch and an upload in one run [could be matched](bug-s10-one-run-a-day.md). Its events wait a day.
+That left the one day in 16 on which such a phone fetches a token, which [has a page of its own](bug-s10-one-run-a-day.md).
 
 ## Rows beyond 1,000
 Of 1,500 rows, 500 went with no error. The bound is what the fixed time for counting and the padded file can hold (P7), so raising it would slow every phone and only move the loss.
@@ -67,9 +67,15 @@ Now a row is encoded once, and all actions are one pass. These are for a full st
 
 The timing test's clock counts allocations, so it passed all three at first. It now also counts them against one copy and one encoding of each row, and reads the processor's time for the actions.
 
+A shared row kept each warning's name, at 10 bytes, so that an action could find it. At about 26,000 the row outgrew the store, and was dropped whole: of 80,000 equal warnings, 60,000 went.
+Ranges of names would not do, since other events' names fall between. Now the oldest names go before any row does. Those warnings count, and only a later action on one of them is lost.
+
 A forked child wrote to the block of the change log that its parent then overwrote. To pass its rows to the parent would need a channel that no phone has a use for, so it gets an error.
 
 ## Domains
 A host with an accent, a leading space or over 48 characters became NULL. The `idna` crate now maps hosts as browsers do; [the library's size](sdk-size.md) has what that costs.
 A key has 256 bits and belongs to the enclave, so a long name cannot fit. To cut it would merge different domains, and could spell an innocent one. A hash alone would tell an analyst nothing.
 An abbreviation has the start, the end and 40 bits of hash, joined by `..`, which no real domain has.
+
+`https:evil.top` still became NULL, since we looked for a slash after the scheme. So did a link in square brackets or asterisks, and one with three slashes and no scheme.
+We did not take the `url` crate: it refuses bad Punycode that some browsers open, needs a scheme, and leaves unwiped copies of the whole link. Finding the authority takes ten lines, and a test tries 1,120 spellings.

@@ -37,3 +37,18 @@ One test had to change. It demanded random bytes that change the blinding factor
 A spent token's nonce used to leave the phone with its run. Now whoever takes the secret can work out every past token. That tells him nothing without the issuer's records or a broken enclave.
 
 A token is still a pseudonym for 16 days inside the enclave. We count that as no fault: an honest enclave keeps nothing that links two days, and `--days-per-token` sets the trade.
+
+## The vaults that ship
+At first the app had to write its own, so by default a reinstall still lost its token.
+
+| Place | Verdict |
+|---|---|
+| A desktop's keyring | It needs a library, and a session that a background job lacks. Some are synced |
+| **A stamped folder in the user's home** | Chosen, as the default. Its name follows from the path of Tally's folder, so two apps never share one |
+| Android's Keystore, or the app's files | An uninstall deletes both |
+| Android's Auto Backup | It goes to the cloud, and to other phones |
+| A secret derived from `ANDROID_ID` | Many apps send that to their own servers |
+| **Block Store, encrypted under `ANDROID_ID`** | Chosen. It needs Google Play services with backup on, and we know no other private place that outlasts an uninstall |
+| **iOS's keychain, for this device only** | Chosen. Apple does not promise that it outlasts an uninstall |
+
+We had neither Google's library nor Apple's. The stand-ins for Block Store are written from our memory of its interface, so they test our logic and not that memory.

@@ -33,8 +33,7 @@ fun usage(): Nothing {
 fun main(args: Array<String>) {
     if (args.size < 3) usage()
     val deployment = Deployment.read(File(args[0]))
-    // With what it keeps in the vault, a reinstalled app gets its tokens again.
-    val events = Events(File(args[1]), deployment, vault = vaultInFolder("${args[1]}-vault"))
+    val events = Events(File(args[1]), deployment) // on Android, add `vault = AndroidVault(context)`
     val (tally, account) = events.tally to deployment.issuer { args[3] }
     if (args[2] != "warn") describe(events)
     when (args[2]) {

@@ -9,14 +9,13 @@ To try it without waiting for the daily work's random moments:
     app.py PUBLIC FOLDER check-in
 
 PUBLIC is the deployment's public/ folder. FOLDER is where this phone keeps its files, and is made if it is missing.
-FOLDER-vault keeps its recovery secret.
 CREDENTIAL is what `tally credential ACCOUNT` prints. Every task but `warn` opts in and describes the phone, so run one of them first.
 """
 
 import sys
 
 from events import Events  # made by `tally sdk generate python`
-from tally_sdk import Action, issuer, read_deployment, vault_in_folder
+from tally_sdk import Action, issuer, read_deployment
 
 
 def describe(events: Events) -> None:
@@ -43,8 +42,7 @@ def warn(events: Events) -> None:
 
 def main(public: str, folder: str, *task: str) -> None:
     deployment = read_deployment(public)
-    # With what it keeps in the vault, a reinstalled app gets its tokens again.
-    events = Events(folder, deployment, vault=vault_in_folder(f"{folder}-vault"))
+    events = Events(folder, deployment)
     tally, account = events.tally, issuer(deployment, lambda: task[1])
     match task:
         case ["warn"]:

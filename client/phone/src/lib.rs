@@ -91,6 +91,7 @@ pub use request::{Destination, MAX_LIST_BYTES, MAX_VIEW_BYTES, Request, Response
 pub use rows::HOURS_TO_ACT;
 pub use schema::{Column, Frequency, Schema, SchemaError, Subject, Table, UPLOADS, Values};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
+pub use tokens::{Shortage, TokenOrder};
 pub use upload::Fate;
 pub use validation::ColumnError;
 

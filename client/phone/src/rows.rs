@@ -50,7 +50,7 @@ pub(crate) struct Row {
     id: WarningId,
     /// How many equal events it stands for.
     pub times: u32,
-    /// The names of the others, if they are warnings.
+    /// The names of the others, if they are warnings: oldest first, and as many as there is room for.
     twins: Vec<WarningId>,
     pub event: Event,
     pub actions: Actions,
@@ -137,7 +137,9 @@ impl Rows {
                     newest_first.push(row.split_off(id).after(actions.remove(&id)));
                 }
                 if let Some(own) = actions.remove(&row.id) {
-                    if let Some(heir) = row.twins.pop() {
+                    if row.times > 1 {
+                        // With no name left, it takes one that no warning has: they are random, or count up from a random one.
+                        let heir = row.twins.pop().unwrap_or(WarningId(!row.id.0));
                         let id = mem::replace(&mut row.id, heir);
                         newest_first.push(row.split_off(id).after(Some(own)));
                     } else {

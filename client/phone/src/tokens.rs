@@ -27,7 +27,60 @@ pub(crate) enum Progress {
     Signed(Token),
 }
 
+/// How a phone stands for tokens, which decides what a run that is the day's only one must do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shortage {
+    /// It holds no token for today.
+    pub is_today: bool,
+    /// It lacks one that it needs within three days, and can ask for it without reading the ledger.
+    pub is_near: bool,
+}
+
+/// Requests for the issuer that are out, whatever else the phone is doing.
+#[must_use]
+pub struct TokenOrder {
+    runs: Vec<Day>,
+    /// Give their responses to [`Phone::receive_tokens`], in this order.
+    pub requests: Vec<Request>,
+}
+
 impl<S: Storage> Phone<S> {
+    /// By the phone's clock, `now`.
+    pub fn token_shortage(&self, now: u64) -> Shortage {
+        let today = self.today(now);
+        let mut needed = self.state.tokens.range(..=Day(today.0 + MARGIN_DAYS));
+        let can_ask = self.knows_issuer_keys(now) && !self.state.has_doubts();
+        Shortage {
+            is_today: !self.token_days().contains(&today),
+            is_near: can_ask && needed.any(|(_, (_, progress))| !matches!(progress, Progress::Signed(_))),
+        }
+    }
+
+    /// Begins a fetch of tokens that can go on beside a check-in, so that neither waits for the other's server. It asks for nothing
+    /// if it would have to read the ledger first. The issuer learns roughly when that check-in was, so prefer
+    /// [`fetch_tokens`](Self::fetch_tokens) at another time.
+    pub fn order_tokens(&mut self, now: u64) -> Result<TokenOrder, Refusal> {
+        if self.state.opted_out {
+            return Err(Refusal::OptedOut);
+        }
+        self.hold_secret()?;
+        let due = if self.state.has_doubts() { Vec::new() } else { self.token_requests(now)? };
+        let (runs, requests) = due.into_iter().unzip();
+        Ok(TokenOrder { runs, requests })
+    }
+
+    /// Ends that fetch. Call it only once the check-in has ended, or the issuer would decide whether there is an upload.
+    pub fn receive_tokens(
+        &mut self,
+        order: TokenOrder,
+        responses: Vec<Response>,
+    ) -> Result<Outcome, Refusal> {
+        if self.state.opted_out {
+            return Err(Refusal::OptedOut);
+        }
+        self.take_tokens(order.runs.into_iter().zip(responses))
+    }
+
     /// The days on which the phone's tokens can still pay for an upload.
     pub fn token_days(&self) -> Vec<Day> {
         let signed =

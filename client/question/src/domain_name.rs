@@ -24,6 +24,13 @@ const HEAD: usize = 24;
 const TAIL: usize = 10;
 const HASH_DIGITS: usize = MAX_LENGTH - HEAD - TAIL - 2 * GAP.len();
 
+/// What a link may bring along from the message that it was in.
+const PUNCTUATION: &str = "\"'`()<>[]{}*,;!\u{200b}\u{feff}«»‘’“”…（）「」【】，、。！";
+/// After these, browsers find a host behind any number of slashes, even none.
+const SPECIAL_SCHEMES: [&str; 5] = ["https", "http", "wss", "ws", "ftp"];
+/// Another link follows these.
+const WRAPPING_SCHEMES: [&str; 2] = ["blob", "view-source"];
+
 /// The registrable domain of a link or a host, in lower case and in Punycode. `None` for an IP address, a bare suffix, and
 /// whatever is no host at all.
 ///
@@ -46,18 +53,11 @@ pub fn in_full(link: &str) -> Option<Zeroizing<String>> {
 
 /// The host that a browser would go to, in ASCII. The link may have brought along the spaces and punctuation around it.
 fn host(link: &str) -> Option<Zeroizing<String>> {
-    let is_around =
-        |it: char| it.is_whitespace() || it.is_control() || "\"'()<>,;!\u{200b}\u{feff}«»‘’“”".contains(it);
+    let is_around = |it: char| it.is_whitespace() || it.is_control() || PUNCTUATION.contains(it);
     let link = link.trim_start_matches(is_around).trim_end_matches(|it| is_around(it) || it == '.');
     let link = Zeroizing::new(link.replace(['\t', '\n', '\r'], ""));
-    let is_slash = |it: char| it == '/' || it == '\\';
-    let is_scheme = |text: &str| text.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it));
-    let after_scheme =
-        link.split_once(':').filter(|(scheme, rest)| is_scheme(scheme) && rest.starts_with(is_slash));
-    let rest = after_scheme.map_or(&**link, |(_, rest)| rest.trim_start_matches(is_slash));
     // Browsers end the host at a backslash too, and take what comes before an @ for a user's name.
-    let authority =
-        rest.strip_prefix("//").unwrap_or(rest).split(['/', '\\', '?', '#']).next()?.rsplit('@').next()?;
+    let authority = after_scheme(&link).split(['/', '\\', '?', '#']).next()?.rsplit('@').next()?;
     let host = Zeroizing::new(percent_decode_str(authority.split(':').next()?).collect::<Vec<_>>());
     match idna::domain_to_ascii_cow(&host, AsciiDenyList::URL) {
         Ok(ascii) => Some(ascii.into_owned().into()),
@@ -66,6 +66,20 @@ fn host(link: &str) -> Option<Zeroizing<String>> {
             Some(str::from_utf8(&host).ok()?.to_ascii_lowercase().into())
         }
         Err(_) => None,
+    }
+}
+
+/// `link` from its authority on, as in the URL Standard. A link without a scheme is read as in an address bar.
+fn after_scheme(mut link: &str) -> &str {
+    let is_among = |schemes: &[&str], it: &str| schemes.iter().any(|scheme| scheme.eq_ignore_ascii_case(it));
+    while let Some((_, inner)) = link.split_once(':').filter(|(it, _)| is_among(&WRAPPING_SCHEMES, it)) {
+        link = inner;
+    }
+    let is_scheme = |text: &str| text.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it));
+    match link.split_once(':') {
+        Some((scheme, rest)) if is_among(&SPECIAL_SCHEMES, scheme) => rest.trim_start_matches(['/', '\\']),
+        Some((scheme, rest)) if is_scheme(scheme) && rest.starts_with("//") => &rest[2..],
+        _ => link.trim_start_matches(['/', '\\']),
     }
 }
 
@@ -156,6 +170,26 @@ mod tests {
         ] {
             assert_eq!(registrable(link).as_deref(), expected, "{link}");
             assert_eq!(pack(link).map(|key| unpack(key).unwrap()).as_deref(), expected, "{link}");
+        }
+    }
+
+    /// The hosts are those of the URL Standard, on a page of another scheme.
+    #[test]
+    fn a_link_has_its_host_wherever_a_browser_finds_one() {
+        for scheme in ["", "https:", "HTTP:", "ws:", "wss:", "ftp:", "blob:https:", "view-source:Http:"] {
+            for slashes in ["", "/", "//", "///", "\\", "/\\", "\\\\/"] {
+                for rest in ["evil.top", "evil.top:/x", "bank.com:443@evil.top", "a@b@evil.top.:8/?x://y.com"]
+                {
+                    for (before, after) in [("", ""), ("[", "]"), ("*", "*"), ("「", "」。"), ("", "，")]
+                    {
+                        let link = [before, scheme, slashes, rest, after].concat();
+                        assert_eq!(registrable(&link).as_deref(), Some("evil.top"), "{link}");
+                    }
+                }
+            }
+        }
+        for hostless in ["file:///evil.top", "app:/evil.top", "app:///evil.top", "https:", "https:1.2.3.4"] {
+            assert_eq!(registrable(hostless), None, "{hostless}");
         }
     }
 

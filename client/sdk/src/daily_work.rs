@@ -6,9 +6,11 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    thread,
+    time::{Duration, Instant},
 };
 
-use phone::{Phone, Refusal};
+use phone::{Phone, Refusal, Shortage};
 
 use crate::{
     CheckIn, Https, HttpsError, Outcome, Request, Response, Tally, TallyError,
@@ -18,6 +20,18 @@ use crate::{
 };
 
 const FILE: &str = "timetable";
+/// The least time that a run is taken to have. It fits in a background task on iOS.
+const MIN_SPARE_SECONDS: u32 = 20;
+/// Between two rounds of tries in the day's last run.
+const ROUND_PAUSE: Duration = Duration::from_secs(3);
+
+/// What the app allows one run.
+#[derive(Clone, Copy)]
+pub(crate) struct Run<'a> {
+    pub issuer: Option<&'a dyn Https>,
+    pub always_update_model: bool,
+    pub spare: Duration,
+}
 
 /// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
 #[derive(Default, uniffi::Record)]
@@ -41,20 +55,29 @@ impl Tally {
     /// `issuer` is as for `fetch_tokens`. Leave it out if the deployment has no issuer, or nobody is signed in.
     ///
     /// Unless the user has opted in, it makes no request. With `always_update_model`, it then keeps the model fresh all the same.
+    ///
+    /// `spare_seconds` is how long the system lets a run wait, and is at least 20. Only a run that is likely to be the day's last
+    /// uses them: to go on asking for its receipt, and to set a fetch of tokens apart from its upload.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
-    #[uniffi::method(default(issuer = None, always_update_model = false))]
-    pub fn do_daily_work(&self, issuer: Option<Arc<dyn Https>>, always_update_model: bool) -> DailyWork {
+    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20))]
+    pub fn do_daily_work(
+        &self,
+        issuer: Option<Arc<dyn Https>>,
+        always_update_model: bool,
+        spare_seconds: u32,
+    ) -> DailyWork {
+        let spare = Duration::from_secs(spare_seconds.max(MIN_SPARE_SECONDS).into());
+        let run = Run { issuer: issuer.as_deref(), always_update_model, spare };
         let mut work = DailyWork::default();
-        work.seconds_until_next_run =
-            match self.do_due_tasks(issuer.as_deref(), always_update_model, &mut work) {
-                Ok(timetable) => timetable.next_run().saturating_sub(now()),
-                Err(error) => {
-                    work.problem = Some(TallyError::from(error).to_string());
-                    LONGEST_RETRY
-                }
-            };
+        work.seconds_until_next_run = match self.do_due_tasks(run, &mut work) {
+            Ok(timetable) => timetable.next_run().saturating_sub(now()),
+            Err(error) => {
+                work.problem = Some(TallyError::from(error).to_string());
+                LONGEST_RETRY
+            }
+        };
         work
     }
 
@@ -66,27 +89,39 @@ impl Tally {
 }
 
 impl Tally {
-    fn do_due_tasks(
-        &self,
-        issuer: Option<&dyn Https>,
-        always_update_model: bool,
-        work: &mut DailyWork,
-    ) -> io::Result<Timetable> {
+    pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<Timetable> {
         let session = self.session();
         let mut timetable = self.load_timetable().woken(now());
         // If this fails, the next run only seems later than it is.
         self.save_timetable(timetable).ok();
-        while let Some(task) = timetable.due_task(now()) {
+        let (mut first, mut until) = (None, Instant::now());
+        if timetable.is_last_chance(now()) {
+            first =
+                timetable.first_task(run.issuer.map(|_| self.token_shortage(&session)).unwrap_or_default());
+            until += run.spare;
+        }
+        while let Some(task) = first.take().or(timetable.due_task(now())) {
             // If the app is killed during the task, the next run finds that a server saw it and that it needs a retry.
             self.save_timetable(timetable.after(task, Ending { needs_retry: true, was_seen: true }, now()))?;
             let ending = match task {
-                Task::FetchTokens => self.fetch_tokens_task(&session, issuer, work),
-                Task::CheckIn => self.check_in_task(&session, always_update_model, work),
+                Task::FetchTokens => self.fetch_tokens_task(&session, run.issuer, work),
+                Task::CheckIn => self.check_in_task(&session, run.always_update_model, until, work),
+                Task::Both => {
+                    let check_in = || self.check_in_task(&session, run.always_update_model, until, work);
+                    let (ending, fetched) = self.fetch_tokens_beside(&session, run, check_in);
+                    work.tokens = Some(fetched);
+                    ending
+                }
             };
             timetable = timetable.after(task, ending, now());
             self.save_timetable(timetable)?;
         }
         Ok(timetable)
+    }
+
+    fn token_shortage(&self, session: &Session) -> Shortage {
+        session.has_flushed.set(true);
+        self.flush_in_fixed_time().0.token_shortage(now())
     }
 
     fn fetch_tokens_task(
@@ -102,8 +137,14 @@ impl Tally {
         Ending { needs_retry: result.outcome == Outcome::Retry, was_seen: issuer.was_asked.into_inner() }
     }
 
-    fn check_in_task(&self, session: &Session, always_update_model: bool, work: &mut DailyWork) -> Ending {
-        let result = self.upload(session);
+    fn check_in_task(
+        &self,
+        session: &Session,
+        always_update_model: bool,
+        until: Instant,
+        work: &mut DailyWork,
+    ) -> Ending {
+        let result = self.upload_until(session, until);
         // A phone without a token waits for tomorrow. If it kept trying, it would upload just after each fetch.
         let lacks_token = matches!(result, Err(Refusal::NoToken));
         let has_opted_out = matches!(result, Err(Refusal::OptedOut));
@@ -120,13 +161,26 @@ impl Tally {
         Ending { needs_retry, was_seen: true }
     }
 
+    /// Checks in, and goes on sending an upload that has no receipt, since the next run may come too late for its verdict.
+    fn upload_until(&self, session: &Session, until: Instant) -> Result<phone::Outcome, Refusal> {
+        let (mut result, mut pause) = (self.upload(session), ROUND_PAUSE);
+        while matches!(result, Err(Refusal::Unanswered)) && Instant::now() + pause < until {
+            thread::sleep(pause);
+            let earlier = session.fates.take();
+            result = self.exchange(session, None, Phone::check_in);
+            session.fates.borrow_mut().extend(earlier);
+            pause *= 2;
+        }
+        result
+    }
+
     /// One that is missing, damaged or unreadable is begun anew: only the times of requests depend on it.
     fn load_timetable(&self) -> Timetable {
         let kept = self.folder.read(FILE).ok().flatten().and_then(|bytes| Timetable::from_file(&bytes));
         kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now()))
     }
 
-    fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
+    pub(crate) fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
         self.folder.replace(FILE, &timetable.to_file())
     }
 }

@@ -16,11 +16,22 @@ mod queue;
 mod recording;
 mod schedule;
 mod session;
+mod shared_run;
 mod store;
 mod tally;
 mod timetable;
 mod vault;
 mod withdrawals;
+
+// The phone's tests' operator.
+#[cfg(test)]
+#[allow(dead_code, reason = "the phone's own tests use the rest")]
+#[path = "../../phone/tests/phone/issuer.rs"]
+mod issuer;
+#[cfg(test)]
+#[allow(dead_code, reason = "the phone's own tests use the rest")]
+#[path = "../../phone/tests/phone/world.rs"]
+mod world;
 
 pub use check_in::{CheckIn, Outcome};
 pub use daily_work::DailyWork;

@@ -25,7 +25,7 @@ const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
 pub(crate) struct Session<'a> {
     https: MutexGuard<'a, Arc<dyn Https>>,
     /// Why the last request that failed did so. The phone itself is told only that there was no response.
-    last_failure: Cell<Option<String>>,
+    pub last_failure: Cell<Option<String>>,
     deadline: Cell<Instant>,
     /// What has become of uploads in its latest exchange.
     pub fates: RefCell<Vec<(Slot, Fate)>>,

@@ -9,7 +9,7 @@ use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{
     Deployment, Https, TallyError, Upload, Vault, folder::Folder, history, queue::Queue, store::Store,
-    withdrawals::Withdrawals,
+    vault::vault_in_home, withdrawals::Withdrawals,
 };
 
 /// How long a step of a check-in waits for the phone, which another thread may be using to load a model.
@@ -47,7 +47,7 @@ impl Tally {
     /// Opens `folder`, which must be private to the app and left out of backups. `schema` is the text of the schema that
     /// the app records by, and `https` reaches the deployment's servers.
     ///
-    /// `vault` keeps the recovery secret. Without one, a reinstalled app waits for tokens, 17 days on average.
+    /// `vault` keeps the recovery secret: an `AndroidVault` or a `KeychainVault`. A computer needs none, and keeps it in the user's home.
     ///
     /// With `encapsulate`, uploads leave only by Oblivious HTTP, so that a relay cannot tell a retry or read a receipt's
     /// verdict. That costs the servers more.
@@ -67,8 +67,9 @@ impl Tally {
         let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
         let config = deployment.config.clone().with_schema(schema.clone());
         let config = if encapsulate { config.encapsulating() } else { config };
+        let vault = vault.map_or_else(|| vault_in_home(&folder), Ok)?;
         let mut folder = Folder::claim(folder.into())?;
-        folder.vault = vault;
+        folder.vault = Some(vault);
         let phone = Phone::open(config.clone(), folder.clone())?;
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.

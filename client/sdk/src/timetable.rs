@@ -6,7 +6,9 @@
 //!
 //! Some systems wake an app only at times of their own, such as once a night. Such a phone would often wake before its moment,
 //! and next on the day after. So a run that comes late takes the day's check-in, if the next run is likely to fall tomorrow.
+//! The fetch then waits for a spare run. If none comes before the token is nearly needed, the two [share one](crate::shared_run).
 
+use phone::Shortage;
 use protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +31,8 @@ const FORMAT: u8 = 2;
 pub(crate) enum Task {
     FetchTokens,
     CheckIn,
+    /// The two side by side. Its ending is the check-in's, and the fetch is tried again as if it had failed.
+    Both,
 }
 
 /// How a task ended.
@@ -49,6 +53,11 @@ pub(crate) struct Timetable {
     check_in_goes_first: bool,
     /// In Unix seconds.
     last_run: u64,
+    /// How many runs in a row, up to the latest, were each the first of their day and likely to be its last.
+    lone_runs: u8,
+    /// Whether this run came late, and is likely to be the day's last.
+    #[serde(skip)]
+    is_last_chance: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -67,6 +76,8 @@ impl Timetable {
             check_in: Timer::at(next_check_in(now)),
             check_in_goes_first: false,
             last_run: now,
+            lone_runs: 0,
+            is_last_chance: false,
         }
     }
 
@@ -75,7 +86,7 @@ impl Timetable {
             return decode(body).ok();
         }
         let (tokens, check_in, check_in_goes_first) = decode(file).ok()?;
-        Some(Self { tokens, check_in, check_in_goes_first, last_run: 0 })
+        Some(Self { tokens, check_in, check_in_goes_first, ..Self::new(0) })
     }
 
     pub fn to_file(self) -> Vec<u8> {
@@ -85,11 +96,30 @@ impl Timetable {
     /// The timetable once a run has begun.
     pub fn woken(mut self, now: u64) -> Self {
         let likely_next = now + now.saturating_sub(self.last_run);
-        let is_last_chance = now > self.next_run() + LATE && likely_next / DAY > now / DAY;
-        if is_last_chance && self.check_in.due / DAY == now / DAY {
-            self.check_in.due = self.check_in.due.min(now);
+        let is_late = now > self.next_run() + LATE;
+        let is_last_chance = is_late && likely_next / DAY > now / DAY;
+        // The day's last run will be the check-in's, so an earlier one takes the fetch.
+        let timer = if is_last_chance { &mut self.check_in } else { &mut self.tokens };
+        if is_late && timer.due / DAY == now / DAY {
+            timer.due = timer.due.min(now);
         }
-        Self { last_run: now, ..self }
+        let is_lone = is_last_chance && self.last_run / DAY < now / DAY;
+        let lone_runs = if is_lone { self.lone_runs.saturating_add(1) } else { 0 };
+        Self { last_run: now, lone_runs, is_last_chance, ..self }
+    }
+
+    /// Whether the day is likely to have no check-in unless this run makes it.
+    pub fn is_last_chance(&self, now: u64) -> bool {
+        self.is_last_chance && self.check_in.due <= now
+    }
+
+    /// What such a run begins with.
+    pub fn first_task(&self, shortage: Shortage) -> Option<Task> {
+        // One lone run says little: any phone has one after a day without a network.
+        if shortage.is_near && self.lone_runs > 1 {
+            return Some(Task::Both);
+        }
+        (!shortage.is_today).then_some(Task::CheckIn)
     }
 
     /// Whether it was made by a clock that has since been set back, and so would leave the phone idle for too long.
@@ -122,6 +152,11 @@ impl Timetable {
                 self.check_in.restart(needs_retry, now);
                 self.check_in_goes_first = needs_retry;
                 self.tokens.move_if_near(now);
+            }
+            Task::Both => {
+                self = self.after(Task::CheckIn, Ending { needs_retry, was_seen }, now);
+                // The issuer chose when this run ended, so no retry may follow soon.
+                self.check_in.move_if_near(now);
             }
         }
         self
@@ -158,7 +193,7 @@ impl Timer {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::{cell::Cell, collections::BTreeSet};
 
     use super::{Task::*, *};
 
@@ -169,12 +204,24 @@ mod tests {
 
     /// The times at which servers saw each task. `wake` turns the time asked for into the time that the system grants.
     fn live(wake: impl Fn(u64) -> u64, ending: impl Fn(Task, u64) -> Ending) -> Vec<(u64, Task)> {
+        // Such a phone never puts its check-in first, and never shares a run.
+        let has_no_token = |_| Shortage { is_today: true, is_near: false };
+        live_with(has_no_token, wake, ending)
+    }
+
+    fn live_with(
+        shortage: impl Fn(u64) -> Shortage,
+        wake: impl Fn(u64) -> u64,
+        ending: impl Fn(Task, u64) -> Ending,
+    ) -> Vec<(u64, Task)> {
         let (mut timetable, mut seen, mut now) = (Timetable::new(START), Vec::new(), START);
         while now < START + DAYS * DAY {
-            timetable = Timetable::from_file(&timetable.woken(now).to_file()).unwrap();
-            while let Some(task) = timetable.due_task(now) {
-                seen.extend(ending(task, now).was_seen.then_some((now, task)));
-                timetable = timetable.after(task, ending(task, now), now);
+            timetable = Timetable::from_file(&timetable.to_file()).unwrap().woken(now);
+            let mut first = timetable.first_task(shortage(now)).filter(|_| timetable.is_last_chance(now));
+            while let Some(task) = first.take().or(timetable.due_task(now)) {
+                let ending = ending(task, now);
+                seen.extend(ending.was_seen.then_some((now, task)));
+                timetable = timetable.after(task, ending, now);
             }
             assert!(timetable.next_run() > now && !timetable.is_from_the_future(now));
             now = wake(timetable.next_run());
@@ -183,6 +230,37 @@ mod tests {
             assert!(pair[1].0 - pair[0].0 > LONGEST_RETRY, "{pair:?} can be matched by their times");
         }
         seen
+    }
+
+    /// The same for a phone that needs a token for each 16 days, whose issuer answers on the days on which it `is_up`. Each
+    /// check-in is listed only if it had a token.
+    fn live_on_tokens(wake: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool) -> Vec<(u64, Task)> {
+        let (unpaid_from, due) = (Cell::new(START / DAY), Cell::new(0));
+        let shortage = |now| Shortage {
+            is_today: unpaid_from.get() <= now / DAY,
+            is_near: unpaid_from.get() <= now / DAY + 3,
+        };
+        live_with(shortage, wake, |task, now| {
+            let (is_paid, asks) = (!shortage(now).is_today, task != CheckIn && due.get() <= now / DAY);
+            let is_served = asks && (now == START || is_up(now / DAY));
+            if is_served {
+                unpaid_from.update(|day| day + 16);
+                due.set(unpaid_from.get() - 3 - random_below(13));
+            }
+            match task {
+                FetchTokens => Ending { needs_retry: asks && !is_served, was_seen: asks },
+                CheckIn | Both => Ending { was_seen: is_paid, ..SAVED },
+            }
+        })
+    }
+
+    /// Wakes a phone once in each `period`, at `hour`, whatever it asks for.
+    fn at(hour: u64, period: u64) -> impl Fn(u64) -> u64 {
+        let now = Cell::new(START + hour * 3600 % period + 1800 - period);
+        move |_| {
+            now.update(|now| now + period);
+            now.get()
+        }
     }
 
     fn a_token_every_16_days(task: Task, now: u64) -> Ending {
@@ -206,7 +284,7 @@ mod tests {
     }
 
     #[test]
-    fn a_phone_that_is_woken_only_each_night_never_does_both_in_one_night() {
+    fn a_phone_without_a_token_that_is_woken_only_each_night_never_does_both_in_one_night() {
         let seen = live(|asked| asked / DAY * DAY + DAY - 1, a_token_every_16_days);
         assert_eq!(days_with(FetchTokens, &seen), DAYS / 16);
         assert!(days_with(CheckIn, &seen) >= DAYS - DAYS / 16 - 1);
@@ -214,12 +292,7 @@ mod tests {
 
     /// The days with a check-in of a phone that runs once in each `period`, at `hour`, whatever it asks for.
     fn days_when_woken_at(hour: u64, period: u64, ending: impl Fn(Task, u64) -> Ending) -> u64 {
-        let now = std::cell::Cell::new(START + hour * 3600 % period + 1800 - period);
-        let wake = |_| {
-            now.update(|now| now + period);
-            now.get()
-        };
-        days_with(CheckIn, &live(wake, ending))
+        days_with(CheckIn, &live(at(hour, period), ending))
     }
 
     #[test]
@@ -235,7 +308,7 @@ mod tests {
     }
 
     #[test]
-    fn a_phone_that_is_woken_once_a_day_misses_only_the_days_on_which_the_issuer_sees_it() {
+    fn a_phone_without_a_token_that_is_woken_once_a_day_misses_only_the_days_on_which_the_issuer_sees_it() {
         for hour in 0..24 {
             let days = days_when_woken_at(hour, DAY, a_token_every_16_days);
             assert!(days >= DAYS - DAYS / 16, "{days} days at {hour}:30");
@@ -243,9 +316,26 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a day had no check-in")]
-    fn known_issue_s10_a_phone_that_is_woken_once_a_day_checks_in_on_the_day_of_a_fetch() {
-        assert_eq!(days_when_woken_at(3, DAY, a_token_every_16_days), DAYS - 1, "a day had no check-in");
+    fn s10_a_phone_that_is_woken_once_a_day_checks_in_on_the_days_of_its_fetches_even_if_they_fail() {
+        // The second issuer answers only on the last day that can help.
+        for (is_up, tries) in [((|_| true) as fn(u64) -> bool, 1), (|day| day % 16 == 15, 3)] {
+            for hour in 0..24 {
+                let seen = live_on_tokens(at(hour, DAY), is_up);
+                assert_eq!(days_with(CheckIn, &seen) + days_with(Both, &seen), DAYS - 1, "at {hour}:30");
+                assert_eq!(days_with(Both, &seen), tries * DAYS / 16);
+            }
+        }
+    }
+
+    #[test]
+    fn a_phone_that_has_a_second_run_in_a_day_never_shares_one() {
+        for hour in 0..12 {
+            let seen = live_on_tokens(at(hour, DAY / 2), |day| day % 16 >= 13);
+            assert_eq!((days_with(CheckIn, &seen), days_with(Both, &seen)), (DAYS - 1, 0), "at {hour}:30");
+        }
+        let is_often_offline =
+            |asked: u64| if (asked / DAY).is_multiple_of(5) { asked + 2 * DAY } else { asked };
+        assert_eq!(days_with(Both, &live_on_tokens(is_often_offline, |_| true)), 0);
     }
 
     #[test]

@@ -1,8 +1,13 @@
 //! Where the recovery secret outlasts a reinstall, which the app's platform supplies.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{
+    env, fs, io,
+    path::{self, PathBuf},
+    sync::Arc,
+};
 
 use phone::{File, Storage};
+use protocol::Hash;
 use uniffi::UnexpectedUniFFICallbackError;
 
 use crate::folder::Folder;
@@ -36,13 +41,26 @@ pub fn vault_in_folder(folder: String) -> Arc<dyn Vault> {
     Arc::new(InFolder(folder.into()))
 }
 
+/// The vault of an app that gives none. It is named by the path of Tally's `folder`, which is the same after a reinstall.
+pub(crate) fn vault_in_home(folder: &str) -> io::Result<Arc<dyn Vault>> {
+    // A phone's system deletes an app's home with the app.
+    let home = env::home_dir().filter(|_| !cfg!(any(target_os = "android", target_os = "ios")));
+    let home =
+        home.ok_or_else(|| io::Error::other("no home outlasts the app here, so give Tally a vault"))?;
+    let name = Hash::of(path::absolute(folder)?.as_os_str().as_encoded_bytes());
+    Ok(Arc::new(InFolder(home.join(".tally-vaults").join(name.to_string()))))
+}
+
 /// It keeps its bytes as a [`Folder`] keeps a state, with a stamp that no copy has.
 struct InFolder(PathBuf);
 
 impl InFolder {
     fn with<T>(&self, work: impl FnOnce(&mut Folder) -> io::Result<T>) -> Result<T, VaultError> {
-        let done = Folder::claim(self.0.clone()).and_then(|mut folder| Ok(work(&mut folder)?));
-        done.map_err(|why| VaultError::Unavailable { why: why.to_string() })
+        let done = || {
+            self.0.parent().map(fs::create_dir_all).transpose()?;
+            Ok(work(&mut Folder::claim(self.0.clone())?)?)
+        };
+        done().map_err(|why: crate::TallyError| VaultError::Unavailable { why: why.to_string() })
     }
 }
 

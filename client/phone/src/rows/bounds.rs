@@ -12,6 +12,9 @@ use crate::{MAX_WARNINGS, MAX_WARNINGS_BYTES};
 /// At least the encoding of a twin's name.
 const TWIN_BYTES: usize = 10;
 
+/// A row keeps the names of at least so many of its newest twins, so that the user can still act on those.
+const MIN_NAMES: usize = 4;
+
 /// How full one table is.
 #[derive(Default)]
 struct Table {
@@ -37,7 +40,8 @@ impl Rows {
             tables.iter().map(|(name, it)| (name.to_string(), it.rows.len().saturating_sub(MAX_WARNINGS)));
         let excess_rows: BTreeMap<_, _> = excess.filter(|(_, rows)| *rows > 0).collect();
         if bytes > MAX_WARNINGS_BYTES || !excess_rows.is_empty() {
-            let sizes = self.fold(&measured, bytes.saturating_sub(MAX_WARNINGS_BYTES), excess_rows);
+            let mut sizes = self.fold(&measured, bytes.saturating_sub(MAX_WARNINGS_BYTES), excess_rows);
+            self.forget_names(&mut sizes);
             self.drop_oldest(sizes);
         }
     }
@@ -75,6 +79,19 @@ impl Rows {
         }
         self.rows = kept;
         sizes
+    }
+
+    /// Makes room by forgetting the oldest names in the rows that have most. Those warnings still count, but take no more actions.
+    fn forget_names(&mut self, sizes: &mut [usize]) {
+        let excess = sizes.iter().sum::<usize>().saturating_sub(MAX_WARNINGS_BYTES).div_ceil(TWIN_BYTES);
+        let beyond = |row: &Row, kept: usize| row.twins.len().saturating_sub(kept);
+        let mut kept = MAX_WARNINGS_BYTES / TWIN_BYTES;
+        while kept > MIN_NAMES && self.rows.iter().map(|row| beyond(row, kept)).sum::<usize>() < excess {
+            kept -= kept.div_ceil(8);
+        }
+        for (row, size) in self.rows.iter_mut().zip(sizes) {
+            *size -= TWIN_BYTES * row.twins.drain(..beyond(row, kept)).len();
+        }
     }
 
     /// The oldest of the largest table go first, so that a flood of one kind of event cannot push out a rare kind.

@@ -109,3 +109,30 @@ fn a_schema_that_has_its_own_column_of_such_a_name_keeps_it() {
     phone.record(Event::new(WARNINGS, columns).at(world.time)).unwrap();
     assert_eq!(counts(&mut world, &mut phone), [1]);
 }
+
+#[test]
+fn a_flood_of_equal_warnings_is_kept_whole_and_an_action_counts_for_one_of_them() {
+    for kinds in [1, 900] {
+        let mut world = World::new([with_action("reported")]);
+        let mut phone = world.phone();
+        let mut record = || phone.record_all((0..10_000).map(|n| warning(n % kinds)).collect()).unwrap();
+        let ids: Vec<_> = (0..8).flat_map(|_| record()).collect();
+        assert_eq!((phone.events().count(), phone.dropped_events()), (80_000, 0));
+        for id in [ids[0], ids[79_900]] {
+            assert!(phone.record_action(id, Action::Reported).unwrap());
+        }
+        assert_eq!(counts(&mut world, &mut phone), [2]);
+    }
+}
+
+#[test]
+fn an_action_is_not_credited_to_equal_warnings_whose_names_have_made_way() {
+    let mut phone = World::new([]).phone();
+    let ids = phone.record_all(vec![warning(1); 40_000]).unwrap();
+    let acted = ids[..1].iter().chain(&ids[5_000..]);
+    phone.apply(acted.map(|id| Change::Act(*id, Action::Reported)).collect()).unwrap();
+    let reported = Some(&phone::Value::Name("reported".into()));
+    let untouched = phone.events().filter(|event| event.columns.get("action") != reported).count();
+    assert_eq!(phone.events().count(), 40_000);
+    assert!((4_999..20_000).contains(&untouched), "{untouched}");
+}

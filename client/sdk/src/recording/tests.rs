@@ -58,7 +58,8 @@ impl Handset {
     fn open_unasked(&self, on_request: impl Fn() + Send + Sync + 'static) -> Tally {
         let (folder, https) =
             (self.folder().display().to_string(), Arc::new(Unreachable(Box::new(on_request))));
-        self.run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false, None)).unwrap()
+        let vault = Some(crate::vault_in_folder(format!("{folder}-vault")));
+        self.run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false, vault)).unwrap()
     }
 
     fn open(&self) -> Tally {
@@ -478,7 +479,7 @@ fn a_phone_records_nothing_and_makes_no_request_until_it_opts_in_nor_after_it_op
     let issuer = || Arc::new(Unreachable(Box::new(|| panic!("the issuer was called"))));
     let daily_requests = |always_update_model| {
         tally.test_make_check_in_due().unwrap();
-        tally.do_daily_work(Some(issuer()), always_update_model);
+        tally.do_daily_work(Some(issuer()), always_update_model, 0);
         requests.swap(0, Relaxed)
     };
     let assert_is_silent = || {
@@ -503,7 +504,7 @@ fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
         // A link to itself, which no read can follow.
         std::os::unix::fs::symlink(name, handset.folder().join(name)).unwrap();
     }
-    assert_eq!(tally.do_daily_work(None, false).problem, None);
+    assert_eq!(tally.do_daily_work(None, false, 0).problem, None);
     let sent = phone::Disclosure { slot: protocol::Slot(1), readers: Vec::new(), answers: Vec::new() };
     crate::history::add(&tally.folder, &sent.padded(0)).unwrap();
     assert_eq!(tally.history().unwrap().len(), 1);

@@ -36,7 +36,7 @@ import TallySdk
 public struct Events: Sendable {{
     public let tally: Tally
 
-    public init(folder: String, deployment: Deployment, https: Https, encapsulate: Bool = false, vault: TallySdk.Vault? = nil) throws {{
+    public init(folder: String, deployment: Deployment, https: Https, encapsulate: Bool = false, vault: TallySdk.Vault? = TallySdk.systemVault()) throws {{
         let schema = _schemaLines.joined(separator: "\n")
         tally = try Tally(folder: folder, deployment: deployment, schema: schema, https: https, encapsulate: encapsulate, vault: vault)
     }}

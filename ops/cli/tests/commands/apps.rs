@@ -58,7 +58,7 @@ fn once_per_run(name: &str, work: impl FnOnce()) {
 /// One of the repository's programs, with the site's public folder as its first argument.
 pub fn python(site: &Site, program: &str) -> Command {
     let mut python = python_interpreter();
-    python.current_dir(&site.folder).env("TMPDIR", site.folder.path());
+    python.current_dir(&site.folder).env("TMPDIR", site.folder.path()).env("HOME", site.folder.path());
     python.arg(repository(program)).arg("tally-local/public");
     python
 }
@@ -74,7 +74,7 @@ pub fn python_interpreter() -> Command {
 pub fn kotlin(site: &Site, class: &str) -> Command {
     let mut java = Command::new("java");
     // JNA must find the library in the JAR, and not one of Cargo's.
-    java.env_remove("LD_LIBRARY_PATH");
+    java.env_remove("LD_LIBRARY_PATH").env("HOME", site.folder.path());
     java.current_dir(&site.folder).arg(format!("-Djava.io.tmpdir={}", site.folder.path().display()));
     java.arg("-cp")
         .arg(class_path(&repository("target/sdk/tally-sdk.jar")))
@@ -86,8 +86,8 @@ pub fn kotlin(site: &Site, class: &str) -> Command {
 pub fn class_path(jar: &Path) -> String {
     let classes = generated().join("classes");
     once_per_run("classes", || {
-        let tests =
-            ["Crowd.kt", "Marked.kt", "TypedCalls.kt"].map(|it| repository("client/sdk/tests").join(it));
+        let tests = ["Crowd.kt", "Marked.kt", "TypedCalls.kt", "android", "../android"]
+            .map(|it| repository("client/sdk/tests").join(it));
         let mut compile = kotlin_compiler(&classes);
         run(compile.arg(generated().join("awkward.kt")).arg(repository("examples/sdk/App.kt")).args(tests));
     });

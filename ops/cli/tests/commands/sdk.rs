@@ -155,9 +155,9 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
         assert!(said.lines().any(answers), "the example adds nothing to {name}: {said}");
     }
 
-    // A reinstall. Only the vault is left.
-    let reinstalled = |task: &[&str]| run(python(&site, "examples/sdk/app.py").arg("again").args(task));
-    fs::rename(site.path("phone-vault"), site.path("again-vault")).unwrap();
+    // A reinstall, of an app that names no vault.
+    let reinstalled = |task: &[&str]| run(python(&site, "examples/sdk/app.py").arg("phone").args(task));
+    fs::remove_dir_all(site.path("phone")).unwrap();
     let said = reinstalled(&["fetch-tokens", site.deployment().credential("zoe").unwrap().reveal()]);
     assert!(said.starts_with("stocked"), "{said}");
     assert!(reinstalled(&["check-in"]).starts_with("day-used"));
@@ -166,6 +166,11 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     let metrics =
         Client::plain().call(Method::GET, &status, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
     assert!(!String::from_utf8_lossy(&metrics.body).contains("outcome=\"answered\"} 0"));
+}
+
+#[test]
+fn androids_vault_outlasts_the_app_and_is_empty_on_another_phone() {
+    run(&mut kotlin(&Site::empty(), "vaults.VaultsKt"));
 }
 
 /// `STOPWATCH_PHONES=400` and `--nocapture` give the figures in `journal/phone-timing.md`.

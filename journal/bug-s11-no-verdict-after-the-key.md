@@ -1,0 +1,20 @@
+# S11: a phone that stays away until its upload's key is gone loses that day
+
+## The problem
+An upload has left, no receipt came, and the phone reaches no server until the next UTC day has ended. Its key is then erased, and nobody can write a receipt.
+The phone sees the same whether the request was lost or only the answer. To carry the events counts them twice in the second case, so it gives them up, and loses them in the first.
+
+## What the phone does
+It tries three times in a run, carries an upload of which no byte left, and sends an old one again before it believes that the key is gone.
+A run that is likely to be the day's last now goes on for its spare seconds, with pauses that double from 3 s. We have not measured what that gains in a fleet.
+
+## Why the rest is not fixed
+None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Carry if the slot's close says that it had no uploads | Safe, but in a real fleet no slot is empty |
+| Carry after a 503 | Nobody signs it, and a front may say it after a timeout, of an upload that then counts |
+| A new connection for each upload, so that a dead link shows before a byte leaves | A second handshake for every check-in, and it only narrows the gap |
+| Keep keys for seven days | Whoever breaks a chip could open a week's recorded uploads, and not two days' |
+| Keep each slot's digests for seven days, and prove an absence against the close's mark | The way to go: it needs no key. It takes 4.5 GB for 40 million phones, a Merkle tree under the mark, and a new request |
