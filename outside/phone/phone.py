@@ -5,7 +5,9 @@ encapsulates if it is given a key. An `issuer` is a function of a run's first da
 the body of a 200, and otherwise None.
 """
 
-from . import checkpoints, counting, merkle, oblivious, questions, sampling, sealing, tokens
+import secrets
+
+from . import checkpoints, counting, merkle, oblivious, questions, recovery, sampling, sealing, tokens
 from .jobs import is_opaque
 from .messages import TRUST, VIEW, entry_id, sha256
 from .meter import PERIOD, Meter, may_answer
@@ -33,6 +35,13 @@ class Phone:
         # The day, warnings and events of each upload that is not known to have counted. The last may be pending.
         self.held = []
         self.meter = self.meter_if_sealed = Meter()
+        # A reinstalled app is given the device's vault. `found_day` is another holder's last day, until the next step 5.
+        self.vault, self.name, self.found_day = recovery.Vault(), None, None
+
+    def hold_secret(self) -> None:
+        if self.name is None or self.vault.holder != self.name:
+            self.found_day = None if self.vault.holder is None else self.vault.last_day
+            self.name = self.vault.holder = secrets.token_bytes(16)
 
     def warn(self, warning):
         self.warnings.append(self.columns | {"action": "none"} | warning)
@@ -63,6 +72,8 @@ class Phone:
         def pick_key(offer):
             return tokens.picked_key(tokens.lot(token if offer.issuers else None, day), offer.keys)
 
+        if token:
+            self.hold_secret()
         verified = self.verify(view, front, now, pick_key)
         require(day > self.last_day, "day-used")
         if verified.offer.issuers:
@@ -77,6 +88,10 @@ class Phone:
 
     def use_the_day(self, verified, token):
         """The end of step 11."""
+        if token:
+            self.hold_secret()
+            require(self.found_day is None, "out-of-date")
+            self.vault.last_day = verified.slot // 24
         self.held = [held for held in self.held if verified.slot // 24 <= held[0] + MOST_DAYS_CARRIED]
         self.pending = self.seal(verified, self.count(verified), token)
         self.held.append((verified.slot // 24, self.warnings, self.events))
@@ -93,14 +108,16 @@ class Phone:
         )
 
     def fetch_tokens(self, front, issuer, now):
+        self.hold_secret()
         today = max(now, self.checkpoint.time if self.checkpoint else 0) // 86_400
         current = self.run_of(max(today, self.last_day + 1))
         lacking = [*self.plans, *(run for run, blinding in self.blindings.items() if not blinding.token)]
-        if current not in self.plans | self.blindings or any(run < current for run in lacking):
+        lacks_key = current not in self.plans | self.blindings or any(run < current for run in lacking)
+        if lacks_key or self.found_day is not None:
             today = self.refresh(front, now).slot // 24
         for run, (modulus, due) in list(self.plans.items()):
             if due <= today:
-                self.blindings[run] = tokens.Blinding(modulus, self.digest, run)
+                self.blindings[run] = recovery.blinding(self.vault.secret, modulus, self.digest, run)
                 del self.plans[run]
         for run, blinding in sorted(self.blindings.items()):
             if not blinding.token:
@@ -144,6 +161,10 @@ class Phone:
         require(now - self.checkpoint.time <= CLOCK_SKEW_S, "stale")
         if self.installed is None:
             self.installed = max(now, self.checkpoint.time) // 3600
+        if self.found_day is not None:
+            slot = (max(now, self.checkpoint.time) + 600) // 3600
+            self.last_day, self.installed = max(self.last_day, self.found_day, slot // 24), max(self.installed, slot)
+            self.found_day = None
         verified = self.shelf.verify(view, self.checkpoint, front, pick_key)
         self.note_issuer_keys(verified.offer)
         return verified

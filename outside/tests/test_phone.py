@@ -3,7 +3,7 @@
 import json
 import re
 from fractions import Fraction
-from hashlib import shake_256
+from hashlib import sha256, shake_256
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from pyhpke import KEMKey, KEMKeyPair
 
-from phone import counting, merkle, oblivious, postcard, questions, sealing, tokens
+from phone import counting, domains, merkle, oblivious, postcard, questions, recovery, sealing, tokens
 from phone.checkpoints import witnessed
 from phone.endorsements import read_endorsers
 from phone.messages import ENTRY, TRUST, VIEW, entry_id
@@ -185,3 +185,33 @@ def test_a_question_from_the_future_is_not_read():
     assert questions.read('{"from": "warnings"}')
     for text in ['{"from": "warnings", "join": 1}', '{"from": "warnings", "where": {"like": []}}', "[]", ""]:
         assert questions.read(text) is None
+
+
+@pytest.mark.parametrize(
+    ("link", "domain"),
+    [
+        (" <HTTPS:bank.com@zoe.evil.top\\x>,", "evil.top"),
+        ("https://www.B%C3%9Ccher。example/", "xn--bcher-kva.example"),
+        ("a.secure-account-verification-center-support-login.example", "secure-account-verificat..in.example..c9c90666e9"),
+        ("http://192.168.0.1/", None),
+        ("see evil.top", None),
+    ],
+)
+def test_a_link_gives_the_domain_that_tallys_own_phone_keeps(link, domain):
+    assert domains.registrable(link) == domain
+
+
+def test_a_request_follows_from_the_recovery_secret_as_on_tallys_own_phone():
+    request = recovery.blinding(b"\1" * 32, b"\xc0" * 255 + b"\x17", b"\2" * 32, 20_000).request
+    assert sha256(request).hexdigest() == "3efc263dead1d32dde664f0a55ddf236cf500369765fc109473697d9caa3c347"
+
+
+def test_a_reinstalled_phone_makes_the_same_request_and_waits_out_the_day():
+    front, asked = Front(VECTORS["tokens"]["responses"]), []
+    first, again, elsewhere = new_phone(), new_phone(), new_phone()
+    again.vault = first.vault
+    for phone in first, again, elsewhere:
+        with pytest.raises(Refusal):
+            phone.fetch_tokens(front, lambda _, request: asked.append(request), NOW)
+    assert asked[0] == asked[1] != asked[2]
+    assert (again.last_day, elsewhere.last_day) == (NOW // 86_400, -1)
