@@ -35,7 +35,7 @@ class Phone:
         # The day, warnings and events of each upload that is not known to have counted. The last may be pending.
         self.held = []
         self.meter = self.meter_if_sealed = Meter()
-        # A reinstalled app is given the device's vault. `found_day` is another holder's last day, until the next step 5.
+        # A reinstalled app is given the device's vault. `found_day` is another holder's last day, until step 5.
         self.vault, self.name, self.found_day = recovery.Vault(), None, None
 
     def hold_secret(self) -> None:

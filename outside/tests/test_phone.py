@@ -192,7 +192,10 @@ def test_a_question_from_the_future_is_not_read():
     [
         (" <HTTPS:bank.com@zoe.evil.top\\x>,", "evil.top"),
         ("https://www.B%C3%9Ccher。example/", "xn--bcher-kva.example"),
-        ("a.secure-account-verification-center-support-login.example", "secure-account-verificat..in.example..c9c90666e9"),
+        (
+            "a.secure-account-verification-center-support-login.example",
+            "secure-account-verificat..in.example..c9c90666e9",
+        ),
         ("http://192.168.0.1/", None),
         ("see evil.top", None),
     ],
