@@ -20,3 +20,5 @@ Version 0.1's manual had a note for each of these. We tried them under default s
 | A token is a pseudonym for 16 days | [No fault](the-recovery-secret.md#what-it-costs) |
 | Outages that count as grace lose no acknowledged upload | Fixed by [probes](probes.md) |
 | Without `time`, all of a file's rows are in one release | Fixed: [such a file is refused if it has dates](reading-event-files.md) |
+
+We also ran the SDK's nine first cases again, in Python against a default deployment: no consent, a late action, report and block, a reinstall, an opt-out's requests, odd links, a fork, and comments in two public files. Each now does as it should.
