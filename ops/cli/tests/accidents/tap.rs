@@ -57,7 +57,8 @@ impl Tap {
         let client = Client::plain();
         let relay = async move |head: Parts, body: Body| {
             let body = read_body(body, 1 << 20, PATIENCE).await?;
-            let steps = tap.steps(&head.method, &body);
+            let is_record = head.uri.path() == ledger_client::SEGMENTS_PATH;
+            let steps = if is_record { Vec::new() } else { tap.steps(&head.method, &body) };
             tap.pass(&steps, Moment::Before)?;
             let answer = client.send(&ledger, Request::from_parts(head, body), PATIENCE).await;
             let answer = answer.map_err(|error| Problem::unavailable("no_ledger", error))?.ok()?;

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use aggregator::api::PartialId;
 use anyhow::ensure;
-use enclave_host::peers::{Pass, Peer, Wanted};
 use deployment::{Process, Role};
+use enclave_host::peers::{Pass, Peer, Wanted};
 use phone::Verdict;
 use protocol::{Catalog, Close, Closing, Domain, Entry, GroupId, Hash, Job, decode};
 
@@ -102,7 +102,8 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
 #[tokio::test(flavor = "multi_thread")]
 async fn any_two_nodes_finish_a_release_from_any_step_with_the_numbers_that_were_charged() {
     let stage = Stage::on_nodes().await;
-    let early = [Moment::Before(Step::LogClose), Moment::After(Step::LogClose), Moment::Before(Step::LogRelease)];
+    let early =
+        [Moment::Before(Step::LogClose), Moment::After(Step::LogClose), Moment::Before(Step::LogRelease)];
     let late = [Moment::After(Step::LogRelease), Moment::Before(Step::StoreNumbers)];
     for (moment, hour) in early.into_iter().chain(late).zip((1..).step_by(2)) {
         stage.save_some().await;
@@ -117,7 +118,10 @@ async fn any_two_nodes_finish_a_release_from_any_step_with_the_numbers_that_were
         order[1..].iter().for_each(|node| node.start().unwrap());
         stage.assert_whole(hour).await;
         let numbers = Hash::of(&stage.release(stage.hourly, hours(hour, 1)).await.unwrap());
-        assert_eq!(stage.log().await.unwrap().jobs()[&stage.hourly].releases[&hours(hour, 1)].numbers, numbers);
+        assert_eq!(
+            stage.log().await.unwrap().jobs()[&stage.hourly].releases[&hours(hour, 1)].numbers,
+            numbers
+        );
         stage.recover().await;
         stage.look_again(hour + 2).await;
     }
@@ -215,7 +219,9 @@ async fn a_key_that_every_node_lacks_costs_only_the_slots_with_its_uploads() {
     let stage = Stage::on_nodes().await;
     let uploads = stage.save_some().await;
     cut_power(nodes(&stage));
-    for entry in nodes(&stage).into_iter().flat_map(|node| fs::read_dir(node.data_folder()).unwrap()).flatten() {
+    for entry in
+        nodes(&stage).into_iter().flat_map(|node| fs::read_dir(node.data_folder()).unwrap()).flatten()
+    {
         if entry.file_name().to_string_lossy().starts_with("keyring") {
             fs::remove_file(entry.path()).unwrap();
         }
@@ -260,7 +266,8 @@ async fn no_partial_is_given_until_the_nodes_own_log_has_every_close_of_its_rang
     stage.go_to(4).await;
     stage.assert_whole(2).await;
     let machine = stage.cluster.deployment().machine(&nodes(&stage)[0].node().machine);
-    let config: node::NodeConfig = serde_json::from_slice(&fs::read(machine.path().join("node.json")).unwrap()).unwrap();
+    let config: node::NodeConfig =
+        serde_json::from_slice(&fs::read(machine.path().join("node.json")).unwrap()).unwrap();
     let ask = |slots| {
         let wanted = Wanted::Partial(PartialId { key, job, slots });
         Peer::dial(&config.listen_partials, Pass::of(&config.peer_seed), wanted)

@@ -1,5 +1,6 @@
 //! The core that stores, commits and then counts, on the real binaries.
 
+mod counting;
 mod fleets;
 mod operating;
 #[path = "../fleet/operator.rs"]
