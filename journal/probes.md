@@ -47,6 +47,9 @@ Padding the reminders instead would need no new mechanism, but a host of 0.1 ref
 Three probes a minute for each group, each with one commit and one exchange with the witnesses. The ledger's machines must be able to dial the relays. If all three replicas restart within an hour, the next close can be up to an hour late.
 A group that no front reaches closes nothing for a day, even if it is otherwise well. The relays' tokens, which existed only to vouch for service, are gone.
 
-**Not covered.** Probes are bare uploads, so they do not test the gateway for Oblivious HTTP, nor anything before the address that they are sent to. A front that lies can answer them itself, as it could vouch falsely before.
+**The gateway.** Probes at first went only bare, so a front that had lost its gateway key closed slots on the phones that encapsulate. While a gateway is on offer, each probe now goes both ways, and counts only if both are answered.
+To alternate would cost nothing more, but would only double the grace during such an outage. A broken gateway therefore delays releases even where no app uses it, and `tally status` names the cause.
+
+**Not covered.** Probes do not test anything before the address that they are sent to. A front that lies can answer them itself, as it could vouch falsely before.
 
 **Tests.** `floor::tests` in `probe`; `slots::` in `accidents`; `outages::` in `fleet`. The planted bugs `grace-runs-for-an-unread-offer` and `grace-runs-without-witnesses` each answer probes too readily.

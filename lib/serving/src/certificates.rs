@@ -297,6 +297,16 @@ mod tests {
             fs::write(&files.chain, &chain).unwrap();
             assert_eq!(Loaded::read(&files).unwrap().certified.cert, in_order, "{chain}");
         }
+        let trusted = middle.replace("CERTIFICATE", "TRUSTED CERTIFICATE");
+        for (rest, why) in [
+            (&in_order[1][..], "-inform der"),
+            (trusted.as_bytes(), "TRUSTED CERTIFICATE block"),
+            (&middle.as_bytes()[..100], "no END line"),
+        ] {
+            fs::write(&files.chain, [leaf.as_bytes(), rest].concat()).unwrap();
+            let error = format!("{:#}", Loaded::read(&files).unwrap_err());
+            assert!(error.contains(why), "{error}");
+        }
         fs::write(&files.chain, format!("{leaf}{}", &middle[..100])).unwrap();
         assert!(Loaded::read(&files).is_err_and(|error| error.to_string().ends_with("is not in PEM")));
     }

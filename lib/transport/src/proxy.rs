@@ -19,7 +19,24 @@ use tokio::net::TcpStream;
 pub(crate) fn for_address(address: &str, is_tls: bool) -> io::Result<Option<Intercept>> {
     let uri =
         Uri::builder().scheme(if is_tls { "https" } else { "http" }).authority(address).path_and_query("/");
-    Ok(Matcher::from_env().intercept(&uri.build().map_err(io::Error::other)?))
+    let uri = uri.build().map_err(io::Error::other)?;
+    let setting = |name: &str| {
+        let mut values = [name.to_owned(), name.to_lowercase()].into_iter().filter_map(std::env::var_os);
+        values.find(|value| !value.is_empty()).map(|value| value.to_string_lossy().into_owned())
+    };
+    let names = [if is_tls { "HTTPS_PROXY" } else { "HTTP_PROXY" }, "ALL_PROXY"];
+    let Some((name, url)) = names.into_iter().find_map(|name| Some((name, setting(name)?))) else {
+        return Ok(None);
+    };
+    let exempt = setting("NO_PROXY").unwrap_or_default();
+    let through = |url: &str| Matcher::builder().all(url).no(&exempt).build().intercept(&uri);
+    // The matcher takes a URL that it cannot use for none, and we would then go round the proxy.
+    match through(&url) {
+        None if through("http://proxy").is_some() => {
+            Err(io::Error::other(format!("{name} must be a URL that begins with http://")))
+        }
+        proxy => Ok(proxy),
+    }
 }
 
 /// A connection to `address`, by `CONNECT`. The proxy looks the name up.

@@ -2,11 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use http::Uri;
-use rustls::{
-    ClientConfig, RootCertStore,
-    crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use tlog::VerifierKey;
 use transport::Client;
@@ -33,6 +29,16 @@ impl StockWitness {
     /// Says what is wrong with its `url` or `ca`, if anything.
     pub fn check(&self) -> Result<()> {
         self.endpoint().map(drop)
+    }
+
+    /// Whether `other` has the same `url`, however the two are spelt.
+    pub fn shares_url_with(&self, other: &Self) -> bool {
+        let place = |url: &str| {
+            let uri: Uri = url.parse().ok()?;
+            let port = uri.port_u16().unwrap_or(if uri.scheme_str()? == "https" { 443 } else { 80 });
+            Some((uri.host()?.to_lowercase(), port, uri.path().trim_end_matches('/').to_owned()))
+        };
+        place(&self.url) == place(&other.url)
     }
 
     pub(crate) fn endpoint(&self) -> Result<Endpoint> {
@@ -68,8 +74,8 @@ impl StockWitness {
 
 fn authorities(pem: &str) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
-        roots.add(certificate?)?;
+    for certificate in platform::read_pem(pem.as_bytes())? {
+        roots.add(certificate)?;
     }
     ensure!(!roots.is_empty(), "its `ca` is not a certificate in PEM");
     Ok(roots)

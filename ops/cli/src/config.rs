@@ -74,8 +74,7 @@ impl Settings {
     fn check(&self) -> Result<()> {
         check_endorsers(&self.endorsers)?;
         self.fronts.iter().chain(self.imported.values()).try_for_each(|access| {
-            let is_https = access.oidc.as_ref().is_none_or(|oidc| oidc.issuer.starts_with("https://"));
-            ensure!(is_https, "the `issuer` of a sign-in must be an https URL");
+            access.oidc.iter().try_for_each(|oidc| front::check_issuer(&oidc.issuer))?;
             check_endorsers(&access.endorsers)
         })
     }
@@ -94,5 +93,16 @@ impl Settings {
         (document.endorsers, document.fronts, document.imported) =
             (self.endorsers.clone(), self.fronts.clone(), self.imported.clone());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_issuer_needs_a_host() {
+        for issuer in ["https://", "https://:443", "https:///a", "https://a b", "https://a?b", "http://a"] {
+            assert!(front::check_issuer(issuer).is_err(), "{issuer}");
+        }
+        front::check_issuer("https://login.example.com/tenant/v2.0").unwrap();
     }
 }

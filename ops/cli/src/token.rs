@@ -1,6 +1,6 @@
 //! `tally token`. Tokens are in the deployment's configuration, so it takes the operator's folder.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs};
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Configuration, Grant, Role, TokenGrant};
@@ -68,16 +68,25 @@ pub async fn run(command: Command) -> Result<()> {
                 is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()),
                 "a token's name is 1 to {MAX_NAME_BYTES} letters, digits and signs, with no spaces"
             );
-            let token = BearerToken::generate();
+            // It is kept until it has been shown, so that a repeat can finish a command that got no answer.
+            let unshown =
+                deployment.path().join(format!("admin/unshown-{}.token", Hash::of(name.as_bytes())));
+            let revoked = deployment.configuration().await?.revoked;
+            let kept =
+                fs::read_to_string(&unshown).ok().filter(|it| !revoked.contains(&Hash::of(it.as_bytes())));
+            let token = kept.unwrap_or_else(|| BearerToken::generate().reveal().to_owned());
+            platform::replace_file(&unshown, token.as_bytes())?;
+            let hash = TokenGrant::new(role, &token).sha256;
             let create = |config: &mut Configuration| {
-                let is_taken = list(config).iter().any(|it| it.name == name && !it.revoked);
+                let is_taken =
+                    list(config).iter().any(|it| it.name == name && !it.revoked && it.sha256 != hash);
                 ensure!(!is_taken, "a token is named {name} already; revoke it, or choose another name");
-                let hash = TokenGrant::new(role, token.reveal()).sha256;
                 config.document.tokens.insert(hash, Grant { name: name.clone(), role });
                 Ok(())
             };
             deployment.configure(create).await?;
-            say!("{}", token.reveal());
+            say!("{token}");
+            fs::remove_file(&unshown)?;
             eprintln!("That is a new {}'s token. It cannot be shown again.", role.name());
         }
         Command::List { json: true, .. } => output::json(&list(&deployment.configuration().await?))?,

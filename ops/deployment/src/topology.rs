@@ -244,6 +244,10 @@ impl Topology {
         }
         check_ports(&nodes)?;
         self.stock_witnesses.iter().try_for_each(StockWitness::check)?;
+        for (at, witness) in self.stock_witnesses.iter().enumerate() {
+            let is_repeat = self.stock_witnesses[..at].iter().any(|other| other.shares_url_with(witness));
+            ensure!(!is_repeat, "two stock witnesses have the URL {}, and would fail together", witness.url);
+        }
         check_counts(&nodes, self.stock_witnesses.len())
     }
 }

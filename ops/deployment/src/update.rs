@@ -15,8 +15,9 @@ use serde_json::{Map, Value};
 
 use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
+const GATEWAY_SEEDS: &str = "gateway_seeds";
 /// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 4] = ["token", "callers", "gateway_seeds", "chip_endorsements"];
+const ROTATED: [&str; 4] = ["token", "callers", GATEWAY_SEEDS, "chip_endorsements"];
 
 /// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
 /// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
@@ -47,7 +48,15 @@ pub fn update_machine(
             );
         }
         let path = settings_file(installed, *role)?;
-        files.push((read_settings(&path)?, read_settings(&settings_file(source, *role)?)?, path));
+        let (ours, mut theirs) = (read_settings(&path)?, read_settings(&settings_file(source, *role)?)?);
+        if let Some(Value::Array(held)) = ours.get(GATEWAY_SEEDS) {
+            let given = theirs.get(GATEWAY_SEEDS).and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
+            let seeds = updated_seeds(held, given).with_context(|| {
+                format!("{} lacks {name}'s newest gateway key, so it is an old copy", source.path().display())
+            })?;
+            theirs.insert(GATEWAY_SEEDS.into(), seeds.into());
+        }
+        files.push((ours, theirs, path));
     }
 
     let mut differences = Vec::new();
@@ -62,6 +71,15 @@ pub fn update_machine(
         differences.extend((!names.is_empty()).then(|| (path, Vec::from_iter(names))));
     }
     Ok(differences)
+}
+
+/// Both lists are oldest first. Only a copy that knows of the newest key held may retire any. `None` if it is plainly older.
+fn updated_seeds(held: &[Value], given: &[Value]) -> Option<Vec<Value>> {
+    if held.last().is_none_or(|newest| given.contains(newest)) {
+        return Some(given.to_vec());
+    }
+    let unknown = given.last().filter(|newest| !held.contains(newest))?;
+    Some(held.iter().chain([unknown]).cloned().collect())
 }
 
 fn settings_file(folder: &MachineFolder, role: Role) -> Result<PathBuf> {

@@ -176,7 +176,13 @@ fn bad_keepers_and_stock_witnesses_are_refused_with_the_reason() {
     assert!(refusal(&|t| t.machines.retain(|it| it.keeper.is_none())).contains("give 4 machines a keeper"));
     assert!(refusal(&|t| drop(t.stock_witnesses.pop())).contains("4 witnesses, not 3"));
     assert!(refusal(&|t| t.machines[0].witness = Some(deployment::Port { port: 9 })).contains("of one kind"));
-    assert!(refusal(&|t| t.stock_witnesses[0] = t.stock_witnesses[1].clone()).contains("key is unusable"));
+    assert!(
+        refusal(&|t| t.stock_witnesses[0].key = t.stock_witnesses[1].key.clone()).contains("key is unusable")
+    );
+    assert!(
+        refusal(&|t| t.stock_witnesses[0].url = t.stock_witnesses[1].url.clone() + "/")
+            .contains("fail together")
+    );
     assert!(refusal(&|t| t.stock_witnesses[0].ca = Some("ca.pem".into())).contains("not a certificate"));
     for url in
         ["", "example.org", "ftp://example.org", "https://me@example.org", "https://a:99999", "https://a/?b"]

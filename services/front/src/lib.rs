@@ -29,6 +29,7 @@ mod vitals;
 
 pub use config::{Config, Group};
 pub use console::{page_with_banner, router as console_pages};
+pub use oidc::check_issuer;
 pub use server::run;
 
 /// A deployment that has no witnesses, and no keys of its own. It serves to check jobs.

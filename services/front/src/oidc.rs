@@ -13,6 +13,7 @@ use configuration::OidcConfig;
 use tokio::task::JoinSet;
 use transport::Problem;
 
+pub use self::provider::check_issuer;
 pub(crate) use self::{claims::Person, provider::Provider, routes::router};
 use crate::settings::Settings;
 

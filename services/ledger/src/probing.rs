@@ -1,5 +1,7 @@
 //! Every replica plays a phone, to learn when each group's slots have had their grace. The rules are in [`probe`].
 
+mod sending;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -14,7 +16,7 @@ use axum::{Router, extract, routing::get};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use platform::Clock;
-use probe::{ANSWER, Answers, FLOOR_PATH, Pace, Target, groups_to_probe};
+use probe::{Answers, FLOOR_PATH, Pace, Target, groups_to_probe};
 use protocol::{Catalog, GroupId, Slot, View, decode, encode};
 use tlog::{Ed25519, Policy};
 use transport::{Client, Method, Problem};
@@ -27,8 +29,6 @@ pub const PROBES_FILE: &str = "probes.txt";
 pub const PROBES_CA_FILE: &str = "probes-ca.pem";
 
 const VIEW_PATIENCE: Duration = Duration::from_secs(2);
-/// Longer than a front waits for a group.
-const PROBE_PATIENCE: Duration = Duration::from_secs(10);
 /// The most that an hour is taken to last under a clock that runs fast, since its test may move it by hand as well.
 const LONGEST_FAST_HOUR: Duration = Duration::from_secs(15);
 /// What it is taken to last under a test's clock that is only moved by hand.
@@ -99,9 +99,9 @@ impl Prober {
                 }
             };
             let target = look(node, |catalog, _| Target::of(group, catalog, shown))?;
-            let probe = target.with_context(|| format!("{address} shows an old view"))?.probe().into();
-            let answer = entrances.client.call(Method::POST, address, "/v1/upload", probe, PROBE_PATIENCE);
-            ensure!(answer.await?.ok()?.body == ANSWER[..], "{address} gives a wrong answer");
+            let probe = Bytes::from(target.with_context(|| format!("{address} shows an old view"))?.probe());
+            let key = look(node, |catalog, _| catalog.current_offer(shown)?.offer().gateway)?;
+            sending::both_ways(&entrances.client, address, probe, key).await?;
             self.answers().entry(group).or_default().note(shown);
             return Ok(());
         }

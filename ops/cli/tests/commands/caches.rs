@@ -73,6 +73,10 @@ async fn the_audit_goes_through_the_proxy_and_never_round_it() {
             String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned(),
         )
     };
+    for unusable in [format!("ftp://{proxy}"), format!("http://{proxy} ")] {
+        let (passes, said) = audit(unusable);
+        assert!(!passes && said.contains("PROXY must be a URL"), "{said}");
+    }
     let (passes, said) = audit(format!("http://{proxy}"));
     assert!(!passes && said.contains("407"), "{said}");
     let (passes, said) = audit(format!("http://me:secret@{proxy}"));

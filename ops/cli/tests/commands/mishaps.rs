@@ -157,6 +157,19 @@ fn an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_serv
 }
 
 #[test]
+fn a_token_that_was_made_and_never_shown_is_shown_by_a_repeat() {
+    let (stage, line) = (Stage::serving(1), "token create robot --role reader");
+    // The command cannot print, so it ends as if its answer had been lost.
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!stage.site.command(line).stdout(full).output().unwrap().status.success());
+    assert!(stage.site.ok("token list").contains("robot"));
+    let token = stage.site.ok(line);
+    eventually(|| stage.site.run(&format!("job list --token {}", token.trim())));
+    assert_eq!(stage.site.ok("token list").matches("robot").count(), 1);
+    stage.site.fails(line, "named robot already");
+}
+
+#[test]
 fn an_upgrade_uses_the_token_that_it_is_given() {
     let stage = Stage::serving(1);
     let token = stage.site.ok("token create deployer --role publisher");
@@ -252,6 +265,14 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
             .status();
         assert!(copy.unwrap().success());
     }
+    assert!(
+        Command::new("cp")
+            .arg("-rT")
+            .args(["front-1", "old"].map(|it| site.path(it)))
+            .status()
+            .unwrap()
+            .success()
+    );
     // As docs/tokens.md says to do when the seed has leaked.
     edit(&site.path("issuer-1/issuer.toml"), |config| {
         config["seeds"].as_array_mut().unwrap().insert(0, toml::Value::try_from(Seed::generate()).unwrap());
@@ -267,6 +288,8 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
         said[0].contains("keeps its own seeds.") && !said[1..].concat().contains("keeps its own"),
         "{said:?}"
     );
+
+    site.fails("machine update old --dir front-1", "so it is an old copy");
 
     let both =
         |file: &str| [file.to_owned(), format!("tally-local/machines/{file}")].map(|it| site.path(&it));

@@ -139,3 +139,34 @@ fn the_status_names_a_front_that_lacks_the_gateway_key_on_offer() {
         (status == 1 && said.contains("lacks the gateway key that is on offer")).then_some(()).ok_or(said)
     });
 }
+
+#[test]
+fn probes_go_unanswered_while_the_gateway_cannot_open_uploads() {
+    let (site, runtime) = (Site::empty(), Runtime::new().unwrap());
+    let go_to = |hour| {
+        let time = protocol::Day(21_915).slots().start.plus(hour).time();
+        platform::ClockPlan::starting_now(time, 60.0).write(site.path("clock.json")).unwrap();
+    };
+    go_to(0);
+    let (address, clock) = (site.loopback.address(), site.path("clock.json"));
+    site.ok(&format!("init --address {address} --tokens off --test-clock {}", clock.display()));
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    let whole = fs::read(&path).unwrap();
+    let config =
+        front::Config { gateway_seeds: vec![Seed::generate()], ..deployment::read_toml(&path).unwrap() };
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    runtime.block_on(cluster.wait_until_ready(PATIENCE)).unwrap();
+    eventually(|| site.run("build publish --commit test"));
+    let has = |text: String, words: &str| text.contains(words).then_some(()).ok_or(text);
+    eventually(|| has(site.run("group list")?, "serving"));
+    go_to(3);
+    let logs = || {
+        String::from_iter(cluster.with_role(Role::Ledger).flat_map(|it| fs::read_to_string(it.log_path())))
+    };
+    eventually(|| has(logs(), "until it answers probes: the gateway for Oblivious HTTP fails"));
+
+    fs::write(&path, whole).unwrap();
+    cluster.process("front-1").unwrap().restart().unwrap();
+    eventually(|| has(logs(), "answers probes again"));
+}

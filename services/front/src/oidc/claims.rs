@@ -70,7 +70,11 @@ pub(super) fn verify(token: &str, key: &DecodingKey, config: &OidcConfig) -> Res
 
 fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
     let OidcConfig { name_claim, groups_claim, roles, .. } = config;
-    let name = claims[name_claim].as_str().filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()));
+    // A service has no address or user name, and its tokens are for the API alone.
+    let is_for_api =
+        config.api_audience.as_ref().is_some_and(|api| listed(&claims["aud"]).iter().any(|it| it == api));
+    let name = claims.get(name_claim).or(claims.get("sub").filter(|_| is_for_api));
+    let name = name.and_then(Value::as_str).filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()));
     let name = name.ok_or_else(|| {
         unauthorized(
             "wrong_token",
@@ -84,15 +88,66 @@ fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
             format!("the provider has not verified that you are {name}"),
         ));
     }
-    let groups =
-        claims[groups_claim].as_array().map_or(std::slice::from_ref(&claims[groups_claim]), |all| all);
+    let groups = listed(&claims[groups_claim]);
     let role = groups.iter().filter_map(|group| roles.get(group.as_str()?)).max().ok_or_else(|| {
-        let detail = format!("{name} is in no group that has a role here; ask the operator which to join");
+        let detail = if claims["_claim_names"].get(groups_claim).is_some() || claims["hasgroups"] == true {
+            format!("{name} is in more groups than the provider lists in a token; have it list only this application's")
+        } else if claims.get(groups_claim).is_none() {
+            format!("{name} is in no group, or the provider sends no `{groups_claim}`; ask the operator")
+        } else {
+            format!("{name} is in no group that has a role here; ask the operator which to join")
+        };
         Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail)
     })?;
     Ok(Person { name: name.to_owned(), role: *role })
 }
 
+/// A list of one may be given as that one.
+fn listed(claim: &Value) -> &[Value] {
+    claim.as_array().map_or(std::slice::from_ref(claim), |all| all)
+}
+
 pub(super) fn unauthorized(code: &'static str, detail: impl ToString) -> Problem {
     Problem::new(StatusCode::UNAUTHORIZED, code, detail)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Who has `claims`, under the guide's settings for the provider at `host`.
+    fn by_the_guide(host: &str, claims: Value) -> Result<(String, Role), String> {
+        let blocks =
+            include_str!("../../../../docs/company.md").split("```").filter_map(|it| it.strip_prefix("toml"));
+        let settings: Value =
+            toml::from_str(blocks.into_iter().find(|it| it.contains(host)).unwrap()).unwrap();
+        let config = serde_json::from_value(settings["fronts"]["oidc"].clone()).unwrap();
+        person(&claims, &config).map(|it| (it.name, it.role)).map_err(|problem| problem.to_string())
+    }
+
+    #[test]
+    fn the_guide_fits_tokens_shaped_as_googles() {
+        let of = |email| {
+            by_the_guide("accounts.google.com", json!({ "sub": "1", "email": email, "email_verified": true }))
+        };
+        assert_eq!(of("zoe@example.com"), Ok(("zoe@example.com".into(), Role::Engineer)));
+        assert!(of("stranger@example.org").is_err());
+    }
+
+    #[test]
+    fn the_guide_fits_tokens_shaped_as_entras() {
+        let of = |claims| by_the_guide("login.microsoftonline.com", claims);
+        let zoe =
+            json!({ "aud": "CONSOLE-ID", "sub": "1", "preferred_username": "zoe", "roles": ["Engineer"] });
+        assert_eq!(of(zoe), Ok(("zoe".into(), Role::Engineer)));
+        assert_eq!(
+            of(json!({ "aud": "API-ID", "sub": "2", "roles": ["Reader"] })),
+            Ok(("2".into(), Role::Reader))
+        );
+        assert!(of(json!({ "aud": "CONSOLE-ID", "sub": "2", "roles": ["Reader"] })).is_err());
+        let crowded = json!({ "sub": "3", "email": "zoe@example.com", "_claim_names": { "groups": "src1" } });
+        assert!(by_the_guide("login.example.com", crowded).unwrap_err().contains("more groups than"));
+    }
 }

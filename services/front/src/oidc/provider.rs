@@ -67,7 +67,7 @@ struct KeySet {
 impl Provider {
     /// It has keys only while something [keeps refreshing](Self::keep_refreshing) them.
     pub fn new(config: OidcConfig) -> Result<Arc<Self>> {
-        parse_https(&config.issuer).context("the `issuer` of [oidc] is unusable")?;
+        check_issuer(&config.issuer)?;
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(platform::system_authorities(config.ca.as_deref())?)
@@ -177,6 +177,16 @@ fn origin_of(url: &str) -> Result<String> {
         "{url} has an unusable host"
     );
     Ok(format!("https://{server}"))
+}
+
+/// Fails unless a provider's discovery document can be asked for below `issuer`.
+pub fn check_issuer(issuer: &str) -> Result<()> {
+    let has_host = parse_https(issuer).is_ok_and(|url| url.host().is_some_and(|host| !host.is_empty()));
+    ensure!(
+        has_host && !issuer.contains(['?', '#']),
+        "the `issuer` of a sign-in must be an https URL, with a host and no query, and {issuer:?} is not"
+    );
+    Ok(())
 }
 
 fn parse_https(url: &str) -> Result<Uri> {
