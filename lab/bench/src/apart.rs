@@ -100,7 +100,12 @@ impl Agreement {
             })
             .await?;
             if scenario.tokens {
-                MINT.publish(&collection.deployment, self.first().day(), 1).await?;
+                let (first, length) = (self.first().day().0, collection.deployment.trust()?.days_per_token);
+                MINT.publish(
+                    &collection.deployment,
+                    first..=first + 1 + issuer::days_published_ahead(length),
+                )
+                .await?;
             }
             collection.publish().await?;
         }
@@ -160,6 +165,10 @@ impl Agreement {
         ensure!(self.jobs > 0 && self.jobs.is_multiple_of(20), "`jobs` must be a multiple of 20");
         ensure!(self.seconds > 0 && self.rate > 0, "`seconds` and `rate` must be above 0");
         Ok(Scenario {
+            runs: 1,
+            core: deployment::Core::default(),
+            stall: std::time::Duration::ZERO,
+            retrying: false,
             relay: Relay::Off,
             mode: self.mode,
             tls: Tls::Phone,

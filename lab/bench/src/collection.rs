@@ -15,7 +15,7 @@ use protocol::{
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{sleep, timeout, timeout_at},
 };
 
 use crate::{Scenario, tally::Tally};
@@ -125,13 +125,8 @@ impl Collection {
     /// Waits for the last slots to close. Returns every release, in the order of the jobs' schedules, and the time
     /// from the last close to the last of them.
     pub async fn releases(&self) -> Result<(Vec<Release>, Duration)> {
-        let closed = |catalog: &Catalog| {
-            self.schedule().all(|(job, release)| {
-                let logged = catalog.jobs().get(&job.id());
-                logged
-                    .is_some_and(|logged| !matches!(catalog.standing(logged, &release), ReleaseStatus::Open))
-            })
-        };
+        let closed =
+            |catalog: &Catalog| self.schedule().all(|(job, release)| is_closed(catalog, job, &release));
         self.until("the last slots closed", closed).await?;
         let (began, api) = (Instant::now(), self.deployment.api(front::api::Role::Reader)?);
         let mut releases = Vec::new();
@@ -140,6 +135,24 @@ impl Collection {
             releases.push(decode::<protocol::AttestedRelease>(&patiently("a release", read).await?)?.release);
         }
         Ok((releases, began.elapsed()))
+    }
+
+    /// Reads each release as it falls due, until `end`. Returns how many that was.
+    pub async fn read_releases_until(&self, end: Instant) -> Result<usize> {
+        let (api, mut read) = (self.deployment.api(front::api::Role::Reader)?, 0);
+        let mut schedule = Vec::from_iter(self.schedule());
+        schedule.sort_by_key(|(_, release)| release.slots.end);
+        let reading = async {
+            for (job, release) in &schedule {
+                _ = self.catalog.clone().wait_for(|catalog| is_closed(catalog, job, release)).await;
+                while api.raw_release(job.id(), release.slots).await.is_err() {
+                    sleep(POLL).await;
+                }
+                read += 1;
+            }
+        };
+        _ = timeout_at(end.into(), reading).await;
+        Ok(read)
     }
 
     /// Fails unless `releases` agree with `tally`. Returns how many numbers had no room for error.
@@ -164,6 +177,11 @@ impl Collection {
         let shown = timeout(PATIENCE, catalog.wait_for(holds)).await.map(drop);
         shown.with_context(|| format!("the ledger did not show {what} within {PATIENCE:?}"))
     }
+}
+
+fn is_closed(catalog: &Catalog, job: &CheckedJob, release: &Scheduled<'_>) -> bool {
+    let logged = catalog.jobs().get(&job.id());
+    logged.is_some_and(|logged| !matches!(catalog.standing(logged, release), ReleaseStatus::Open))
 }
 
 /// Asks `look` again and again until it finds `what`.

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-const NAP: Duration = Duration::from_micros(200);
+const NAP: Duration = Duration::from_micros(500);
+/// Linux gives these times in hundredths of a second.
+const MS_PER_TICK: u64 = 10;
 
 /// This process's cores, split in two.
 #[derive(Clone, Debug)]
@@ -26,10 +28,10 @@ impl Cores {
         })
     }
 
-    /// Gives the servers `count` cores, or by default two, or one on a machine with fewer than eight.
+    /// Gives the servers `count` cores, or by default a quarter of them, up to four.
     pub fn split(count: Option<usize>) -> Result<Self> {
         let mut phones = Self::all_for_phones()?.phones;
-        let count = count.unwrap_or(if phones.len() < 8 { 1 } else { 2 });
+        let count = count.unwrap_or((phones.len() / 4).clamp(1, 4));
         ensure!(
             (1..phones.len()).contains(&count),
             "there are {} cores here, and servers and phones each need at least one; lower --server-cores",
@@ -38,6 +40,20 @@ impl Cores {
         // The last ones, because the first tend to take the machine's interrupts.
         let servers = phones.split_off(phones.len() - count);
         Ok(Self { servers, phones })
+    }
+
+    /// For how long the servers' cores have been busy since the machine started, whatever ran on them.
+    pub(crate) fn servers_busy(&self) -> Result<Duration> {
+        let (stat, mut busy) = (std::fs::read_to_string("/proc/stat")?, 0);
+        for core in &self.servers {
+            let line = stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} ")));
+            let ticks: Vec<u64> = line.unwrap_or_default().split_whitespace().flat_map(str::parse).collect();
+            let [user, nice, system, _idle, _iowait, irq, softirq, ..] = ticks[..] else {
+                bail!("/proc/stat does not give the times of core {core}");
+            };
+            busy += user + nice + system + irq + softirq;
+        }
+        Ok(Duration::from_millis(busy * MS_PER_TICK))
     }
 
     /// Readies the calling thread, and those that it starts, to play the phones.

@@ -3,7 +3,7 @@
 //! A `trial` starts a fresh cluster on the servers' cores, offers it open-loop `load` from the other cores, and
 //! checks its releases against the `tally` of what was acknowledged. [`measure`] searches for the highest rate
 //! that holds the p99, and compares its cost with the `floor` of work that no design can avoid.
-//! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
+//! [`overload()`] offers several times that rate, and [`pairs()`] compares the cost of two kinds of load.
 //! With tokens on, each upload carries one from the `mint`, and the real issuer serves the fetches (`issuing`).
 //! [`day()`] sends a whole fleet's day through the example jobs.
 //! [`large_release()`] times the release of a large job while check-ins go on.

@@ -34,6 +34,7 @@ use crate::{
     cores::{never_wait_to_be_woken, thread_cpu_us},
     issuing::{FETCHES_PER_CHECK_IN, Fetcher, Issuing},
     results::Results,
+    returning::WholePhones,
     route::{Route, TURNED_AWAY},
     traffic::{Sealed, Traffic},
 };
@@ -52,6 +53,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const LOST_RECEIPTS: f64 = 0.005;
 /// The share of uploads of which a second copy is sent at the same moment, so that the two race.
 const RACING_COPIES: f64 = 0.005;
+/// For each check-in, so many whole phones are installed as well. Each reads the log afresh, and so costs many check-ins.
+const WHOLE_PHONES: f64 = 0.001;
 /// Phones' last checkpoints are spread over this many sizes.
 const SIZES_YESTERDAY: u64 = 50;
 
@@ -59,6 +62,8 @@ const SIZES_YESTERDAY: u64 = 50;
 pub(crate) struct Load {
     route: Route,
     fetcher: Option<Fetcher>,
+    whole: WholePhones,
+    pause: Duration,
     relay: Relay,
     /// The most check-ins in progress. Later ones wait, on the clock.
     at_once: usize,
@@ -81,6 +86,9 @@ pub(crate) struct Phase {
 pub(crate) struct Ready {
     route: Route,
     fetcher: Option<Fetcher>,
+    whole: WholePhones,
+    /// Between the view and the upload. It is left out of every time that is recorded.
+    pause: Duration,
     relay: Relay,
     gateway: Option<PublicKey>,
     turns: Semaphore,
@@ -110,6 +118,8 @@ enum Fate {
     Refused,
     /// Its slot takes no more uploads. An earlier attempt may have been counted.
     Closed,
+    /// Its slot closed before any copy came, so it is not counted.
+    Late,
     Unknown,
 }
 
@@ -130,18 +140,19 @@ impl Load {
         fronts[1..].shuffle(&mut rand::rng());
         let retries = match scenario.fault {
             Some(Fault::Outage) => Retries::Storm,
+            _ if scenario.retrying => Retries::Storm,
             _ if scenario.whole_day => Retries::UntilSaved,
             _ => Retries::Few,
         };
         let (files, threads) = (transport::raise_file_limit(), scenario.cores.phones.len());
         let at_once = match scenario.mode {
-            // A storm spares the servers nothing. Some descriptors are kept back for restarting them.
-            Mode::Direct if retries == Retries::Storm => files * 7 / 8 / threads,
-            // A front gives at most half of its descriptors to connections, and ours are limited alike.
-            Mode::Direct => files.min(50_000) * 2 / 5 / threads,
+            // Some descriptors are kept back for restarting the servers.
+            Mode::Direct => files * 7 / 8 / threads,
             Mode::Pooled => Semaphore::MAX_PERMITS,
         };
         Ok(Self {
+            whole: WholePhones::new(deployment, scenario, fronts.clone())?,
+            pause: scenario.pause(),
             route: Route::new(scenario.mode, scenario.tls.dialer(deployment)?, fronts),
             fetcher: issuing.map(|issuing| issuing.fetcher(scenario)).transpose()?,
             relay: scenario.relay,
@@ -160,13 +171,27 @@ impl Load {
     }
 
     pub async fn connect(self) -> Result<Rc<Ready>> {
-        let Self { route, fetcher, relay, at_once, retries, catalog, slots, yesterday, traffic } = self;
+        let Self {
+            route,
+            fetcher,
+            whole,
+            pause,
+            relay,
+            at_once,
+            retries,
+            catalog,
+            slots,
+            yesterday,
+            traffic,
+        } = self;
         route.call(&mut None, Call::Get(format!("/v1/view/{yesterday}"))).await?;
         let (turns, traffic, results) = (Semaphore::new(at_once), traffic.into(), Results::default().into());
         let gateway = catalog.borrow().current_offer(slots.start).and_then(|offer| offer.offer().gateway);
         Ok(Rc::new(Ready {
             route,
             fetcher,
+            whole,
+            pause,
             relay,
             gateway,
             turns,
@@ -184,6 +209,7 @@ impl Ready {
     /// Offers `share` of each of `phases` in turn, from `start`, and waits for the last check-in to end.
     pub async fn offer(self: Rc<Self>, start: Instant, phases: &[Phase], share: f64) -> Results {
         never_wait_to_be_woken();
+        let cpu_at_start = thread_cpu_us();
         let (mut check_ins, mut from, mut busiest) = (JoinSet::new(), start, 0.0);
         let fetches_each = if self.fetcher.is_some() { FETCHES_PER_CHECK_IN } else { 0.0 };
         let is_bounded = matches!(self.retries, Retries::UntilSaved | Retries::Backoff);
@@ -199,13 +225,16 @@ impl Ready {
                 } else {
                     check_ins.spawn_local(self.clone().check_in(start, due));
                 }
+                if rand::random_bool(WHOLE_PHONES) && !self.pause.is_zero() {
+                    check_ins.spawn_local(self.clone().whole_phone());
+                }
                 while check_ins.try_join_next().is_some() {}
             }
             busiest = f64::max(busiest, (thread_cpu_us() - cpu_before) / 1e6 / seconds);
             from += Duration::from_secs_f64(*seconds);
         }
         check_ins.join_all().await;
-        Results { busiest, ..self.results.take() }
+        Results { busiest, phones_us: thread_cpu_us() - cpu_at_start, ..self.results.take() }
     }
 
     async fn check_in(self: Rc<Self>, start: Instant, due: Instant) {
@@ -221,18 +250,30 @@ impl Ready {
                 match self.attempt(&mut upload).await {
                     Ok(Fate::Saved) => return Fate::Saved,
                     Ok(Fate::Refused) if !sent_before && gives_up => return Fate::Refused,
-                    Ok(Fate::Closed) => return Fate::Closed,
+                    Ok(fate @ (Fate::Closed | Fate::Late)) => return fate,
                     _ => sleep(RETRY_PAUSE).await,
                 }
             }
         };
-        let deadline = if gives_up { due + GIVE_UP_AFTER } else { Instant::now() + PATIENCE };
+        let deadline = if gives_up { due + self.pause + GIVE_UP_AFTER } else { Instant::now() + PATIENCE };
         let fate = timeout_at(deadline.into(), attempts).await.unwrap_or(Fate::Unknown);
         self.record(start, due, &fate, upload.as_ref());
         if let (Fate::Saved, Some(upload)) = (fate, upload.filter(|_| rand::random_bool(LOST_RECEIPTS))) {
             sleep(RETRY_PAUSE).await;
-            self.send_copy(&upload).await;
+            let is_denied = matches!(self.send_copy(&upload).await, Fate::Late);
+            self.results.borrow_mut().wrongly_refused += u64::from(is_denied);
         }
+    }
+
+    async fn whole_phone(self: Rc<Self>) {
+        let (_turn, now) = (self.turns.acquire().await, self.catalog.borrow().position().time());
+        let outcome = timeout(GIVE_UP_AFTER, self.whole.first_check_in(now, self.fetcher.as_ref())).await;
+        let outcome = match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(phone::Outcome::Answered { verdict, .. }) => format!("{verdict:?}").to_lowercase(),
+            Ok(outcome) => format!("{outcome:?}"),
+            Err(why) => why.to_string(),
+        };
+        *self.results.borrow_mut().whole_phones.entry(outcome).or_default() += 1;
     }
 
     /// Attempts until one is saved. Nothing holds an attempt back on purpose, and the record says how late each began.
@@ -241,7 +282,8 @@ impl Ready {
         loop {
             let turn = self.turns.acquire().await;
             self.results.borrow_mut().attempts.note(start.elapsed(), due.elapsed());
-            let fate = timeout(ATTEMPT_TIMEOUT, self.attempt(upload)).await;
+            let pause = if upload.is_none() { self.pause } else { Duration::ZERO };
+            let fate = timeout(ATTEMPT_TIMEOUT + pause, self.attempt(upload)).await;
             let failure = match fate.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(Fate::Saved) => {
                     if due > first_due {
@@ -250,9 +292,9 @@ impl Ready {
                     return Fate::Saved;
                 }
                 Ok(Fate::Refused) => "overloaded".into(),
-                Ok(Fate::Closed) => {
+                Ok(fate @ (Fate::Closed | Fate::Late)) => {
                     self.results.borrow_mut().attempts.note_failure("closed".into());
-                    return Fate::Closed;
+                    return fate;
                 }
                 Ok(Fate::Unknown) => "no receipt".into(),
                 Err(error) => error.kind().to_string(),
@@ -268,13 +310,14 @@ impl Ready {
     fn record(&self, start: Instant, due: Instant, fate: &Fate, upload: Option<&Sealed>) {
         let results = &mut *self.results.borrow_mut();
         let fates = results.due_in((due - start).as_secs() as usize);
+        let took = due.elapsed().saturating_sub(upload.map_or(Duration::ZERO, |_| self.pause));
         match (fate, upload) {
             (Fate::Saved, Some(upload)) => {
-                fates.saved.add(due.elapsed(), 1);
-                results.note_receipt(start.elapsed());
+                fates.saved.add(took, 1);
+                results.note_receipt(start.elapsed().saturating_sub(self.pause));
                 results.tally.add(upload, true);
             }
-            (Fate::Refused, _) => fates.refused.add(due.elapsed(), 1),
+            (Fate::Refused | Fate::Late, _) => fates.refused.add(took, 1),
             (_, upload) => {
                 fates.unanswered += 1;
                 upload.iter().for_each(|upload| results.tally.add(upload, false));
@@ -304,7 +347,11 @@ impl Ready {
         let upload = match upload {
             Some(upload) => upload,
             None => match self.call(&mut connection, self.view_request()).await {
-                Ok(view) if view.status == StatusCode::OK => upload.insert(self.seal()),
+                Ok(view) if view.status == StatusCode::OK => {
+                    let (counted, upload) = (Instant::now() + self.pause, upload.insert(self.seal()));
+                    wait_until(counted).await;
+                    upload
+                }
                 Ok(view) if says_come_back(&view) => return Ok(Fate::Refused),
                 Err(error) if error.kind() == TURNED_AWAY => return Ok(Fate::Refused),
                 _ => return Ok(Fate::Unknown),
@@ -314,7 +361,7 @@ impl Ready {
             return self.send(&mut connection, upload).await;
         }
         // The copy may have been counted even if this one was turned away.
-        let (fate, ()) = tokio::join!(self.send(&mut connection, upload), self.send_copy(upload));
+        let (fate, _) = tokio::join!(self.send(&mut connection, upload), self.send_copy(upload));
         fate.map(|fate| if matches!(fate, Fate::Refused) { Fate::Unknown } else { fate })
     }
 
@@ -326,18 +373,23 @@ impl Ready {
             return Ok(Fate::Refused);
         }
         let verdict = upload.receipt_key.check(&reply.body);
-        self.results.borrow_mut().wrongly_refused += u64::from(verdict == Some(Verdict::Refused));
+        let is_on_time = Slot::at(self.catalog.borrow().position().time()) <= upload.slot;
+        self.results.borrow_mut().wrongly_refused +=
+            u64::from(verdict == Some(Verdict::Refused) && is_on_time);
         Ok(match verdict {
             Some(Verdict::Saved) => Fate::Saved,
-            Some(Verdict::Closed | Verdict::Refused) => Fate::Closed,
+            Some(Verdict::Closed) => Fate::Closed,
+            Some(Verdict::Refused) => Fate::Late,
             None => Fate::Unknown,
         })
     }
 
     /// Sends `upload` once more. In [`Mode::Direct`] that takes another connection.
-    async fn send_copy(&self, upload: &Sealed) {
+    async fn send_copy(&self, upload: &Sealed) -> Fate {
         let fate = timeout(GIVE_UP_AFTER, self.send(&mut None, upload)).await;
-        self.results.borrow_mut().duplicates += u64::from(matches!(fate, Ok(Ok(Fate::Saved))));
+        let fate = fate.ok().and_then(Result::ok).unwrap_or(Fate::Unknown);
+        self.results.borrow_mut().duplicates += u64::from(matches!(fate, Fate::Saved));
+        fate
     }
 
     fn view_request(&self) -> Call {

@@ -4,13 +4,13 @@
 //! modulus is the product of 32 small primes. Anybody can factor it and sign in microseconds, but a signature is checked
 //! with the modulus alone: servers run the same code on numbers of the same size, and cannot tell.
 
-use std::{array, sync::LazyLock};
+use std::{array, ops::RangeInclusive, sync::LazyLock};
 
 use anyhow::{Context, Result, ensure};
 use deployment::Deployment;
 use fleet::encode_pss;
 use num_bigint::BigUint;
-use protocol::{Day, IssuerKey, RSA_BYTES, TokenTerms};
+use protocol::{IssuerKey, RSA_BYTES, TokenTerms};
 
 const PRIMES: usize = RSA_BYTES / 8;
 const EXPONENT: u64 = 65_537;
@@ -50,11 +50,11 @@ impl Mint {
         }
     }
 
-    /// Gives the ledger our key for every offer of so many `days` from `first`. The first key for a run of days holds,
+    /// Gives the ledger our key for the runs of these `days`. The first key for a run of days holds,
     /// so no real issuer may have published one for them.
-    pub async fn publish(&self, deployment: &Deployment, first: Day, days: u32) -> Result<()> {
+    pub async fn publish(&self, deployment: &Deployment, days: RangeInclusive<u32>) -> Result<()> {
         let length = deployment.trust()?.days_per_token;
-        let runs = length.runs(first.0..=first.0 + days + issuer::days_published_ahead(length));
+        let runs = length.runs(days);
         let publishing = deployment.configure(|config| {
             let keys = &mut config.document.issuer.as_mut().context("the deployment has no issuer")?.keys;
             ensure!(

@@ -1,4 +1,4 @@
-//! Twice what the servers can take, and then an ordinary load again, on one cluster.
+//! Several times what the servers can take, and then an ordinary load again, on one cluster.
 
 use std::time::{Duration, Instant};
 
@@ -17,14 +17,13 @@ use crate::{
     trial::Run,
 };
 
-/// As shares of the capacity.
-const RUSH: f64 = 2.0;
-const CALM: f64 = 0.7;
 /// Seconds of calm around the rush.
 const BEFORE: usize = 2;
 const AFTER: usize = 10;
+/// The same, if phones retry, and so leave a backlog.
+const AFTER_RETRIES: usize = 45;
 
-/// What the servers did with twice their capacity. Latencies are of the check-ins that were due during the rush.
+/// What the servers did with more than their capacity. Latencies are of the check-ins that were due during the rush.
 #[derive(Clone, Debug, Serialize)]
 pub struct Overload {
     /// The highest rate that holds the p99, as found or as given.
@@ -49,6 +48,10 @@ pub struct Overload {
     pub front_peak_mb: [u64; 2],
     /// Likewise. An aggregator also keeps an id for each upload that it saves.
     pub replica_peak_mb: [u64; 2],
+    /// Likewise, for the relays.
+    pub relay_peak_mb: [u64; 2],
+    /// The receipts that came in each second.
+    pub saved_by_s: Vec<u32>,
     /// Released numbers that had to match the tally exactly, and did.
     pub exact_numbers: u64,
     /// The share of its core that the busiest thread of phones used. Near 1, the phones were the limit.
@@ -58,16 +61,26 @@ pub struct Overload {
 }
 
 /// Takes `scenario`'s rate for the capacity, or else searches for it. Fails if any release is wrong.
-pub async fn overload(scenario: &Scenario, progress: &ProgressBar) -> Result<Overload> {
+/// It offers `surge` times as much during the rush, and `calm` times as much around it.
+pub async fn overload(
+    scenario: &Scenario,
+    surge: f64,
+    calm: f64,
+    progress: &ProgressBar,
+) -> Result<Overload> {
     let capacity = match scenario.rate {
         Some(rate) => rate,
         None => measure(scenario, progress).await?.trial.offered_per_s,
     };
     let rush = BEFORE..BEFORE + scenario.seconds.ceil() as usize;
-    let phases = [(CALM, BEFORE), (RUSH, rush.len()), (CALM, AFTER)]
+    let scenario = &Scenario { rate: Some(capacity), ..scenario.clone() };
+    let after = if scenario.retrying { AFTER_RETRIES } else { AFTER };
+    let phases = [(calm, BEFORE), (surge, rush.len()), (calm, after)]
         .map(|(share, seconds)| Phase { rate: share * capacity, seconds: seconds as f64 });
-    let run = Run::prepare(scenario, (rush.end + AFTER) as f64, progress).await?;
-    let peaks = || (run.stage.peak_mb(Role::Front), run.stage.peak_mb(Role::Aggregator));
+    let run = Run::prepare(scenario, (rush.end + after) as f64, progress).await?;
+    let peaks = || {
+        (run.stage.peak_mb(Role::Front), run.stage.peak_mb(Role::Aggregator), run.stage.peak_mb(Role::Relay))
+    };
     let peaks_halfway = async |start: Instant| {
         sleep_until((start + Duration::from_secs((rush.start + rush.end) as u64) / 2).into()).await;
         Ok(peaks())
@@ -91,6 +104,8 @@ pub async fn overload(scenario: &Scenario, progress: &ProgressBar) -> Result<Ove
         recovery_s: recovery(&results, rush.end),
         front_peak_mb: [halfway.0, at_last.0],
         replica_peak_mb: [halfway.1, at_last.1],
+        relay_peak_mb: [halfway.2, at_last.2],
+        saved_by_s: results.saved_by_s(),
         exact_numbers,
         phones_busy: results.busiest,
         by_second: results.by_second.iter().map(summary).collect(),

@@ -10,7 +10,7 @@ use crate::{Event, Floor, Relay, Storm, Tls, results::Results};
 /// The result of one scenario.
 #[derive(Clone, Debug, Serialize)]
 pub struct Measured {
-    /// The last, full-length trial.
+    /// Of the full-length trials at the last rate, the one with the median p99.
     #[serde(flatten)]
     pub trial: Trial,
     /// Whether check-ins went through a relay. Its CPU is then part of every total, though another party would pay it.
@@ -85,11 +85,11 @@ pub struct Trial {
     pub fetches: u64,
     /// The p99 of those fetches. One that got no signature counts as five seconds.
     pub fetch_p99_ms: f64,
-    /// Of every server process, the issuer and the relay included, from the first arrival to the last release.
+    /// All the busy time of the servers' cores, from the first arrival to the last release.
     pub cpu_us_per_checkin: f64,
     /// The same without the relay, which another party runs.
     pub operator_us_per_checkin: f64,
-    /// The same, by role.
+    /// The same, by role. `other` is the kernel's own threads, and anything else that ran on those cores.
     pub cpu_us_by_role: BTreeMap<&'static str, f64>,
     /// Released numbers that had to match the tally exactly, and did. The rest were within their noise.
     pub exact_numbers: u64,
@@ -114,6 +114,14 @@ pub struct Trial {
     pub front_peak_mb: u64,
     /// The share of its core that the busiest thread of phones used. Near 1, the phones were the limit.
     pub phones_busy: f64,
+    /// What the load generator spent on each check-in.
+    pub phones_us_per_checkin: f64,
+    /// How many of the whole phones, which verify all that they read, had each outcome.
+    pub whole_phones: BTreeMap<String, u64>,
+    /// The most memory that any relay held.
+    pub relay_peak_mb: u64,
+    /// Releases that were read while the load went on.
+    pub releases_under_load: usize,
 }
 
 impl Trial {
@@ -148,6 +156,8 @@ impl Trial {
             cpu_us_by_role: cpu.into_iter().map(|(role, used)| (role, each(used))).collect(),
             failed_attempts: results.attempts.failures.clone(),
             phones_busy: results.busiest,
+            phones_us_per_checkin: results.phones_us / saved.max(1) as f64,
+            whole_phones: results.whole_phones.clone(),
             ..Self::default()
         }
     }

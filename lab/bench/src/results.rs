@@ -1,6 +1,6 @@
 //! What came of some load, second by second.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
@@ -19,12 +19,16 @@ pub(crate) struct Results {
     pub fetches: Fates,
     /// Second copies of uploads that were answered `saved`, as they should be.
     pub duplicates: u64,
-    /// Receipts that said `refused`. Every upload has a token of its own, so none is ever due.
+    /// Receipts that said `refused` to an upload that was saved, or whose slot had not ended. Each has a token of its own.
     pub wrongly_refused: u64,
     /// Only if phones back off.
     pub attempts: Attempts,
     /// The largest share of a core that any thread of the load used.
     pub busiest: f64,
+    /// The CPU time of all those threads.
+    pub phones_us: f64,
+    /// How many whole phones had each outcome.
+    pub whole_phones: BTreeMap<String, u64>,
 }
 
 /// How some check-ins ended.
@@ -58,6 +62,10 @@ impl Results {
         self.tally.absorb(other.tally);
         self.fetches.absorb(&other.fetches);
         self.attempts.absorb(&other.attempts);
+        self.phones_us += other.phones_us;
+        for (outcome, count) in other.whole_phones {
+            *self.whole_phones.entry(outcome).or_default() += count;
+        }
         self.duplicates += other.duplicates;
         self.wrongly_refused += other.wrongly_refused;
         self.busiest = self.busiest.max(other.busiest);

@@ -1,6 +1,9 @@
 //! What is measured.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
+use deployment::Core;
 use fleet::{jobs::Jobs, workload::Workload};
 use protocol::{Job, Slot};
 use serde::{Deserialize, Serialize};
@@ -9,6 +12,11 @@ use crate::{Cores, Tls, examples, large_release};
 
 /// The source of the jobs, and of how phones and warnings are distributed.
 const PEAK: &str = include_str!("../../../workloads/peak.toml");
+
+/// The least time for which a real phone counts, between the view and the upload.
+const PAUSE: Duration = Duration::from_millis(800);
+/// A relay is given no more check-ins than would fill its connections if each took this long.
+const ROOM_FOR_SECONDS: f64 = 1.25;
 
 /// The conditions of a measurement.
 #[derive(Clone, Debug)]
@@ -25,6 +33,14 @@ pub struct Scenario {
     pub rate: Option<f64>,
     /// How long the reported trial lasts.
     pub seconds: f64,
+    /// How many such trials there are. Four in five must hold the p99.
+    pub runs: usize,
+    /// How the aggregators save uploads.
+    pub core: Core,
+    /// How long a stall lasts.
+    pub stall: Duration,
+    /// Whether phones back off and retry until they are saved, however many are doing so.
+    pub retrying: bool,
     /// Real seconds in a simulated hour, and so between slot closes.
     pub hour_s: f64,
     /// Copies of each of the 20 jobs.
@@ -95,11 +111,11 @@ pub enum Fault {
     PauseLeader,
     /// A follower restarts with an empty disk.
     WipeFollower,
-    /// Every aggregator is frozen for 200 ms.
+    /// Every aggregator is frozen for a moment.
     StallAggregators,
-    /// Every front is frozen for 200 ms.
+    /// Every front is frozen for a moment.
     StallFronts,
-    /// Every relay is frozen for 200 ms.
+    /// Every relay is frozen for a moment.
     StallRelays,
     /// Every aggregator is down for the second quarter of the trial, and phones retry every few seconds until saved.
     Outage,
@@ -113,6 +129,18 @@ impl Relay {
 }
 
 impl Scenario {
+    /// How long a phone keeps its connection idle. A pooled one does that at the CDN, where no server sees it.
+    pub(crate) fn pause(&self) -> Duration {
+        if self.mode == Mode::Direct { PAUSE } else { Duration::ZERO }
+    }
+
+    /// As many as the open connections need, since each holds at most half its limit of open files.
+    pub(crate) fn relays(&self) -> u8 {
+        let each = transport::Limits::default().connections.min(transport::raise_file_limit() / 2);
+        let open = self.rate.filter(|_| self.mode == Mode::Direct).unwrap_or(1.0) * ROOM_FOR_SECONDS;
+        if self.relay.is_used() { (open / each as f64).ceil() as u8 } else { 0 }
+    }
+
     /// What a paired measurement compares this with: 20 jobs, no ids, and even keys in place of a hot cohort.
     pub(crate) fn control(&self) -> Self {
         let keys = if self.keys == Keys::Hot { Keys::Even } else { self.keys };

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Process, Role, Service, Shape};
 use fleet::{ClusterOptions, TestCluster, workload::Workload};
 use platform::{ClockPlan, Leg, real_ms};
@@ -32,50 +32,42 @@ pub(crate) struct Stage {
     _folder: TempDir,
 }
 
-/// A cluster on the servers' cores, with nothing published but its build.
-pub(crate) struct Testbed {
-    pub cluster: TestCluster,
-    /// Last midnight.
-    pub first: Slot,
-    plan: ClockPlan,
-    folder: TempDir,
-}
-
-impl Testbed {
-    /// Its clock starts so many `days_early` for `first`, and runs at its natural speed.
-    pub async fn start(scenario: &Scenario, days_early: u32) -> Result<Self> {
-        let (folder, first) = (tempfile::tempdir()?, fleet::midnight(real_ms() / 1000));
-        let Scenario { groups, fronts, tokens, relay, .. } = *scenario;
-        let shape = Shape { groups, fronts, tokens, relays: relay.is_used().into(), ..Shape::default() };
-        let start = Day(first.day().0 - days_early).slots().start;
-        let plan = ClockPlan::starting_now(start.time(), 1.0);
-        let options =
-            ClusterOptions { shape, cpus: Some(&scenario.cores.servers), ..ClusterOptions::default() };
-        let cluster = TestCluster::start(folder.path(), Binaries::current()?, &plan, options).await?;
-        Ok(Self { cluster, first, plan, folder })
-    }
-}
-
 impl Stage {
     /// Returns with the clock at a midnight, and running at its natural speed.
     pub async fn set_up(scenario: &Scenario, workload: &Workload) -> Result<Self> {
-        let issuing = if scenario.tokens { Some(Issuing::start(scenario).await?) } else { None };
-        // The run's days lie beyond the keys that the real issuer has published, so that they can have the mint's.
-        let (length, ahead) = (RunLength::DEFAULT, issuer::days_published_ahead(RunLength::DEFAULT));
-        let days_early = if scenario.tokens { ahead + length.days() } else { 0 };
-        let Testbed { cluster, first, mut plan, folder } = Testbed::start(scenario, days_early).await?;
-        if scenario.tokens {
-            cluster.with_role(Role::Issuer).for_each(Process::kill);
-            MINT.publish(cluster.deployment(), first.day(), workload.days as u32).await?;
+        let (folder, length) = (tempfile::tempdir()?, RunLength::DEFAULT);
+        let (next_run, days) = (length.run_of(Slot::at(real_ms() / 1000).day()), workload.days.ceil() as u32);
+        let Scenario { groups, fronts, tokens, core, .. } = *scenario;
+        ensure!(
+            !tokens || days <= length.days_offered_ahead(),
+            "the issuer gives no tokens {days} simulated days ahead; raise --hour-s"
+        );
+        let first = Day(next_run.0 - days).slots().start;
+        // The load's days lie beyond the keys that the issuer publishes at its start, so that they can have the mint's.
+        let days_early = if tokens { issuer::days_published_ahead(length) + length.days() } else { 0 };
+        let mut plan = ClockPlan::starting_now(Day(first.day().0 - days_early).slots().start.time(), 1.0);
+        let shape = Shape { groups, fronts, tokens, core, relays: scenario.relays(), ..Shape::default() };
+        let options =
+            ClusterOptions { shape, cpus: Some(&scenario.cores.servers), ..ClusterOptions::default() };
+        let cluster = TestCluster::start(folder.path(), Binaries::current()?, &plan, options).await?;
+        let mut issuing = None;
+        if tokens {
+            MINT.publish(cluster.deployment(), first.day().0..=next_run.0 - 1).await?;
             plan = ClockPlan::starting_now(first.time(), 1.0);
             cluster.set_clock(&plan)?;
+            issuing = Some(Issuing::of(cluster.deployment(), next_run).await?);
         }
         let collection = Collection::watch(cluster.deployment().clone(), scenario, workload, first)?;
         let published = collection.publish().await;
         cluster.check_alive().and(published)?;
         // A relay's view is from before all that, and would last another minute.
         cluster.with_role(Role::Relay).try_for_each(Process::restart)?;
-        cluster.wait_until_ready(PATIENCE).await?;
+        // The issuer does not call itself ready, since one run's key is the mint's.
+        for relay in cluster.with_role(Role::Relay) {
+            let ready =
+                async || cluster.status(relay).await.ok().filter(|status| status.waiting_for().is_none());
+            patiently("a relay", ready).await?;
+        }
         Ok(Self {
             cluster,
             yesterday: collection.yesterday(),
@@ -107,14 +99,12 @@ impl Stage {
 
     /// The CPU time that the servers of each role have used so far.
     pub fn cpu_by_role(&self) -> BTreeMap<&'static str, Duration> {
-        let mut cpu = self.cluster.cpu_by_role();
-        cpu.extend(self.issuing.iter().map(|issuing| (Role::Issuer.name(), issuing.cpu())));
-        cpu
+        self.cluster.cpu_by_role()
     }
 
     /// The same, since it was `before`.
     pub fn cpu_since(&self, before: &BTreeMap<&'static str, Duration>) -> BTreeMap<&'static str, Duration> {
-        self.cpu_by_role().into_iter().map(|(role, used)| (role, used.saturating_sub(before[role]))).collect()
+        self.cluster.cpu_since(before)
     }
 
     /// The most memory that any process of `role` has held.

@@ -1,12 +1,15 @@
 //! The TLS that the benchmark's phones ask for. It decides much of what a connection costs the servers.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use deployment::Deployment;
 use fleet::https::Dialer;
 use rustls::{
-    ClientConfig, RootCertStore, SignatureScheme,
+    ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     crypto::aws_lc_rs::{default_provider, kx_group},
-    pki_types::{CertificateDer, pem::PemObject},
+    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
 };
 use serde::Serialize;
 
@@ -21,10 +24,22 @@ pub enum Tls {
 }
 
 impl Tls {
-    /// Opens such connections to the servers of `deployment`.
+    /// Opens such connections to the servers of `deployment`, and checks their certificates.
+    pub(crate) fn verifying_dialer(self, deployment: &Deployment) -> Result<Dialer> {
+        Ok(Dialer::new(&self.config(deployment)?))
+    }
+
+    /// The same without that check, which costs the servers nothing and the load generator much.
     pub(crate) fn dialer(self, deployment: &Deployment) -> Result<Dialer> {
+        let mut config = self.config(deployment)?;
+        let schemes = config.crypto_provider().signature_verification_algorithms.supported_schemes();
+        config.dangerous().set_certificate_verifier(Arc::new(Unchecked(schemes)));
+        Ok(Dialer::new(&config))
+    }
+
+    fn config(self, deployment: &Deployment) -> Result<ClientConfig> {
         if self == Self::Light {
-            return Ok(Dialer::new(&*deployment.tls()?));
+            return Ok(Arc::unwrap_or_clone(deployment.tls()?));
         }
         let mut provider = default_provider();
         provider.kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
@@ -39,7 +54,7 @@ impl Tls {
             ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         let mut config = config.with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Dialer::new(&config))
+        Ok(config)
     }
 
     /// About how many bytes the phone's hello has, and the server's answer to it.
@@ -48,5 +63,44 @@ impl Tls {
             Self::Phone => (1450, 1800),
             Self::Light => (250, 700),
         }
+    }
+}
+
+/// Asks for these kinds of signature, and believes any. Only made-up counts are ever sent with it.
+#[derive(Debug)]
+struct Unchecked(Vec<SignatureScheme>);
+
+impl ServerCertVerifier for Unchecked {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.clone()
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use deployment::{Process, Role};
+use deployment::{Core, Process, Role};
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
@@ -45,21 +45,25 @@ pub(crate) async fn trial(
     seconds: f64,
     progress: &ProgressBar,
 ) -> Result<Trial> {
+    let scenario = &Scenario { rate: Some(rate), ..scenario.clone() };
     let run = Run::prepare(scenario, seconds, progress).await?;
-    let disturb = async |start| {
+    let disturb = async |start: Instant| {
         let fault = async {
             if scenario.fault == Some(Fault::Outage) {
                 return outage(&run.stage, Duration::from_secs_f64(seconds / 4.0)).await.map(|()| None);
             }
             sleep(Duration::from_secs_f64(seconds / 3.0)).await;
-            strike(&run.stage, scenario.fault).await
+            strike(&run.stage, scenario).await
         };
-        tokio::try_join!(fault, observe(&run.stage, start, seconds))
+        let reading = run.stage.read_releases_until(start + Duration::from_secs_f64(seconds));
+        tokio::try_join!(fault, observe(&run.stage, start, seconds), reading)
     };
-    let (trial, (rejoin, events)) = run.trial(&[Phase { rate, seconds }], disturb).await?;
+    let (trial, (rejoin, events, releases_under_load)) =
+        run.trial(&[Phase { rate, seconds }], disturb).await?;
     Ok(Trial {
         events: events.into_iter().map(|event| event.with_p99(&trial.p99_ms_by_s)).collect(),
         rejoin_s: rejoin.map(|took| took.as_secs_f64()),
+        releases_under_load,
         ..trial
     })
 }
@@ -93,15 +97,20 @@ impl<'a> Run<'a> {
     ) -> Result<(Trial, T)> {
         let (stage, tokens) = (&self.stage, self.scenario.tokens);
         let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
+        let busy_before = self.scenario.cores.servers_busy()?;
         let (mut results, outcome) = self.offer(phases, meanwhile).await?;
-        let spent_tokens = match tokens {
+        let spent_tokens = match tokens && self.scenario.core == Core::Raft {
             true => Some(stage.metric(stage.leader().await?, "tally_remembered_uploads").await?),
             false => None,
         };
         let checked = self.check([&mut results]).await?;
         let seconds: f64 = phases.iter().map(|phase| phase.seconds).sum();
         let mean_rate = phases.iter().map(|phase| phase.rate * (phase.seconds / seconds)).sum();
+        let (mut cpu, busy) =
+            (stage.cpu_since(&cpu_before), self.scenario.cores.servers_busy()? - busy_before);
+        cpu.insert("other", busy.saturating_sub(cpu.values().sum()));
         let trial = Trial {
+            relay_peak_mb: stage.peak_mb(Role::Relay),
             tokens,
             exact_numbers: checked.exact_numbers,
             most_cohorts_released: checked.most_cohorts,
@@ -111,7 +120,7 @@ impl<'a> Run<'a> {
             spent_tokens,
             storm: (self.scenario.fault == Some(Fault::Outage)).then(|| Storm::of(&results, seconds / 2.0)),
             front_peak_mb: stage.peak_mb(Role::Front),
-            ..Trial::of(&results, mean_rate, seconds, stage.cpu_since(&cpu_before))
+            ..Trial::of(&results, mean_rate, seconds, cpu)
         };
         Ok((trial, outcome))
     }
@@ -171,14 +180,14 @@ impl<'a> Run<'a> {
 }
 
 /// Causes `fault`. For a wiped follower, returns how long it took to vote again.
-async fn strike(stage: &Stage, fault: Option<Fault>) -> Result<Option<Duration>> {
-    match fault {
+async fn strike(stage: &Stage, scenario: &Scenario) -> Result<Option<Duration>> {
+    match scenario.fault {
         None | Some(Fault::ReplicaDown | Fault::Outage) => {}
         Some(Fault::KillLeader) => victim(stage, true).await?.kill(),
         Some(Fault::PauseLeader) => victim(stage, true).await?.pause(),
-        Some(Fault::StallAggregators) => stall(stage, Role::Aggregator).await,
-        Some(Fault::StallFronts) => stall(stage, Role::Front).await,
-        Some(Fault::StallRelays) => stall(stage, Role::Relay).await,
+        Some(Fault::StallAggregators) => stall(stage, Role::Aggregator, scenario.stall).await,
+        Some(Fault::StallFronts) => stall(stage, Role::Front, scenario.stall).await,
+        Some(Fault::StallRelays) => stall(stage, Role::Relay, scenario.stall).await,
         Some(Fault::WipeFollower) => {
             let follower = victim(stage, false).await?;
             follower.kill();
@@ -203,9 +212,9 @@ async fn outage(stage: &Stage, length: Duration) -> Result<()> {
     stage.cluster.with_role(Role::Aggregator).try_for_each(Process::start)
 }
 
-async fn stall(stage: &Stage, role: Role) {
+async fn stall(stage: &Stage, role: Role, length: Duration) {
     stage.cluster.with_role(role).for_each(Process::pause);
-    sleep(Duration::from_millis(200)).await;
+    sleep(length).await;
     stage.cluster.with_role(role).for_each(Process::resume);
 }
 

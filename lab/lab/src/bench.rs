@@ -31,13 +31,19 @@ pub struct Args {
     /// Offer this many check-ins a second, rather than search for the most that hold a p99 of 100 ms
     #[arg(long)]
     rate: Option<f64>,
-    /// How long the reported trial lasts
-    #[arg(long, default_value_t = 20.0)]
-    seconds: f64,
-    /// Real seconds in a simulated hour, and so between slot closes
-    #[arg(long, default_value_t = 2.5)]
-    hour_s: f64,
-    /// Cores that all the servers share; the phones get the rest [default: 2, or 1 on a small machine; half with --day]
+    /// How long the reported trial lasts [default: 120 for the headline, which has no --rate; otherwise 20]
+    #[arg(long)]
+    seconds: Option<f64>,
+    /// How many such trials; a search needs four in five to hold [default: 5 for the headline; otherwise 1]
+    #[arg(long, conflicts_with = "kind")]
+    runs: Option<NonZeroU8>,
+    /// How the aggregators save uploads
+    #[arg(long, default_value = "raft", value_name = "raft|segments")]
+    core: deployment::Core,
+    /// Real seconds in a simulated hour, and so between slot closes [default: 10 for the headline; otherwise 2.5]
+    #[arg(long)]
+    hour_s: Option<f64>,
+    /// Cores that all the servers share; the phones get the rest [default: 4, or a quarter of a small machine; half with --day]
     #[arg(long)]
     server_cores: Option<usize>,
     /// How many jobs run: a multiple of 20
@@ -46,9 +52,9 @@ pub struct Args {
     /// How check-ins are spread over cohorts
     #[arg(long, default_value = "uneven")]
     keys: Keys,
-    /// Fill the trial's slots with this many uploads first
-    #[arg(long, default_value_t = 0)]
-    ids: u64,
+    /// Fill the trial's slots with this many uploads first [default: ten million for the headline; otherwise 0]
+    #[arg(long)]
+    ids: Option<u64>,
     /// Fill the log first, so that a checkpoint falls due during the trial
     // Off by default, since the log must be filled first. Turn it on to see what a checkpoint does to latency, which a
     // short trial would miss. It changes only what is measured, so it has no gain of its own. See
@@ -58,6 +64,9 @@ pub struct Args {
     /// Break something during each trial
     #[arg(long)]
     fault: Option<Fault>,
+    /// How long a stall lasts
+    #[arg(long, default_value_t = 200, requires = "fault")]
+    stall_ms: u64,
     /// Groups of three aggregators
     #[arg(long, default_value_t = 1)]
     groups: u8,
@@ -67,9 +76,20 @@ pub struct Args {
     /// Whether each upload carries an anonymous token. The issuer then shares the servers' cores too
     #[arg(long, default_value = "on")]
     tokens: Switch,
-    /// Offer twice the capacity and then 70% of it. The capacity is --rate, or else is searched for
+    /// Offer more than the capacity for --seconds, and then less. The capacity is --rate, or else is searched for
     #[arg(long, group = "kind", conflicts_with = "fault")]
     overload: bool,
+    /// How many times the capacity is offered during the overload
+    #[arg(long, default_value_t = 2.0, requires = "overload")]
+    surge: f64,
+    /// How many times the capacity is offered before and after it
+    #[arg(long, default_value_t = 0.7, requires = "overload")]
+    calm: f64,
+    /// Have phones that the overload turns away retry within seconds, until they are saved
+    // Off by default, since real phones wait for minutes. Turn it on to see whether an overload outlasts its cause. It
+    // changes only what is measured. See journal/overload-that-ends.md.
+    #[arg(long, requires = "overload")]
+    retrying: bool,
     /// Alternate so many times with a control: 20 jobs, no ids, and even keys in place of hot ones
     #[arg(long, group = "kind", requires = "rate", conflicts_with = "fault")]
     pairs: Option<NonZeroU8>,
@@ -92,10 +112,10 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     ensure!(args.jobs > 0 && args.jobs.is_multiple_of(20), "--jobs must be a multiple of 20");
-    let numbers = [args.seconds, args.hour_s, args.rate.unwrap_or(1.0)];
+    let numbers = [args.seconds, args.hour_s, args.rate, Some(args.surge), Some(args.calm)];
     ensure!(
-        numbers.iter().all(|n| n.is_finite() && *n > 0.0),
-        "--rate, --seconds and --hour-s must be above 0"
+        numbers.iter().flatten().all(|n| n.is_finite() && *n > 0.0),
+        "--surge, --calm, --rate, --seconds and --hour-s must be above 0"
     );
     let half = || (available_parallelism().map_or(1, usize::from) / 2).max(1);
     let cores = Cores::split(args.server_cores.or(args.day.then(half)))?;
@@ -115,6 +135,8 @@ pub async fn run(args: Args) -> Result<()> {
         return print(&args, &each_mode(&args, &cores, release).await?);
     }
     if args.overload {
+        let overload =
+            async |scenario: &_, progress: &_| overload(scenario, args.surge, args.calm, progress).await;
         return print(&args, &each_mode(&args, &cores, overload).await?);
     }
     if let Some((rounds, rate)) = args.pairs.zip(args.rate) {
@@ -169,7 +191,15 @@ async fn watched<T>(name: String, work: impl AsyncFnOnce(&ProgressBar) -> Result
 
 impl Args {
     fn scenario(&self, mode: Mode, cores: Cores) -> Scenario {
+        let is_other_kind = self.overload || self.day || !self.reads.is_empty() || self.groups > 1;
+        let is_headline = self.rate.or(self.seconds).is_none() && !is_other_kind;
+        let (seconds, hour_s, runs, ids) =
+            if is_headline { (120.0, 10.0, 5, 10_000_000) } else { (20.0, 2.5, 1, 0) };
         Scenario {
+            runs: self.runs.map_or(runs, |runs| runs.get().into()),
+            core: self.core,
+            stall: Duration::from_millis(self.stall_ms),
+            retrying: self.retrying,
             mode,
             cores,
             job_copies: self.jobs / 20,
@@ -178,11 +208,11 @@ impl Args {
             tls: self.tls,
             whole_day: false,
             rate: self.rate,
-            seconds: self.seconds,
-            hour_s: self.hour_s,
+            seconds: self.seconds.unwrap_or(seconds),
+            hour_s: self.hour_s.unwrap_or(hour_s),
             keys: self.keys,
             large_job: false,
-            ids: self.ids,
+            ids: self.ids.unwrap_or(ids),
             across_checkpoint: self.across_checkpoint,
             fault: self.fault,
             groups: self.groups,

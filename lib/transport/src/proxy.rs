@@ -29,7 +29,7 @@ pub(crate) fn for_address(address: &str, is_tls: bool) -> io::Result<Option<Inte
         return Ok(None);
     };
     let exempt = setting("NO_PROXY").unwrap_or_default();
-    let through = |url: &str| Matcher::builder().all(url).no(&exempt).build().intercept(&uri);
+    let through = |url: &str| Matcher::builder().all(url).no(&exempt).build_lossy().intercept(&uri);
     // The matcher takes a URL that it cannot use for none, and we would then go round the proxy.
     match through(&url) {
         None if through("http://proxy").is_some() => {

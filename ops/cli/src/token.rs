@@ -1,6 +1,10 @@
 //! `tally token`. Tokens are in the deployment's configuration, so it takes the operator's folder.
 
-use std::{collections::BTreeSet, fs};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, Write},
+};
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Configuration, Grant, Role, TokenGrant};
@@ -85,7 +89,7 @@ pub async fn run(command: Command) -> Result<()> {
                 Ok(())
             };
             deployment.configure(create).await?;
-            say!("{token}");
+            writeln!(io::stdout(), "{token}").context("cannot print the token; give this command again")?;
             fs::remove_file(&unshown)?;
             eprintln!("That is a new {}'s token. It cannot be shown again.", role.name());
         }

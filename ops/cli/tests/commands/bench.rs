@@ -10,7 +10,7 @@ fn the_benchmark_counts_every_server_of_the_default_deployment_and_sends_duplica
     let report = Site::empty().ok("bench --json --mode direct --rate 250 --seconds 8");
     let report = &serde_json::from_str::<Value>(&report).unwrap()["direct"];
     let above_zero = |value: &Value| value.as_f64().is_some_and(|number| number > 0.0);
-    for role in ["relay", "issuer", "front", "aggregator", "ledger"] {
+    for role in ["relay", "issuer", "front", "aggregator", "ledger", "witness"] {
         assert!(above_zero(&report["cpu_us_by_role"][role]), "{role} is not counted in {report}");
     }
     for figure in ["saved", "duplicates", "fetches"] {
