@@ -83,7 +83,11 @@ async fn upgrade(world: &World, binary: &mut Option<Bytes>) -> Result<()> {
         Some(binary) => binary,
         None => binary.insert([&survey.newest_serving_group().await?.1[..], b"\n"].concat().into()),
     };
-    let Upgrade { new, old } = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
+    let Upgrade { new, old, .. } = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
+    let build = protocol::Hash::of(binary);
+    if survey.has_shards_to_switch(build) {
+        survey.switch_shards(build).await?;
+    }
     survey.wait_until_ready(&new).await?;
     survey.drain(&old).await
 }

@@ -23,6 +23,8 @@ pub struct Document {
     pub lost_nodes: BTreeSet<u32>,
     /// The build that is to hold the shards' new keys. `tally upgrade` sets it. See [`Self::build_for`].
     pub build: Option<Hash>,
+    /// The build that nodes are to start beside it, so that it can take its place.
+    pub next_build: Option<Hash>,
     /// The highest number that any group has been given. None is given twice.
     pub last_group: u32,
     /// Drained groups that are to leave the days that are on offer already, too.

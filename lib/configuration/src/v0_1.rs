@@ -160,6 +160,7 @@ impl Directory {
         };
         let document = Document {
             build: None,
+            next_build: None,
             triples: Default::default(),
             lost_nodes: Default::default(),
             groups,

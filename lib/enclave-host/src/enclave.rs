@@ -125,6 +125,15 @@ impl Enclave {
         Ok(())
     }
 
+    /// Ends the enclave, whoever else holds a clone.
+    pub fn hang_up(&self) {
+        _ = lock(&self.0.socket).shutdown(std::net::Shutdown::Both);
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        lock(&self.0.lanes).has_ended
+    }
+
     /// Resolves when the enclave's process has ended.
     pub async fn ended(&self) -> io::Error {
         _ = self.0.has_ended.clone().changed().await;

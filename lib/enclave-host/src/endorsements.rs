@@ -13,8 +13,12 @@ use std::{
 use aggregator::Request;
 use endorsing::WARN_BELOW_DAYS;
 use ledger_client::Ledger;
-use protocol::{ChipEvidence, Day, Subject, Trust, chip_id, decode, encode};
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use protocol::{ChipEvidence, Day, Endorsement, Subject, Trust, chip_id, decode, encode};
+use tokio::{
+    sync::{Mutex, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
 use transport::Metrics;
 
 use crate::{Enclave, Setback};
@@ -30,8 +34,8 @@ const REPORT_AFTER: Duration = Duration::from_secs(5);
 pub struct Chip {
     /// Its certificate, and the endorsements with which this process started.
     pub evidence: ChipEvidence,
-    /// Those that run on it.
-    enclaves: Vec<Enclave>,
+    /// The longest endorsements so far, and the enclaves that show them.
+    shown: Mutex<(Vec<Endorsement>, Vec<Enclave>)>,
     path: PathBuf,
     /// For how many days the log vouches for it, once the ledger has said.
     days_endorsed: watch::Sender<Option<u32>>,
@@ -39,23 +43,27 @@ pub struct Chip {
 }
 
 impl Chip {
-    /// Shows the `enclaves` the endorsements that were kept in `folder`, if they last longer than the `configured` ones.
-    pub async fn recall(
-        configured: ChipEvidence,
-        folder: &Path,
-        trust: &Trust,
-        enclaves: Vec<Enclave>,
-    ) -> io::Result<Self> {
+    /// With the endorsements that were kept in `folder`, if they last longer than the `configured` ones.
+    pub fn recall(configured: ChipEvidence, folder: &Path, trust: &Trust) -> Self {
         let path = folder.join(FILE);
         let endorsements = fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
         let kept = ChipEvidence { endorsements: endorsements.unwrap_or_default(), ..configured.clone() };
-        let endorsed_until = watch::Sender::new(configured.require_endorsed(trust).ok());
-        let mut chip =
-            Self { evidence: configured, enclaves, path, days_endorsed: Default::default(), endorsed_until };
-        if chip.show_if_longer(&kept, trust).await? {
-            chip.evidence = kept;
+        let evidence = std::cmp::max_by_key(kept, configured, |it| it.require_endorsed(trust).ok());
+        Self {
+            shown: Mutex::new((evidence.endorsements.clone(), Vec::new())),
+            days_endorsed: Default::default(),
+            endorsed_until: watch::Sender::new(evidence.require_endorsed(trust).ok()),
+            evidence,
+            path,
         }
-        Ok(chip)
+    }
+
+    /// Supplies `enclave` from now on, until it ends.
+    pub async fn add(&self, enclave: Enclave) -> io::Result<()> {
+        let (endorsements, enclaves) = &mut *self.shown.lock().await;
+        enclave.call::<()>(Request::ShowEndorsements(endorsements.clone())).await?;
+        enclaves.push(enclave);
+        Ok(())
     }
 
     /// The last day for which its enclaves can show their peers that it is endorsed.
@@ -126,8 +134,11 @@ impl Chip {
         if last_day <= self.endorsed_until() {
             return Ok(false);
         }
-        for enclave in &self.enclaves {
-            enclave.call::<()>(Request::ShowEndorsements(evidence.endorsements.clone())).await?;
+        let (endorsements, enclaves) = &mut *self.shown.lock().await;
+        enclaves.retain(|enclave| !enclave.has_ended());
+        endorsements.clone_from(&evidence.endorsements);
+        for enclave in enclaves {
+            enclave.call::<()>(Request::ShowEndorsements(endorsements.clone())).await?;
         }
         self.endorsed_until.send_replace(last_day);
         Ok(true)

@@ -58,6 +58,7 @@ impl KeyName {
 
 impl KeyringFile {
     /// Sets up and [watches](Enclave::watch) the enclave at the other end of `socket`, with the keyring at `path`. This blocks.
+    /// Nobody may be writing in that file's folder.
     pub fn start_enclave(
         path: &Path,
         socket: UnixStream,

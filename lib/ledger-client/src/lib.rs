@@ -198,9 +198,17 @@ impl Ledger {
     pub async fn blob(&self, shelf: Visibility, hash: &Hash) -> Result<Option<Bytes>, LedgerError> {
         // Asked first, so that a large blob has as long as it had to be stored, and a small one does not.
         let Some(size) = self.blob_size(shelf, hash).await? else { return Ok(None) };
+        self.read_blob(&format!("/v1/blobs/{}/{hash}", shelf.name()), hash, size).await
+    }
+
+    /// The binary of a published build. This is the only kind of blob that an aggregator reads.
+    pub async fn build(&self, measurement: &Hash) -> Result<Option<Bytes>, LedgerError> {
+        self.read_blob(&format!("/v1/builds/{measurement}"), measurement, MAX_BLOB_BYTES).await
+    }
+
+    async fn read_blob(&self, path: &str, hash: &Hash, size: usize) -> Result<Option<Bytes>, LedgerError> {
         let timeout = BLOB_READ_TIMEOUT + Duration::from_secs((size / BLOB_BYTES_PER_SECOND) as u64);
-        let path = format!("/v1/blobs/{}/{hash}", shelf.name());
-        let answer = self.0.call(Method::GET, &path, Bytes::new(), timeout).await?;
+        let answer = self.0.call(Method::GET, path, Bytes::new(), timeout).await?;
         if answer.status == StatusCode::NOT_FOUND {
             return Ok(None);
         }

@@ -150,6 +150,13 @@ impl When {
 
 /// Says what new groups need from the operator, and waits until they have given keys.
 pub async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
+    tell_folders(groups, folder);
+    say!("Waiting for them to give keys... To call this off, drain them.");
+    survey.wait_until_ready(groups).await
+}
+
+/// Says how to start new groups.
+pub fn tell_folders(groups: &[Group], folder: &Folder) {
     for group in groups {
         say!("Group {} runs from these folders:", group.id);
         for machine in &group.machines {
@@ -164,8 +171,6 @@ pub async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder)
         "A `tally up` of the whole deployment starts them by itself. Otherwise copy each to its machine, and"
     );
     say!("there run: tally up --dir FOLDER");
-    say!("Waiting for them to give keys... To call this off, drain them.");
-    survey.wait_until_ready(groups).await
 }
 
 /// Says from when phones are offered each of these new groups.
@@ -232,7 +237,7 @@ fn coming_weight(survey: &Survey, group: &Group) -> Option<String> {
     Some(format!("will weigh {} from {}", group.weight, midnight(day)))
 }
 
-fn midnight(day: Day) -> String {
+pub fn midnight(day: Day) -> String {
     format!("{} UTC", date(day.slots().start.time()))
 }
 

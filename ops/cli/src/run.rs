@@ -1,6 +1,7 @@
 //! `tally run`: one node, in the foreground. `tally up`, or a service manager, starts it.
 
 mod full_disk;
+mod launcher;
 
 use std::{
     env, fs,
@@ -87,12 +88,8 @@ pub async fn run(args: Args) -> Result<()> {
 async fn run_node(config: tee_emulator::Config) -> Result<()> {
     let host: node::NodeConfig = read_host(&config)?;
     wait_for_room(&host.folder, &host.listen_host).await?;
-    let config = tee_emulator::Config { binary: build_for(&host.folder, config.binary)?, ..config };
-    on_one_thread(async move || {
-        let (trust, (_enclave, socket)) = (read_trust(&config)?, tee_emulator::launch(&config)?);
-        node::run(host, trust, vec![(Hash::of(&read(&config.binary)?), socket)]).await
-    })
-    .await
+    let launcher = std::sync::Arc::new(launcher::KeptBuilds::new(config.clone(), &host.folder)?);
+    on_one_thread(async move || node::run(host, read_trust(&config)?, launcher).await).await
 }
 
 /// One thread is enough to move messages, and costs less than several. The disk and the enclave have their own.

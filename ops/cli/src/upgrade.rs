@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use deployment::{Group, Survey, Upgrade};
+use deployment::{Core, Group, Survey, Upgrade};
 use front::api::Role;
 use protocol::Hash;
 use transport::Bytes;
@@ -17,13 +17,16 @@ pub struct Args {
     /// The source commit from which auditors can build the same bytes
     #[arg(long)]
     commit: String,
+    /// How the groups that succeed Raft groups save uploads: raft or segments
+    #[arg(long, default_value = "raft")]
+    core: Core,
     #[command(flatten)]
     when: group::When,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
+pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()> {
     let (binary, folder) = (Bytes::from(files::read(&build)?), &target.folder);
     let measurement = Hash::of(&binary);
     ensure!(
@@ -32,24 +35,38 @@ pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
         build.display()
     );
     let (publisher, survey) = (target.client(Role::Publisher)?, &mut Survey::of(&folder.open()?).await?);
-    let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit).await?;
+    let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit, core).await?;
     say!("Build {measurement} is logged.");
     if folder.open()?.trial_endorsers()?.is_empty() {
         say!(
             "Its groups will not be ready until its endorsers have run: tally endorse build --commit {commit}"
         );
     }
-    let has_work = !upgrade.old.is_empty() || !upgrade.new.iter().any(|group| survey.is_ready(group.id));
+    let is_unready = !upgrade.new.is_empty() && !upgrade.new.iter().any(|group| survey.is_ready(group.id));
+    let has_work = !upgrade.old.is_empty() || is_unready;
+    if survey.has_shards_to_switch(measurement) {
+        if is_unready {
+            group::tell_folders(&upgrade.new, folder);
+        }
+        say!(
+            "Waiting for most nodes of each triple to run it... To call this off, upgrade to the old build."
+        );
+        survey.switch_shards(measurement).await?;
+    }
     let mut is_finished = !has_work;
     while !is_finished {
         group::see_started(survey, &upgrade.new, folder).await?;
         is_finished = survey.finish_upgrade(&mut upgrade, &binary).await?;
     }
-    let Upgrade { new, old } = upgrade;
+    let Upgrade { new, old, .. } = upgrade;
     when.apply(survey, &old).await?;
     if has_work {
         group::tell_added(survey, &new).await?;
         group::tell_drained(survey, &old, folder).await?;
+    }
+    if let Some(day) = survey.switched_from(measurement) {
+        say!("Uploads go to build {} from {}.", measurement.short(), group::midnight(day));
+        return Ok(());
     }
     let is_still_offered =
         |group: &Group| group.build != Some(measurement) && survey.drained_from(group.id).is_some();

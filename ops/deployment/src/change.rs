@@ -35,8 +35,9 @@ const NOWHERE_TO_UPLOAD: &str =
 pub struct Upgrade {
     /// The groups of the new build.
     pub new: Vec<Group>,
-    /// The groups of other builds that are not drained.
+    /// The Raft groups of other builds that are not drained.
     pub old: Vec<Group>,
+    core: Core,
 }
 
 impl Survey {
@@ -132,16 +133,18 @@ impl Survey {
 
     /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token.
     pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
-        self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit).await
+        self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit, Core::Raft).await
     }
 
-    /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
-    /// [ready](Self::wait_until_ready), the upgrade can be [finished](Self::finish_upgrade).
+    /// Logs `binary`, and makes a group of it beside each Raft group of another build, with its weight and this `core`. Once they are
+    /// [ready](Self::wait_until_ready), the upgrade can be [finished](Self::finish_upgrade). Shards need no
+    /// successors: they are [switched](Self::switch_shards).
     pub async fn begin_upgrade_as(
         &mut self,
         publisher: &api::Client,
         binary: Bytes,
         commit: &str,
+        core: Core,
     ) -> Result<Upgrade> {
         let build = Hash::of(&binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
@@ -153,7 +156,7 @@ impl Survey {
         };
         persist(publish).await??;
         let mut editing = self.begin_change().await?;
-        self.make_successors(&mut editing, &binary, |_| true).await
+        self.make_successors(&mut editing, &binary, core, |_| true).await
     }
 
     /// Drains every group of another build than `binary`, and returns true. But if groups were added to the old builds
@@ -164,7 +167,7 @@ impl Survey {
         // Were two upgrades to make successors for each other's groups, neither would end.
         let was_there =
             |group: &Group| upgrade.old.iter().any(|old| old.build.is_none() || old.build == group.build);
-        let now = self.make_successors(&mut editing, binary, was_there).await?;
+        let now = self.make_successors(&mut editing, binary, upgrade.core, was_there).await?;
         if !now.new.iter().all(|group| self.is_ready(group.id)) {
             upgrade.new = now.new;
             return Ok(false);
@@ -403,9 +406,14 @@ impl Survey {
         self.is_offered(group) || self.ready_from(group).is_some()
     }
 
-    fn upgrade_to(&self, build: Hash) -> Result<Upgrade> {
-        let (new, old) = self.undrained_groups()?.into_iter().partition(|group| group.build == Some(build));
-        Ok(Upgrade { new, old })
+    fn upgrade_to(&self, build: Hash, core: Core) -> Result<Upgrade> {
+        let is_new = |group: &Group| match group.core() {
+            Core::Raft => group.build == Some(build),
+            Core::Segments => group.machines[0].build == Some(build),
+        };
+        let (new, mut old): (_, Vec<_>) = self.undrained_groups()?.into_iter().partition(is_new);
+        old.retain(|group| group.core() == Core::Raft);
+        Ok(Upgrade { new, old, core })
     }
 
     fn undrained_groups(&self) -> Result<Vec<Group>> {
@@ -427,12 +435,13 @@ impl Survey {
         &mut self,
         editing: &mut Editing,
         binary: &[u8],
+        core: Core,
         wanted: impl Fn(&Group) -> bool,
     ) -> Result<Upgrade> {
         let build = Hash::of(binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         self.require_every_group()?;
-        let Upgrade { new, old } = self.upgrade_to(build)?;
+        let Upgrade { new, old, .. } = self.upgrade_to(build, core)?;
         // The groups of an earlier upgrade that never came to serve stand beside others already.
         let has_served = |group: &Group| {
             let serves = |it: &Group| self.was_ever_offered(it.id) || self.is_ready(it.id);
@@ -440,17 +449,21 @@ impl Survey {
         };
         let mut places: Vec<_> =
             old.iter().filter(|group| wanted(group) && has_served(group)).cloned().collect();
-        if places.is_empty() {
+        if places.is_empty() && self.undrained_groups()?.iter().all(|group| group.core() == Core::Raft) {
             // Every group may have been drained, and there must be a way back.
             places.extend(self.groups()?.pop());
         }
         for group in places.iter().skip(new.len()) {
+            let core = if group.core() == Core::Segments { Core::Segments } else { core };
+            if core == Core::Segments && self.config.document.triples.is_empty() {
+                self.deployment.ready_keepers(editing).await?;
+            }
             let id = self.claim_id(editing, &group.addresses()).await?;
             self.finish_adding(id)?;
-            editing.add_group(id, group.weight, group.core(), &group.addresses(), binary, Some(group.id))?;
+            editing.add_group(id, group.weight, core, &group.addresses(), binary, Some(group.id))?;
         }
         self.list_groups().await?;
-        self.upgrade_to(build)
+        self.upgrade_to(build, core)
     }
 
     fn was_ever_offered(&self, group: GroupId) -> bool {

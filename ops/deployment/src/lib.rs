@@ -53,6 +53,7 @@ mod role_tokens;
 mod segments_key;
 mod status;
 mod survey;
+mod switch;
 mod topology;
 mod triples;
 mod update;

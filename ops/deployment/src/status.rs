@@ -32,6 +32,9 @@ pub struct NodeStatus {
     pub clock: Option<ClockReading>,
     /// An aggregator's build.
     pub measurement: Option<Hash>,
+    /// All that a node runs.
+    #[serde(default)]
+    pub builds: Vec<Hash>,
     /// Those that a front can open.
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,

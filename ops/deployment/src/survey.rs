@@ -111,7 +111,8 @@ impl Survey {
         for machine in topology.machines.iter().cloned() {
             let Some(id) = machine.aggregator.map(|aggregator| aggregator.group) else { continue };
             let newest_key = || self.keys_of(id).max_by_key(|key| key.slots.start);
-            let build = machine.build.or_else(|| newest_key().map(|key| key.build()));
+            let of_shards = self.config.document.build.filter(|_| self.config.document.is_shard(id));
+            let build = of_shards.or(machine.build).or_else(|| newest_key().map(|key| key.build()));
             let weight = self.config.document.groups.get(&id).map_or(topology.weight(id), |it| it.weight);
             groups
                 .entry(id)
@@ -216,7 +217,7 @@ impl Survey {
         self.settled_days().filter(|(_, lineup)| matches(lineup)).last().map(|(day, _)| Day(day.0 + 1))
     }
 
-    fn today(&self) -> Day {
+    pub(crate) fn today(&self) -> Day {
         Slot::at(self.catalog.position().time()).day()
     }
 

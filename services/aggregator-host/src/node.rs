@@ -73,7 +73,8 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     replica::check_folder(&replica_config)?;
     let (enclave, started, keyring) = start_enclave(&config, socket, pass).await?;
     let chip = ChipEvidence { certificate: started.certificate, endorsements: config.chip_endorsements };
-    let chip = Chip::recall(chip, &config.folder, &trust, vec![enclave.clone()]).await?;
+    let chip = Chip::recall(chip, &config.folder, &trust);
+    chip.add(enclave.clone()).await?;
     if let Err(why) = chip.evidence.require_endorsed(&trust) {
         tracing::warn!(
             "no peer will give this replica its keys until the ledger has endorsements of its chip: {why}; see `tally machine admit {}`",

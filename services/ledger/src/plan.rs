@@ -70,6 +70,17 @@ pub(crate) fn plan(
     admission: Admission<'_>,
     overdue: &BTreeSet<Day>,
 ) -> Plan {
+    // A node that is behind may answer under the wrong build, which has not seen the tokens that the right one has counted.
+    let mut answers = answers.clone();
+    answers.retain(|(day, group), key| {
+        let wanted =
+            config.document.is_shard(*group).then(|| config.document.build_for(catalog, *group, *day));
+        wanted
+            .flatten()
+            .zip(catalog.key(&key.terms.public))
+            .is_none_or(|(build, (key, _))| key.build() == build)
+    });
+    let answers = &answers;
     let today = Slots { start: now, ..now.day().slots() };
     let new_keys = answers.iter().filter(|(_, key)| is_worth_logging(catalog, admission.endorsers, key));
     let new_keys = new_keys.filter(|((day, _), _)| *day >= now.day()).map(|(_, key)| Entry::Key(key.clone()));

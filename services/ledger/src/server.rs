@@ -63,6 +63,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/config/changes", post(configuring::change));
     let for_groups = Router::new()
         .route("/v1/entries/{group}/{read}", post(append_fenced))
+        .route("/v1/builds/{hash}", get(get_build))
         .merge(crate::segments::routes());
     let for_fronts = Router::new()
         .route("/v1/jobs/{count}", post(append_job))
@@ -228,6 +229,11 @@ async fn put_blob(
         }
     }
     blobs::store(&node, (shelf, name), blob).await
+}
+
+/// For a node that is to run it.
+async fn get_build(node: Shared, Path(hash): Path<String>) -> Result<Bytes, Problem> {
+    get_blob(node, Path((Visibility::Public.name().to_owned(), hash))).await
 }
 
 async fn get_blob(node: Shared, path: BlobPath) -> Result<Bytes, Problem> {

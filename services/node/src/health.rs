@@ -24,7 +24,7 @@ impl Node {
         let cut_off = is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned());
         let of_sealing = self.writing.problems(&self.configuration.borrow().clone());
         let of_counting = self.counter.problems(self.silence(), self.config.reserve_bytes);
-        cut_off.into_iter().chain(self.keys.chip.problem()).chain(of_sealing).chain(of_counting).collect()
+        cut_off.into_iter().chain(self.keys.problems()).chain(of_sealing).chain(of_counting).collect()
     }
 }
 
@@ -44,9 +44,10 @@ impl Health for Node {
 
 pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let position = node.log.borrow().catalog.position().clone();
+    let build = node.configuration.borrow().document.build;
     let status = serde_json::json!({
         "node": node.config.id,
-        "measurement": node.keys.measurements().last(),
+        "measurement": node.keys.measurements().into_iter().max_by_key(|it| Some(*it) == build),
         "builds": node.keys.measurements(),
         "log_size": position.size(),
         "witnessed_time": position.time(),

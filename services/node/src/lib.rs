@@ -19,6 +19,7 @@ mod writing;
 pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
 #[cfg(fuzzing)]
 pub use counter::fuzzing;
+pub use keys::Launcher;
 pub use log::Log;
 pub use node::{Node, run};
 pub use stores::AnyStore;

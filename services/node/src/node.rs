@@ -1,13 +1,13 @@
 //! Starting a node, and the handle that its tasks share.
 
-use std::{error::Error, os::unix::net::UnixStream, sync::Arc, time::Duration};
+use std::{error::Error, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use configuration::Configuration;
 use futures_util::FutureExt;
 use ledger_client::Ledger;
 use platform::DataFolder;
-use protocol::{Hash, Trust};
+use protocol::Trust;
 use register::{Keepers, Owner};
 use store::Store;
 use tokio::sync::{oneshot, watch};
@@ -17,7 +17,7 @@ use witness_client::Seat;
 use crate::{
     Log, NodeConfig, configured, counter,
     intake::Intake,
-    keys::{self, Keys},
+    keys::{self, Keys, Launcher},
     log, routes,
     writing::{self, Writing},
 };
@@ -51,8 +51,8 @@ pub struct Node {
     pub(crate) counter: counter::Counter,
 }
 
-/// Runs one node until SIGTERM or SIGINT. At the other end of each of the `sockets` is the enclave of the build beside it.
-pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStream)>) -> anyhow::Result<()> {
+/// Runs one node until SIGTERM or SIGINT.
+pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) -> anyhow::Result<()> {
     let (stop, trust) = (platform::shutdown_signal(), Arc::new(trust));
     let listener = listen(&config.listen_host).await?;
     let folder = DataFolder::claim(&config.folder, &trust.deployment)?;
@@ -61,7 +61,7 @@ pub async fn run(config: NodeConfig, trust: Trust, sockets: Vec<(Hash, UnixStrea
     let store = Store::open(DataFolder::claim(config.folder.join("store"), &owner)?, config.reserve_bytes)?;
     let (log, log_file) = Log::load(folder.path(), &trust)?;
     let (keepers, configuration) = (keepers(&config, &trust)?, configured::load(&folder)?);
-    let keys = Keys::start(&config, &trust, sockets).await?;
+    let keys = Keys::start(&config, &trust, launcher).await?;
     let (writing, appends) = Writing::new();
     let node = Arc::new_cyclic(|node| Node {
         client: Client::plain().with_token(config.token.shown_to(Party::Aggregator)),

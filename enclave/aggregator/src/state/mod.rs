@@ -128,7 +128,10 @@ impl State {
     pub fn require_named_for(&self, id: PartialId) -> Result<(), Refusal> {
         let (catalog, mut is_named, mut is_whole) = (self.log.catalog(), false, true);
         for slot in catalog.key(&id.key).into_iter().flat_map(|(key, _)| key.slots.within(id.slots).iter()) {
-            if let Some(Closing::Frozen { mark, uploads }) = catalog.closing(&id.key, slot) {
+            let closing = catalog.closing(&id.key, slot);
+            // The catalog of the enclave that asks may be ahead of ours.
+            is_whole &= closing.is_some();
+            if let Some(Closing::Frozen { mark, uploads }) = closing {
                 is_named = self.mark == Some(mark);
                 is_whole &= uploads == 0 || self.closed.contains(&(slot, id.key));
             }

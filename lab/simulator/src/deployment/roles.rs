@@ -1,9 +1,10 @@
 //! The main function of each role. They call what `tally run` and `tally-aggregator` call.
 
-use std::{env, fs, os::unix::net::UnixStream, thread};
+use std::{env, fs, os::unix::net::UnixStream, sync::Arc, thread};
 
 use anyhow::Result;
 use deployment::{Core, MachineFolder, Role, read_toml};
+use node::Launcher;
 use protocol::Hash;
 use tokio::runtime::Builder;
 
@@ -39,15 +40,43 @@ pub fn run_to_exit<T>(mut runtime: Builder, main: impl Future<Output = Result<T>
 fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Result<()> {
     let (binary, trust) =
         (fs::read(machine.own_build()).or_else(|_| fs::read(FIRST_BUILD))?, fs::read(&config.trust)?);
-    let hardware = config.chip.pretend(Hash::of(&binary), &trust)?;
-    let (to_enclave, to_host) = UnixStream::pair()?;
-    thread::spawn(move || aggregator::serve(hardware, to_host));
+    let (build, chip) = (Hash::of(&binary), config.chip.clone());
+    let chip = PretendingChip { chip, trust: trust.clone(), installed: build };
     let (host, trust) = (fs::read(&config.host)?, protocol::decode(&trust)?);
     run_to_exit(Builder::new_current_thread(), async {
         if config.host.ends_with(Core::Segments.host_file()) {
-            node::run(serde_json::from_slice(&host)?, trust, vec![(Hash::of(&binary), to_enclave)]).await
+            node::run(serde_json::from_slice(&host)?, trust, Arc::new(chip)).await
         } else {
-            aggregator_host::run(serde_json::from_slice(&host)?, trust, to_enclave).await
+            aggregator_host::run(serde_json::from_slice(&host)?, trust, chip.launch(build)?).await
         }
     })
+}
+
+/// It keeps only the names of a node's later builds.
+struct PretendingChip {
+    chip: tee_emulator::Chip,
+    trust: Vec<u8>,
+    installed: Hash,
+}
+
+impl Launcher for PretendingChip {
+    fn builds(&self) -> Vec<Hash> {
+        let files = fs::read_dir(".").into_iter().flatten().flatten();
+        let kept = files.filter_map(|file| file.file_name().to_str()?.parse().ok());
+        [self.installed].into_iter().chain(kept).collect()
+    }
+
+    fn keep(&self, binary: &[u8]) -> Result<()> {
+        platform::replace_file(Hash::of(binary).to_string(), &[])
+    }
+
+    fn launch(&self, build: Hash) -> Result<UnixStream> {
+        let (hardware, (to_enclave, to_host)) = (self.chip.pretend(build, &self.trust)?, UnixStream::pair()?);
+        thread::spawn(move || aggregator::serve(hardware, to_host));
+        Ok(to_enclave)
+    }
+
+    fn forget(&self, build: Hash) {
+        _ = fs::remove_file(build.to_string());
+    }
 }

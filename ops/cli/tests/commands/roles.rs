@@ -202,6 +202,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         swap(&config, |config| _ = (config.retired.insert(job.id()), grant_a_role(config))),
         blob(Method::PUT, "/v1/blobs/public".into(), &[Front]),
         blob(Method::PUT, "/v1/blobs/private".into(), &[Front, Aggregator]),
+        get(Ledger, &format!("/v1/builds/{nothing}"), &[Aggregator]),
         get(Ledger, "/v1/floor/0", &[Aggregator]),
         post(Aggregator, UPLOADS_PATH, Vec::new(), &[Front]),
         post(Aggregator, REMINDER_PATH, Vec::new(), &[Front]),

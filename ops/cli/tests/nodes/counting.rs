@@ -223,7 +223,7 @@ async fn a_key_that_every_node_lacks_costs_only_the_slots_with_its_uploads() {
         nodes(&stage).into_iter().flat_map(|node| fs::read_dir(node.data_folder()).unwrap()).flatten()
     {
         if entry.file_name().to_string_lossy().starts_with("keyring") {
-            fs::remove_file(entry.path()).unwrap();
+            fs::remove_dir_all(entry.path()).unwrap();
         }
     }
     stage.recover().await;

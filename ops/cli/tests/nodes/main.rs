@@ -2,6 +2,7 @@
 
 mod counting;
 mod fleets;
+mod keys;
 mod operating;
 #[path = "../fleet/operator.rs"]
 mod operator;

@@ -27,8 +27,10 @@ const LEAD_SLOTS: u32 = 12;
 /// can leave it half done. Groups that were drained in a hurry leave too, unless no other would be left.
 pub fn settled_lineup(catalog: &Catalog, config: &Configuration, day: Day) -> Option<Lineup> {
     let (first, latest) = (catalog.first_token_offer(day)?, catalog.offers_during(day.slots()).next_back()?);
-    let runs_retired =
-        |group| catalog.keys().any(|key| key.group == group && config.retired.contains(&key.build()));
+    let runs_retired = |group| match config.document.is_shard(group) {
+        true => config.document.build_for(catalog, group, day).is_some_and(|it| config.retired.contains(&it)),
+        false => catalog.keys().any(|key| key.group == group && config.retired.contains(&key.build())),
+    };
     // It stays out, even if the configuration no longer has the hurry.
     let has_left = |group| {
         config.drained.contains(&group)

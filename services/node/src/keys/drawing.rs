@@ -67,7 +67,7 @@ fn build_for(node: &Node, shard: GroupId, day: Day) -> Result<Arc<Build>, String
         return Err(format!("by its configuration, group {shard} is not a shard"));
     }
     let wanted = configuration.document.build_for(&log.catalog, shard, day);
-    let wanted = wanted.unwrap_or(node.keys.builds[0].measurement);
+    let wanted = wanted.or(node.keys.measurements().pop()).ok_or("no enclave has read the log yet")?;
     node.keys.build(wanted).ok_or_else(|| format!("it does not run build {}", wanted.short()))
 }
 

@@ -3,8 +3,10 @@
 //! Any node draws an upload key, with its two secrets. A majority of its triple syncs them before the ledger is shown the key, and a
 //! majority of each triple before that triple writes under it. So the secrets of a batch are on as many disks as the batch is.
 //!
-//! `needs` and `holdings` decide, with no I/O. `drawing` answers the ledger, `peers` speaks to other nodes, and `upkeep` has the loops.
+//! `needs` and `holdings` decide, with no I/O. `drawing` answers the ledger, `peers` speaks to other nodes, `upkeep` has each
+//! enclave's loops, and `builds` starts and stops them.
 
+mod builds;
 mod drawing;
 mod holdings;
 mod needs;
@@ -12,9 +14,8 @@ mod peers;
 mod upkeep;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
-    os::unix::net::UnixStream,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -24,19 +25,20 @@ use aggregator::{
     Request,
     api::{KeyringSummary, NODES, Sections},
 };
-use anyhow::Context as _;
-use enclave_host::{Chip, Enclave, KeyringFile, peers::Pass};
-use futures_util::future::{join_all, select_all};
+use anyhow::{Context as _, ensure};
+use enclave_host::{Chip, Enclave, KeyringFile, is_unknown_request, peers::Pass};
 use protocol::{
-    ChipEvidence, Day, Hash, Slot, Upload,
+    ChipEvidence, Day, Hash, Slot, Trust, Upload,
     service::{Batch, Outcome},
 };
 use segment::NodeId;
 use tokio::{
     sync::{Mutex, watch},
+    task::spawn_blocking,
     time::timeout,
 };
 
+pub use self::builds::Launcher;
 use self::{
     drawing::Drawn,
     holdings::{Holdings, has_same_keys},
@@ -52,8 +54,12 @@ const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A node's enclaves.
 pub(crate) struct Keys {
-    /// Oldest first. There is at least one.
-    builds: Vec<Arc<Build>>,
+    launcher: Arc<dyn Launcher>,
+    builds: watch::Sender<Vec<Arc<Build>>>,
+    /// The builds that hold keys, or are to draw them.
+    needed: watch::Sender<Vec<Hash>>,
+    /// Why each build that should run does not, in words.
+    failures: watch::Sender<BTreeMap<Hash, String>>,
     pub chip: Chip,
     /// What it shows at other hosts' partials ports.
     pub pass: Pass,
@@ -75,44 +81,36 @@ pub(crate) struct Build {
 }
 
 impl Keys {
-    /// Sets up the enclave at the other end of each socket, which is of the build that is named beside it.
+    /// Starts each build that has keys on this disk.
     pub async fn start(
         config: &NodeConfig,
-        trust: &protocol::Trust,
-        sockets: Vec<(Hash, UnixStream)>,
+        trust: &Trust,
+        launcher: Arc<dyn Launcher>,
     ) -> anyhow::Result<Self> {
-        let (mut builds, mut evidence) = (Vec::new(), None);
-        for (measurement, socket) in sockets {
-            let (path, endorsements) =
-                (keyring_of(&config.folder, measurement), config.chip_endorsements.clone());
-            let (enclave, started) = KeyringFile::start_enclave(&path, socket, NODES, endorsements.clone())?;
-            evidence = Some(ChipEvidence { certificate: started.certificate, endorsements });
-            builds.push(Arc::new(Build {
-                measurement: started.measurement,
-                node: config.id,
-                nonce: started.nonce,
-                file: KeyringFile::new(enclave.clone(), path),
-                enclave,
-                holdings: Default::default(),
-                describing: Default::default(),
-                log_size: Default::default(),
-                drawn: Default::default(),
-            }));
+        let (here, mut builds, mut evidence) = (launcher.builds(), Vec::new(), None);
+        let has_keys = |build: &Hash| keyring_of(&config.folder, *build).exists();
+        let first = here.first().filter(|_| !here.iter().any(has_keys));
+        for measurement in here.iter().filter(|build| has_keys(build)).chain(first) {
+            let (build, its_evidence) = Build::start(config, &*launcher, *measurement).await?;
+            builds.push(build);
+            evidence = Some(its_evidence);
         }
-        let enclaves = builds.iter().map(|build| build.enclave.clone()).collect();
-        let chip =
-            Chip::recall(evidence.context("a node needs an enclave")?, &config.folder, trust, enclaves);
-        Ok(Self { builds, chip: chip.await?, pass: Pass::of(&config.peer_seed) })
+        let chip = Chip::recall(evidence.context("there is no build to run")?, &config.folder, trust);
+        for build in &builds {
+            chip.add(build.enclave.clone()).await?;
+        }
+        let (builds, (needed, failures)) = (watch::Sender::new(builds), Default::default());
+        Ok(Self { launcher, builds, needed, failures, chip, pass: Pass::of(&config.peer_seed) })
     }
 
     /// The enclave of the build with this measurement, if this node runs it.
     pub fn build(&self, measurement: Hash) -> Option<Arc<Build>> {
-        self.builds.iter().find(|build| build.measurement == measurement).cloned()
+        self.running().into_iter().find(|build| build.measurement == measurement)
     }
 
-    /// The measurements of the builds that it runs, oldest first.
+    /// The builds that it runs, and that have read the log.
     pub fn measurements(&self) -> Vec<Hash> {
-        self.builds.iter().map(|build| build.measurement).collect()
+        self.running().iter().filter(|it| *it.log_size.borrow() > 0).map(|it| it.measurement).collect()
     }
 
     /// Opens each upload in the enclave that holds its key, if this triple may write under that.
@@ -120,7 +118,7 @@ impl Keys {
         let sent_to = Vec::from_iter(uploads.iter().map(|it| Upload::parse(it).ok().map(|it| it.header.key)));
         let outcomes = sent_to.iter().map(|key| key.map_or(Outcome::Invalid, |_| Outcome::Unknown)).collect();
         let mut all = Sections { outcomes, sections: Vec::new(), late_uploads: 0 };
-        for build in &self.builds {
+        for build in self.running() {
             let keys: BTreeSet<_> = build.holdings.borrow().keys_to_open_with().collect();
             let is_its = |place: &usize| sent_to[*place].is_some_and(|key| keys.contains(&key));
             let places = Vec::from_iter((0..uploads.len()).filter(is_its));
@@ -140,11 +138,68 @@ impl Keys {
 
     /// What keeps it from doing its whole part, in words that follow "it waits for".
     pub fn lacks(&self) -> Option<String> {
-        self.builds.iter().find_map(|build| build.holdings.borrow().lacks())
+        let lacks = |needed: &Hash| match self.build(*needed) {
+            Some(build) if *build.log_size.borrow() > 0 => build.holdings.borrow().lacks(),
+            _ => Some(format!("an enclave of build {}", needed.short())),
+        };
+        let is_unread = self.measurements().is_empty();
+        is_unread
+            .then(|| "the ledger, to read the log".into())
+            .or_else(|| self.needed.borrow().iter().find_map(lacks))
+    }
+
+    /// What a person should look at. Each is a sentence.
+    pub fn problems(&self) -> Vec<String> {
+        self.failures.borrow().values().cloned().chain(self.chip.problem()).collect()
+    }
+
+    fn running(&self) -> Vec<Arc<Build>> {
+        self.builds.borrow().clone()
     }
 }
 
 impl Build {
+    /// Also returns what its chip can show, by this node's own file.
+    async fn start(
+        config: &NodeConfig,
+        launcher: &dyn Launcher,
+        measurement: Hash,
+    ) -> anyhow::Result<(Arc<Self>, ChipEvidence)> {
+        let (path, socket) = (keyring_of(&config.folder, measurement), launcher.launch(measurement)?);
+        let from = path.clone();
+        let (enclave, started) = spawn_blocking(move || {
+            platform::create_folder(&from.with_file_name(""))?;
+            KeyringFile::start_enclave(&from, socket, NODES, Vec::new())
+        })
+        .await??;
+        let build = Arc::new(Self {
+            measurement,
+            node: config.id,
+            nonce: started.nonce,
+            file: KeyringFile::new(enclave.clone(), path),
+            enclave,
+            holdings: Default::default(),
+            describing: Default::default(),
+            log_size: Default::default(),
+            drawn: Default::default(),
+        });
+        if let Err(why) = build.enclave.call::<()>(Request::EraseSecrets(BTreeSet::new())).await {
+            build.enclave.hang_up();
+            ensure!(!is_unknown_request(&why), "build {} is too old to run on a node", measurement.short());
+        }
+        build.describe().await?;
+        Ok((
+            build,
+            ChipEvidence { certificate: started.certificate, endorsements: config.chip_endorsements.clone() },
+        ))
+    }
+
+    /// Whether it has no secret at all, in the enclave or on the disk.
+    fn is_empty(&self) -> bool {
+        let none = KeyringSummary::default();
+        has_same_keys(&self.holdings.borrow().held, &none) && has_same_keys(&self.file.synced(), &none)
+    }
+
     /// Returns once the enclave has read so many of the log's entries.
     pub async fn caught_up(&self, log_size: u64) {
         _ = self.log_size.subscribe().wait_for(|read| *read >= log_size).await;
@@ -170,24 +225,17 @@ impl Build {
     }
 }
 
-/// Runs until one of the enclaves ends.
+/// Runs until an enclave that holds keys has ended.
 pub(crate) async fn run(node: Arc<Node>) -> anyhow::Result<()> {
     let (keys, listener) = (&node.keys, transport::listen(&node.config.listen_partials).await?);
-    let ended = select_all(keys.builds.iter().map(|build| Box::pin(build.enclave.ended())));
-    let working = async {
-        tokio::join!(
-            enclave_host::peers::serve(listener, keys.pass, node.clone()),
-            keys.chip.keep_current(&node.ledger, &node.trust),
-            join_all(keys.builds.iter().map(|build| upkeep::run(&node, build))),
-        )
-    };
     tokio::select! {
-        (ended, ..) = ended => Err(ended.into()),
-        _ = working => Ok(()),
+        ended = builds::run(&node) => Err(ended),
+        () = enclave_host::peers::serve(listener, keys.pass, node.clone()) => Ok(()),
+        () = keys.chip.keep_current(&node.ledger, &node.trust) => Ok(()),
     }
 }
 
 /// Only that build can unseal it, so its format is that build's affair.
 fn keyring_of(folder: &Path, build: Hash) -> PathBuf {
-    folder.join(format!("keyring-{build}"))
+    folder.join(format!("keyring-{build}")).join("sealed")
 }

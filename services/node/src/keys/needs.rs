@@ -101,7 +101,7 @@ fn is_closed(catalog: &Catalog, key: &KeyTerms) -> bool {
 }
 
 /// Whether the keys of `day` have expired, all that were offered are closed, and no release needs their counts.
-fn is_finished(catalog: &Catalog, day: Day) -> bool {
+pub(super) fn is_finished(catalog: &Catalog, day: Day) -> bool {
     let offers = || catalog.offers_during(day.slots());
     let needs_counts = |job: &Hash| {
         let logged = &catalog.jobs()[job];

@@ -1,0 +1,146 @@
+//! Running an enclave for each build that the log or the configuration calls for.
+//!
+//! No build can unseal another's keys. So after an upgrade the old enclave runs beside the new one, on the same stores, until
+//! no release needs its counts. A node that lacks a build's binary takes it from the ledger, where it was published.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    os::unix::net::UnixStream,
+    sync::Arc,
+};
+
+use anyhow::{Context as _, Result};
+use configuration::Document;
+use protocol::{Catalog, Day, Hash, Slot, Subject};
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::sleep,
+};
+
+use super::{Build, needs::is_finished, upkeep};
+use crate::Node;
+
+/// A machine's chip, and the binaries that it can run. Its calls may block.
+pub trait Launcher: Send + Sync {
+    /// The builds whose binaries are here. A node with no keys begins with the first.
+    fn builds(&self) -> Vec<Hash>;
+
+    /// Keeps another build's binary here, also through a restart.
+    fn keep(&self, binary: &[u8]) -> Result<()>;
+
+    /// Starts an enclave, which ends when its host hangs up. Returns the host's end of its socket.
+    fn launch(&self, build: Hash) -> Result<UnixStream>;
+
+    /// Deletes the binary that was kept, if any.
+    fn forget(&self, build: Hash);
+}
+
+/// Tends the enclaves, and starts and stops them. Returns when one that holds keys has ended.
+pub(super) async fn run(node: &Arc<Node>) -> anyhow::Error {
+    let (mut log, mut configuration) = (node.log.subscribe(), node.configuration.subscribe());
+    let (mut tending, mut finished) = (JoinSet::new(), BTreeSet::new());
+    for build in node.keys.running() {
+        tending.spawn(tend(node.clone(), build));
+    }
+    loop {
+        let document = &configuration.borrow_and_update().clone().document;
+        let wanted = wanted(&log.borrow().catalog, document, &mut finished);
+        let (size, mut failures) = (log.borrow().catalog.position().size(), BTreeMap::new());
+        let needed = wanted.keys().copied().filter(|build| Some(*build) != document.next_build);
+        node.keys.needed.send_replace(needed.collect());
+        for (build, day) in wanted.iter().filter(|(build, _)| node.keys.build(**build).is_none()) {
+            match start(node, document, *build, *day).await {
+                Ok(build) => drop(tending.spawn(tend(node.clone(), build))),
+                Err(why) => {
+                    drop(failures.insert(*build, format!("it cannot run build {}: {why:#}", build.short())))
+                }
+            }
+        }
+        let known = node.keys.failures.send_replace(failures.clone());
+        failures
+            .iter()
+            .filter(|(it, _)| !known.contains_key(it))
+            .for_each(|(_, why)| tracing::warn!("{why}"));
+        if wanted.keys().any(|build| node.keys.build(*build).is_some()) {
+            stop_idle(node, &wanted).await;
+        }
+        tokio::select! {
+            Some(ended) = tending.join_next() => match ended {
+                Ok(None) => {}
+                Ok(Some(failure)) => return failure.into(),
+                Err(panic) => return panic.into(),
+            },
+            () = async { drop(log.wait_for(|log| log.catalog.position().size() > size).await) } => {}
+            _ = configuration.changed() => {}
+            () = sleep(node.silence() / 6) => {}
+        }
+    }
+}
+
+/// Each build that is to run, with a day for which its endorsers must have vouched for it. `finished` remembers such days.
+fn wanted(catalog: &Catalog, document: &Document, finished: &mut BTreeSet<Day>) -> BTreeMap<Hash, Day> {
+    let today = Slot::at(catalog.position().time()).day();
+    let mut wanted =
+        BTreeMap::from_iter(document.build.into_iter().chain(document.next_build).map(|it| (it, today)));
+    let keys = Vec::from_iter(catalog.keys().filter(|key| document.is_shard(key.group)));
+    let days = BTreeSet::from_iter(keys.iter().map(|key| key.slots.start.day()));
+    finished.extend((&days - finished).into_iter().filter(|day| is_finished(catalog, *day)));
+    for (build, day) in keys.iter().map(|key| (key.build(), key.slots.start.day())) {
+        if !finished.contains(&day) {
+            wanted.entry(build).and_modify(|first| *first = day.min(*first)).or_insert(day);
+        }
+    }
+    wanted
+}
+
+async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Result<Arc<Build>> {
+    let (keys, launcher) = (&node.keys, node.keys.launcher.clone());
+    let (here, launcher) = spawn_blocking(move || (launcher.builds(), launcher)).await?;
+    if !here.contains(&build) {
+        // Whoever may publish a build must not be able to have it run.
+        document.endorsers.require(
+            Subject::Build(build),
+            day,
+            node.log.borrow().catalog.endorsements().values(),
+        )?;
+        let binary = node.ledger.build(&build).await?;
+        let binary =
+            binary.context("the ledger lacks its binary; publish it again with `tally build publish`")?;
+        spawn_blocking(move || launcher.keep(&binary)).await??;
+    }
+    let (build, _) = Build::start(&node.config, &*keys.launcher, build).await?;
+    keys.chip.add(build.enclave.clone()).await?;
+    keys.builds.send_modify(|builds| builds.push(build.clone()));
+    tracing::info!("it now runs build {}", build.measurement.short());
+    Ok(build)
+}
+
+/// Stops each enclave that is not `wanted`, once it has erased its last secret.
+async fn stop_idle(node: &Node, wanted: &BTreeMap<Hash, Day>) {
+    for build in
+        node.keys.running().iter().filter(|it| !wanted.contains_key(&it.measurement) && it.is_empty())
+    {
+        let (launcher, measurement) = (node.keys.launcher.clone(), build.measurement);
+        let keyring = super::keyring_of(&node.config.folder, measurement);
+        build.enclave.hang_up();
+        _ = spawn_blocking(move || {
+            (std::fs::remove_dir_all(keyring.with_file_name("")), launcher.forget(measurement))
+        })
+        .await;
+        tracing::info!("nothing needs build {} any more", measurement.short());
+    }
+}
+
+/// Runs until the enclave ends. If it held no keys, that costs the node nothing, so a bad new build cannot bring nodes down.
+async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
+    let ended = tokio::select! {
+        ended = build.enclave.ended() => ended,
+        () = upkeep::run(&node, &build) => unreachable!("it runs for ever"),
+    };
+    node.keys.builds.send_modify(|builds| builds.retain(|other| !Arc::ptr_eq(other, &build)));
+    if !build.is_empty() {
+        return Some(ended);
+    }
+    sleep(node.silence() / 6).await;
+    None
+}
