@@ -9,18 +9,18 @@ use bytes::Bytes;
 use counting::{Block, Table, copy_cells};
 use protocol::{
     AttestedRelease, Catalog, CheckedJob, Day, GroupId, Hash, Header, KeyTerms, Layout, PublicKey, Release,
-    Scheduled, Slot, Slots, UploadSecret, Verdict, decode, service::Outcome,
+    Scheduled, Slot, Slots, UploadSecret, Verdict, decode, encode, service::Outcome,
 };
 use zeroize::Zeroizing;
 
 use super::UploadKey;
 use crate::{
     Enclave, Host, Request,
-    api::{Ask, PartName, PartialId, Refusal, SealingKeyId, Setup},
+    api::{Ask, NODES, PartName, PartialId, Refusal, SealingKeyId, Setup},
     draft::{Draft, Drawn, reveal},
     log::Log,
     scratch::SealedScratch,
-    seal::{Secret, parse},
+    seal::{Purpose, Secret, parse},
     snapshot::Part,
     state::{Chunk, Records, State},
 };
@@ -78,6 +78,64 @@ impl Opener {
 
     pub fn remembered_ids(&self) -> usize {
         self.enclave.read(0, |state| state.ids.len()).unwrap()
+    }
+}
+
+/// A node's enclave, with one upload key.
+pub struct Node {
+    enclave: Enclave,
+    terms: KeyTerms,
+}
+
+/// A host that keeps the parts that it is given, and gives them back in turn.
+struct Shelf(Vec<Bytes>, Vec<PartName>);
+
+impl Host for Shelf {
+    fn ask_encoded(&mut self, ask: Ask) -> Result<Bytes, Refusal> {
+        match ask {
+            Ask::Listed(names) => self.1 = names,
+            Ask::Store(part) => self.0.push(part),
+            _ if self.0.is_empty() => return Err(Refusal::because("no more")),
+            _ => return Ok(encode(&self.0.remove(0)).into()),
+        }
+        // It has every chunk.
+        Ok(encode(&self.1.len()).into())
+    }
+}
+
+impl Node {
+    /// As [`Opener::new`]. Its secrets follow from the `seed`, so that one node's sections open in the next.
+    pub fn new(hardware: Hardware, catalog: Catalog, terms: KeyTerms, seed: [u8; 32]) -> Self {
+        let setup = Setup { group: NODES, keyring: None, chip_endorsements: Vec::new() };
+        let (enclave, _) = Enclave::start(hardware, setup).unwrap();
+        *enclave.log.0.write().unwrap() = catalog;
+        let (mut keyring, secret) = (enclave.keyring(), UploadSecret::new(&seed));
+        for id in [SealingKeyId::of_batches, SealingKeyId::of_checkpoints] {
+            keyring.sealing_keys.insert(id(&terms.public, terms.slots.start.day()), seed.into());
+        }
+        keyring
+            .upload_keys
+            .insert(terms.public, Arc::new(UploadKey { terms: terms.clone(), seed: seed.into(), secret }));
+        keyring.note_time(0, true);
+        drop(keyring);
+        Self { enclave, terms }
+    }
+
+    /// Returns the encoded answer, and the mutable parts that the host then has.
+    pub fn answer(&self, request: Request, parts: Vec<Bytes>) -> Option<(Bytes, Vec<Bytes>)> {
+        let mut shelf = Shelf(parts, Vec::new());
+        Some((self.enclave.answer(request, &mut shelf).ok()?, shelf.0))
+    }
+
+    /// A section with any `bytes` for its ids and records, as a broken chip could seal it.
+    pub fn forge(&self, header: Header, bytes: &[u8]) -> Bytes {
+        let (readers, bytes) = (self.terms.readers.clone(), Bytes::copy_from_slice(bytes));
+        let records = Records { header, readers, storage_secret: [0; 32].into(), bytes };
+        self.enclave.secret_of_section(&header).unwrap().seal_value(Purpose::Section, &records)
+    }
+
+    pub fn remembered_ids(&self, state: u64) -> usize {
+        self.enclave.read(state, |state| state.ids.len()).unwrap()
     }
 }
 

@@ -11,6 +11,7 @@ mod entries;
 mod gateway;
 mod hardware;
 mod log;
+mod nodes;
 mod operator;
 mod phones;
 mod registers;
@@ -54,6 +55,8 @@ const TARGETS: &[Target] = &[
     ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),
+    ("node-requests", nodes::request_seeds, nodes::requests),
+    ("node-counts", nodes::count_seeds, nodes::counts),
     ("records", uploads::record_seeds, uploads::records),
     ("partials", uploads::partial_seeds, uploads::partials),
     ("restore", disks::restore_seeds, disks::restore),

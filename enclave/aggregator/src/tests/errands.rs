@@ -19,14 +19,14 @@ use crate::{
 };
 
 /// Small, so that a few dozen uploads are already sorted through the host.
-const SORT_MEMORY_BYTES: usize = 1024;
+pub const SORT_MEMORY_BYTES: usize = 1024;
 
 /// The sealed chunks that snapshots have written, by name.
 #[derive(Default)]
 pub struct Store(BTreeMap<Hash, Bytes>);
 
 /// A host that answers as a function says.
-struct Answering<F>(F);
+pub struct Answering<F>(pub F);
 
 /// One end of a connection between two enclaves.
 struct Link(Sender<Bytes>, Receiver<Bytes>);

@@ -62,7 +62,7 @@ impl Host for Store {
 }
 
 /// Has `giver` answer `request` at one end of a connection, while `take` works at the other.
-fn connect<T>(giver: &Enclave, request: Request, take: impl FnOnce(&mut dyn Host) -> T) -> T {
+pub fn connect<T>(giver: &Enclave, request: Request, take: impl FnOnce(&mut dyn Host) -> T) -> T {
     let (ours, theirs) = UnixStream::pair().unwrap();
     thread::scope(|scope| {
         scope.spawn(|| giver.answer(request, &mut Carrier(theirs, None)));
@@ -70,11 +70,11 @@ fn connect<T>(giver: &Enclave, request: Request, take: impl FnOnce(&mut dyn Host
     })
 }
 
-fn pass_keys(giver: &Enclave, taker: &Enclave) {
+pub fn pass_keys(giver: &Enclave, taker: &Enclave) {
     connect(giver, Request::GiveKeys, |host| taker.take_keys(host)).unwrap();
 }
 
-fn endorse(enclave: &Enclave, world: &World, last_day: Day) {
+pub fn endorse(enclave: &Enclave, world: &World, last_day: Day) {
     enclave
         .answer(Request::ShowEndorsements(world.chip_endorsements_until(last_day)), &mut Disk::default())
         .unwrap();

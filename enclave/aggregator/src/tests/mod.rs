@@ -11,6 +11,8 @@ mod keyrings;
 mod leaks;
 mod machine;
 #[cfg(test)]
+mod nodes;
+#[cfg(test)]
 mod noise;
 #[cfg(test)]
 mod randomness;
@@ -18,6 +20,7 @@ mod randomness;
 mod scale;
 #[cfg(test)]
 mod scratch;
+mod shard;
 #[allow(dead_code, reason = "only Valgrind can catch the planted leaks")]
 pub mod taint;
 mod world;

@@ -1,9 +1,9 @@
-//! P8: takes uploads through two enclaves to a charged release, while Valgrind follows their records and the noise.
+//! P8: takes uploads through two groups, and through a node, to charged releases, while Valgrind follows their records and the noise.
 //!
 //! Whatever is sealed loses its marks, so after each step this also checks that the secrets have got them back.
 //! `make oblivious` runs it in the release profile. As an ordinary test it checks only the totals.
 
-use std::{cell::RefCell, collections::BTreeMap, hint::black_box, io};
+use std::{cell::RefCell, collections::BTreeMap, hint::black_box, io, sync::Arc};
 
 use bytes::Bytes;
 use constant_time::{
@@ -21,13 +21,16 @@ use zeroize::Zeroizing;
 use super::{
     errands::{Store, prepare_release},
     machine::{Disk, Machine, STATE},
+    shard::{Node, SHARD},
     world::*,
 };
-use crate::{Host, Request, draft::Drawn, scratch::SealedScratch, snapshot::Part};
+use crate::{Enclave, Host, Request, api::StateId, draft::Drawn, scratch::SealedScratch, snapshot::Part};
 
 /// The first group fills a block and begins another.
 const UPLOADS: [usize; 2] = [Block::RECORDS + 20, 30];
 const K: u64 = 7;
+
+type Totals = BTreeMap<CohortKey, Vec<i64>>;
 
 /// Small jobs, and a large one for each width of cell, since the sort is compiled once for each.
 fn jobs() -> Vec<Job> {
@@ -84,28 +87,12 @@ pub fn check() {
         &jobs.iter().map(|job| &**job).collect::<Vec<_>>(),
     );
     let offer = world.catalog.offer(&offer).unwrap().clone();
-    let mut expected = vec![BTreeMap::<CohortKey, Vec<i64>>::new(); jobs.len()];
+    let mut expected = vec![Totals::new(); jobs.len()];
     let mut store = Store::default();
 
     for (machine, uploads) in machines.iter().zip(UPLOADS) {
         machine.follow(&world);
-        let (header, layout) = (world.header(machine.group, 0), offer.layout());
-        let upload = |number: usize| {
-            let record = match number % 4 {
-                0 => std::iter::repeat_with(random::<32>).flatten().take(layout.bytes()).collect(),
-                _ => layout.pack(|job| cells(job, number)).to_vec(),
-            };
-            for (section, sums) in expected.iter_mut().enumerate() {
-                layout.read(&record, section, |cohort, counts| {
-                    let sums = sums.entry(cohort).or_insert(vec![0; 1 + counts.len()]);
-                    sums.iter_mut()
-                        .zip([1].iter().chain(counts))
-                        .for_each(|(sum, more)| *sum += *more as i64);
-                });
-            }
-            world.seal(&header, &record)
-        };
-        let uploads: Vec<_> = (0..uploads).map(upload).collect();
+        let (layout, uploads) = (offer.layout(), seal_uploads(&world, machine.group, uploads, &mut expected));
         step("opening", || check_that_records_are_marked(machine, &offer, &uploads[..2]));
         // The batches overlap, so some uploads are retries.
         for (first, end) in [(0, 15), (10, uploads.len())] {
@@ -114,7 +101,7 @@ pub fn check() {
                 layout.jobs().filter(|job| !job.is_small()).map(|job| job.stored_bytes()).sum();
             let held = end % Block::RECORDS * layout.bytes() + end * cell_bytes;
             assert!(
-                !is_watching() || marks_in(machine).iter().sum::<usize>() >= held,
+                !is_watching() || marks_in(&machine.enclave, STATE).iter().sum::<usize>() >= held,
                 "records or cells lost their marks"
             );
             restart(machine, &world, &mut store);
@@ -141,6 +128,70 @@ pub fn check() {
         });
     }
 
+    check_totals(&world, &jobs, expected);
+    check_a_node();
+    assert_eq!(reports(), 0, "Valgrind reported something between the steps");
+}
+
+fn check_a_node() {
+    const COUNTING: StateId = 1;
+    let mut world = World::new();
+    let node = Node::new(&mut world);
+    let jobs: Vec<_> = jobs().into_iter().map(|job| world.log_job(job)).collect();
+    let offer = world.log_offer(&[node.key_entry], &jobs.iter().map(|job| &**job).collect::<Vec<_>>());
+    let record_bytes = world.catalog.offer(&offer).unwrap().layout().bytes();
+    let cell_bytes: usize = jobs.iter().filter(|job| !job.is_small()).map(|job| job.stored_bytes()).sum();
+    let mut expected = vec![BTreeMap::new(); jobs.len()];
+    let uploads = seal_uploads(&world, SHARD, UPLOADS[0], &mut expected);
+    node.follow(&world);
+
+    let reload = |close: &[u32]| {
+        let stored = step("a node's checkpoint", || node.checkpoint(COUNTING, close).unwrap());
+        let before = marks_in(&node.enclave, COUNTING);
+        step("loading it", || node.load(COUNTING, &stored).unwrap());
+        assert_regained(&before, &marks_in(&node.enclave, COUNTING));
+        stored
+    };
+    node.begin(COUNTING);
+    for (first, end) in [(0, 15), (10, uploads.len())] {
+        let sections = step("opening sections", || node.sections(&uploads[first..end]));
+        step("counting sections", || node.count(COUNTING, &sections).unwrap());
+        let held = end % Block::RECORDS * record_bytes + end * cell_bytes;
+        let marked: usize = marks_in(&node.enclave, COUNTING).iter().sum();
+        assert!(!is_watching() || marked >= held, "a node's records or cells lost their marks");
+        reload(&[]);
+    }
+    step("opening late uploads", || node.open(slot(1), &uploads[..5]).unwrap());
+    let stored = reload(&[0]);
+    node.log_close(&mut world, 0, &stored, uploads.len() as u64);
+    for job in &jobs {
+        let draft = step("a node's draft", || node.draft((COUNTING, &stored), (job, hour(0)), node.secret()));
+        step("charging and revealing it", || node.publish(&mut world, draft.unwrap()));
+    }
+    check_totals(&world, &jobs, expected);
+}
+
+/// Adds what they hold to each job's `expected` totals.
+fn seal_uploads(world: &World, group: GroupId, count: usize, expected: &mut [Totals]) -> Vec<Sealed> {
+    let header = world.header(group, 0);
+    let layout = world.catalog.offer(&header.offer).unwrap().layout();
+    let upload = |number: usize| {
+        let record = match number % 4 {
+            0 => std::iter::repeat_with(random::<32>).flatten().take(layout.bytes()).collect(),
+            _ => layout.pack(|job| cells(job, number)).to_vec(),
+        };
+        for (section, sums) in expected.iter_mut().enumerate() {
+            layout.read(&record, section, |cohort, counts| {
+                let sums = sums.entry(cohort).or_insert(vec![0; 1 + counts.len()]);
+                sums.iter_mut().zip([1].iter().chain(counts)).for_each(|(sum, more)| *sum += *more as i64);
+            });
+        }
+        world.seal(&header, &record)
+    };
+    (0..count).map(upload).collect()
+}
+
+fn check_totals(world: &World, jobs: &[Arc<CheckedJob>], expected: Vec<Totals>) {
     for (job, mut expected) in jobs.iter().zip(expected) {
         let ReleaseStatus::Charged(entry) = world.standing(job, hour(0)) else {
             panic!("a release was not made")
@@ -151,25 +202,27 @@ pub fn check() {
         assert!(!released.is_empty() && released.keys().all(|cohort| expected.contains_key(cohort)));
         assert!(job.budget.is_some() || released == expected, "the totals are wrong");
     }
-    assert_eq!(reports(), 0, "Valgrind reported something between the steps");
 }
 
 /// How many bytes are marked in each mutable part of the state.
-fn marks_in(machine: &Machine) -> Vec<usize> {
+fn marks_in(enclave: &Enclave, state: StateId) -> Vec<usize> {
     let marks = |part| match part {
         Part::Mutable(encode) => Some(secret_bytes(&encode())),
         Part::Chunk(..) => None,
     };
-    machine.enclave.read(STATE, |state| state.capture()).unwrap().into_iter().filter_map(marks).collect()
+    enclave.read(state, |state| state.capture()).unwrap().into_iter().filter_map(marks).collect()
 }
 
 /// Replaces the state by its own snapshot, in which every part must regain its marks.
 fn restart(machine: &Machine, world: &World, store: &mut Store) {
-    let before = marks_in(machine);
+    let before = marks_in(&machine.enclave, STATE);
     step("snapshot and restore", || store.snapshot_and_restore(machine, world));
-    let after = marks_in(machine);
+    assert_regained(&before, &marks_in(&machine.enclave, STATE));
+}
+
+fn assert_regained(before: &[usize], after: &[usize]) {
     let is_regained =
-        before.len() == after.len() && before.iter().zip(&after).all(|(before, after)| after >= before);
+        before.len() == after.len() && before.iter().zip(after).all(|(before, after)| after >= before);
     assert!(is_regained, "a restored state has lost marks: {before:?} became {after:?}");
 }
 

@@ -37,7 +37,8 @@ async fn build_of(stage: &Stage, upload: &Upload) -> Hash {
 /// What `node` tells its peers that it has on its disk.
 async fn keyring(stage: &Stage, node: &Process, build: Hash) -> Result<KeyringSummary> {
     let folder = stage.cluster.deployment().machine(&node.node().machine);
-let config: NodeConfig = serde_json::from_slice(&fs::read(folder.path().join(Core::Segments.host_file()))?)?;
+    let config: NodeConfig =
+        serde_json::from_slice(&fs::read(folder.path().join(Core::Segments.host_file()))?)?;
     let wanted = Wanted::OfNode { node: config.id.0, build, errand: KeyErrand::Describe };
     let peer =
         Peer::dial(&node.node().address(Service::Partials), Pass::of(&config.peer_seed), wanted).await?;
