@@ -25,7 +25,7 @@ fn assert_both_groups_were_summed(run: &Run) {
 #[test]
 fn one_release_sums_a_raft_group_and_the_nodes_that_replace_it() {
     let faults = r#"fault = [
-        { at_s = 25, action = "kill", role = "aggregator-leader", group = 1, for_s = 2 },
+        { at_s = 25, action = "kill", role = "aggregator-leader", for_s = 2 },
         { at_s = 40, action = "kill-all", role = "all", for_s = 1 },
     ]"#;
     let run = run_while(&workload(faults), "", |tally, _| {
