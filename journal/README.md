@@ -287,6 +287,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [S10: a phone that runs once a day skips the day on which it fetches a token](bug-s10-one-run-a-day.md)
 - [S11: a phone that stays away until its upload's key is gone loses that day](bug-s11-no-verdict-after-the-key.md)
 - [Which of 0.1's caveats were faults, and what became of each](caveats-that-were-faults.md)
+- [Letting the protocol grow](letting-the-protocol-grow.md)
 - [K4d: a folder that had been closed stayed locked while the app started a child process](bug-k4d-a-closed-folder-stayed-locked.md)
 - [K4e: without times of creation, as on Android, many restored folders were not noticed](bug-k4e-android-missed-most-restores.md)
 - [K4f: without times of creation, a change of owner, mode or label looked like a restore](bug-k4f-a-relabel-looked-like-a-restore.md)

@@ -120,8 +120,8 @@ pub fn offers(input: &[u8]) -> bool {
 pub fn files(input: &[u8]) -> bool {
     let Some((&number, body)) = input.split_first() else { return false };
     let file = *pick(&FILES, number).unwrap();
-    // The state has had two formats. The seeds are of the second, and the top bit asks for the first.
-    let format = if file == File::State && number < 128 { 2 } else { 1 };
+    // Two of them have had two formats. The seeds are of the second, and the top bit asks for the first.
+    let format = if matches!(file, File::State | File::Entries) && number < 128 { 2 } else { 1 };
     let checksum = Hash::of_parts(&[file.name().as_bytes(), b"\n", body]);
     let mut storage = PHONE.clone().into_storage();
     let frame = [&[format], body, &checksum.0].concat();

@@ -1,9 +1,10 @@
 """Verifying an offer and all that it names (section 4, steps 6 to 10)."""
 
 from collections import namedtuple
+from contextlib import suppress
 from functools import lru_cache
 
-from . import attestation, counting, endorsements, jobs, merkle, postcard, tokens
+from . import attestation, counting, endorsements, jobs, merkle, postcard, questions, tokens
 from .messages import KEY_TERMS, NAMES, PROVEN_ENTRY, TRUST, days_touched, decode_entry, entry_id, sha256, vacated_by
 from .refusal import Refusal, require
 
@@ -41,6 +42,8 @@ class Shelf:
         its_jobs = [self.job(job) for job in offer.jobs]
         listed = [d.domain.value for job in its_jobs for d in job.dimensions if d.domain.kind == "listed"]
         lists = {domain.blob: self.names(domain, front) for domain in listed}
+        with suppress(Refusal):
+            self.obtain_attachments([job.question for job in its_jobs], at_hand, checkpoint, front)
 
         if key:
             require(self.indexes[key.chip] < self.indexes[key_id], "bad-key", "its chip is logged later")
@@ -56,6 +59,16 @@ class Shelf:
         if wanted not in self.entries:
             path = f"/v1/entry/{wanted.hex()}/{checkpoint.size}"
             self.prove(wanted, at_hand.get(wanted) or fetch(front, path, PROVEN_ENTRY), checkpoint)
+
+    def obtain_attachments(self, texts, at_hand, checkpoint, front) -> None:
+        """Section 11."""
+        queue, seen = [wanted for text in texts for wanted in questions.attachments(text)], set()
+        for wanted in queue:
+            if wanted not in seen and len(seen) < 512:
+                seen.add(wanted)
+                self.obtain(wanted, at_hand, checkpoint, front)
+                with suppress(Refusal):
+                    queue.extend(questions.attachments(self.read(wanted, "job").question))
 
     def prove(self, wanted, proven, checkpoint):
         require(len(proven.entry) <= 65_535, "malformed", "too long an entry")

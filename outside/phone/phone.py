@@ -206,8 +206,8 @@ class Phone:
     def send(self, front):
         receipt = front.upload(self.pending.body, self.gateway)
         require(receipt is not None, "unanswered")
-        require(receipt in self.pending.receipts, "forged-receipt")
-        verdict = self.pending.receipts[receipt]
+        require(receipt[:17] in self.pending.receipts, "forged-receipt")
+        verdict = self.pending.receipts[receipt[:17]]
         self.end_upload(is_carried=verdict == "refused")
         return verdict
 

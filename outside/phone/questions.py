@@ -1,6 +1,7 @@
 """Reading a job's question, and evaluating its expressions (section 6). None is NULL."""
 
 import json
+import re
 from functools import lru_cache
 
 
@@ -26,6 +27,16 @@ def read(text):
         return {"from": question["from"], "where": where, "select": select, "rollup": rollup, "sample": sample}
     except (Unreadable, ValueError, TypeError, AttributeError):
         return None
+
+
+@lru_cache
+def attachments(text: str) -> list[bytes]:
+    try:
+        ids = json.loads(text)["attach"]
+        is_sound = isinstance(ids, list) and all(re.fullmatch("[0-9a-f]{64}", it) for it in ids)
+    except (ValueError, TypeError, KeyError):
+        return []
+    return [bytes.fromhex(it) for it in ids] if is_sound else []
 
 
 def expression(written):

@@ -218,3 +218,9 @@ def test_a_reinstalled_phone_makes_the_same_request_and_waits_out_the_day():
             phone.fetch_tokens(front, lambda _, request: asked.append(request), NOW)
     assert asked[0] == asked[1] != asked[2]
     assert (again.last_day, elsewhere.last_day) == (NOW // 86_400, -1)
+
+
+def test_attachments_are_found_in_a_question_that_cannot_be_read():
+    question = json.dumps({"from": "warnings", "rollout": {}, "attach": ["ab" * 32]})
+    assert (questions.read(question), questions.attachments(question)) == (None, [b"\xab" * 32])
+    assert not any(map(questions.attachments, ["", "[]", "{}", '{"attach": ["ab"]}']))

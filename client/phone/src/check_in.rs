@@ -174,7 +174,7 @@ impl<S: Storage> Phone<S> {
             Stage::View { goal, now } => self.take_view(next(), goal, now),
             Stage::Fetch { goal, mut reading, wants } => {
                 for want in wants {
-                    reading.take(want, next().ok_or(Refusal::Unreachable)?)?;
+                    reading.take(want, next())?;
                 }
                 self.read_on(reading, goal)
             }
@@ -349,7 +349,7 @@ impl<S: Storage> Phone<S> {
         self.read_on(Box::new(reading), goal)
     }
 
-    fn read_on(&mut self, reading: Box<Reading>, goal: Goal) -> Result<Step, Refusal> {
+    fn read_on(&mut self, mut reading: Box<Reading>, goal: Goal) -> Result<Step, Refusal> {
         let wants = reading.wants(&self.config)?;
         if !wants.is_empty() {
             let requests = wants.iter().map(|want| reading.request(*want)).collect();

@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
 use crate::{
-    Config, File, Refusal, endorsements,
+    Config, File, Refusal,
+    attachments::Attached,
+    endorsements,
     limits::Cost,
     list::{self, List},
 };
@@ -31,6 +33,8 @@ pub(crate) struct Sources {
     /// Where in the log each of the entries was proven to be.
     pub indexes: BTreeMap<Hash, u64>,
     pub lists: BTreeMap<Hash, Bytes>,
+    /// Since format 2.
+    pub attached: Attached,
 }
 
 /// [`Sources`], decoded and checked.
@@ -44,6 +48,8 @@ pub(crate) struct Known {
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
     /// Of the jobs whose questions this version can read.
     pub questions: BTreeMap<Hash, Question>,
+    /// What each job attaches.
+    pub attachments: BTreeMap<Hash, Vec<Hash>>,
     pub models: BTreeMap<Hash, Model>,
     /// Indexed when an offer is checked, so that opening the phone does not pay for it.
     lists: OnceLock<Result<BTreeMap<Hash, List>, JobError>>,
@@ -52,7 +58,13 @@ pub(crate) struct Known {
 impl Known {
     pub fn load(file: Bytes, config: &Config) -> Result<Arc<Self>, Refusal> {
         config.cache().known.try_get(&[&file], || {
-            let sources: Sources = File::Entries.unframe(&file)?;
+            let sources = match File::Entries.open_frame(&file)? {
+                (1, body) => {
+                    let (entries, indexes, lists) = File::Entries.decode(body)?;
+                    Sources { entries, indexes, lists, attached: Attached::new() }
+                }
+                (_, body) => File::Entries.decode(body)?,
+            };
             let mut known = Self { file: file.clone(), ..Self::default() };
             for (id, entry) in &sources.entries {
                 known.add(*id, entry, &sources, config)?;
@@ -96,6 +108,7 @@ impl Known {
                     return Err(JobError::Shape("a list is not as long as its job says").into());
                 }
                 self.questions.extend(job.question.parse().ok().map(|question| (id, question)));
+                self.attachments.insert(id, question::attachments(&job.question));
                 self.jobs.insert(id, (job.clone(), Cost::of(&job)));
             }
         }

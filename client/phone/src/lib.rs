@@ -30,6 +30,7 @@
 //! For the same reason, a real phone's steps take fixed times, so they may block for a few seconds.
 
 mod agenda;
+mod attachments;
 mod blinding;
 mod cache;
 mod change;

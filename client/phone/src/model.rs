@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::Model;
+use protocol::{Entry, Model, decode};
 use tlog::Hash;
 
 use crate::{Phone, Storage};
@@ -56,6 +56,12 @@ impl<S: Storage> Phone<S> {
         models.sort_by_key(|model| model.version);
         models.dedup_by_key(|model| model.version);
         models
+    }
+
+    /// The manifests that its jobs attach. They cannot be loaded, but download their files with the others, as a later version will.
+    pub fn attached_models(&self) -> Vec<Model> {
+        let entries = self.known.sources.attached.values().filter_map(|entry| decode(entry).ok());
+        entries.filter_map(|entry| if let Entry::Model(model) = entry { Some(model) } else { None }).collect()
     }
 
     /// Loads a model. `read` is given the name and hash of each file in its manifest, and finds the bytes

@@ -9,11 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use protocol::{CheckedKey, CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode, pick};
+use protocol::{
+    CheckedJob, CheckedKey, CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode, pick,
+};
 use tlog::Hash;
 
 use crate::{
-    Config, File, Refusal, Request, endorsements,
+    Config, File, Refusal, Request, Response, attachments, endorsements,
     head::Head,
     known::{Known, Sources, check_job, lists_of},
     random,
@@ -39,6 +41,10 @@ pub(crate) struct Reading {
     known: Arc<Known>,
     new: Sources,
     fetched_bytes: usize,
+    /// The view's entries that the offer does not name, unproven. Some may be attached.
+    others: BTreeMap<Hash, ProvenEntry>,
+    /// Whether an attachment has failed to come. The rest then wait for the next reading.
+    lacks_attachment: bool,
 }
 
 /// Something that a [`Reading`] lacks.
@@ -46,6 +52,7 @@ pub(crate) struct Reading {
 pub(crate) enum Want {
     Entry(Hash),
     List(Hash),
+    Attachment(Hash),
 }
 
 /// An offer that passed every check. Nothing else can be sealed to.
@@ -75,39 +82,59 @@ impl Reading {
         let place = offer.keys[pick(&offer.keys, lot).ok_or(OfferError::Keys)?];
         let key = place.vacated_by().is_none().then_some(place.id);
         let index = view.offer.index;
-        let mut reading =
-            Self { head, offer, index, key, chip: None, known, new: Sources::default(), fetched_bytes: 0 };
+        let mut reading = Self {
+            head,
+            offer,
+            index,
+            key,
+            chip: None,
+            known,
+            new: Sources::default(),
+            fetched_bytes: 0,
+            others: BTreeMap::new(),
+            lacks_attachment: false,
+        };
         let mut lacking: BTreeSet<_> = reading.lacking_entries().collect();
         for inlined in view.entries {
             let id = Hash::leaf(&inlined.entry);
             if lacking.remove(&id) {
                 reading.keep(reading.head.includes(&inlined)?, inlined);
                 lacking.extend(reading.chip.filter(|chip| Some(id) == key && reading.entry(chip).is_none()));
+            } else {
+                reading.others.insert(id, inlined);
             }
         }
         Ok(reading)
     }
 
-    /// What to fetch next: entries, and once they are all here the lists that they name.
-    pub fn wants(&self, config: &Config) -> Result<Vec<Want>, Refusal> {
+    /// What to fetch next: entries, then the lists that they name, and last what they attach.
+    pub fn wants(&mut self, config: &Config) -> Result<Vec<Want>, Refusal> {
         let mut wants: BTreeSet<_> = self.lacking_entries().map(Want::Entry).collect();
         if wants.is_empty() {
             let lists = self.lists(config)?.into_iter();
             wants.extend(lists.filter(|blob| self.list(blob).is_none()).map(Want::List));
+        }
+        if wants.is_empty() && !self.lacks_attachment {
+            wants.extend(self.attachments_to_fetch(config)?.into_iter().map(Want::Attachment));
         }
         Ok(wants.into_iter().take(MAX_REQUESTS).collect())
     }
 
     pub fn request(&self, want: Want) -> Request {
         match want {
-            Want::Entry(id) => Request::entry(&id, self.head.checkpoint.size),
+            Want::Entry(id) | Want::Attachment(id) => Request::entry(&id, self.head.checkpoint.size),
             Want::List(blob) => Request::list(&blob),
         }
     }
 
-    pub fn take(&mut self, want: Want, body: Bytes) -> Result<(), Refusal> {
-        match want {
-            Want::Entry(id) => {
+    pub fn take(&mut self, want: Want, response: Response) -> Result<(), Refusal> {
+        match (want, response) {
+            (Want::Attachment(id), response) => {
+                let proven = response.and_then(|body| decode(&body).ok());
+                self.lacks_attachment |= !self.attach(id, proven);
+            }
+            (_, None) => return Err(Refusal::Unreachable),
+            (Want::Entry(id), Some(body)) => {
                 let proven: ProvenEntry = decode(&body).map_err(|_| Refusal::Malformed)?;
                 if self.head.includes(&proven)? != id {
                     return Err(Refusal::NotLogged(id));
@@ -116,11 +143,11 @@ impl Reading {
                     if [self.key, self.chip].contains(&Some(id)) { 0 } else { proven.entry.len() };
                 self.keep(id, proven);
             }
-            Want::List(blob) if Hash::of(&body) == blob => {
+            (Want::List(blob), Some(body)) if Hash::of(&body) == blob => {
                 self.fetched_bytes += body.len();
                 self.new.lists.insert(blob, body);
             }
-            Want::List(blob) => return Err(Refusal::NotLogged(blob)),
+            (Want::List(blob), _) => return Err(Refusal::NotLogged(blob)),
         }
         // Only bytes that the phone would keep are counted. If proofs were too, an offer could pass on the phones
         // that hold its entries already and fail on the others, and so tell them apart.
@@ -144,6 +171,43 @@ impl Reading {
         let offer = self.offer.check(Vec::from_iter(key.clone()), |id| known.builds.get(id).cloned(), job)?;
         key.iter().try_for_each(|key| endorsements::require(offer.offer(), key, &known, config))?;
         Ok(Verified { slot: Slot::at(self.head.time), offer, known })
+    }
+
+    /// The attachments that neither the phone nor the view holds.
+    fn attachments_to_fetch(&mut self, config: &Config) -> Result<Vec<Hash>, Refusal> {
+        loop {
+            let mut lacking = self.attachments(config)?;
+            lacking.retain(|id| self.attachment(id).is_none());
+            let count = lacking.len();
+            lacking.retain(|id| {
+                let inlined = self.others.remove(id);
+                !self.attach(*id, inlined)
+            });
+            if lacking.len() == count {
+                return Ok(lacking);
+            }
+        }
+    }
+
+    fn attachments(&self, config: &Config) -> Result<Vec<Hash>, Refusal> {
+        let mut first = Vec::new();
+        for id in &self.offer.jobs {
+            match self.known.attachments.get(id) {
+                Some(ids) => first.extend(ids),
+                None => first.extend(question::attachments(&self.job(id, config)?.question)),
+            }
+        }
+        Ok(attachments::wanted(&first, |id| self.attachment(id)))
+    }
+
+    /// Keeps `proven` if it is the entry `id` and is in the checkpoint, and says whether it did.
+    fn attach(&mut self, id: Hash, proven: Option<ProvenEntry>) -> bool {
+        let proven = proven.filter(|it| self.head.includes(it).is_ok_and(|found| found == id));
+        proven.map(|it| self.new.attached.insert(id, it.entry)).is_some()
+    }
+
+    fn attachment(&self, id: &Hash) -> Option<&Bytes> {
+        self.known.sources.attached.get(id).or_else(|| self.new.attached.get(id))
     }
 
     fn check_key(&self, id: Hash, config: &Config) -> Result<Arc<CheckedKey>, Refusal> {
@@ -182,7 +246,9 @@ impl Reading {
     /// Exactly what this offer names, and some chips. Whatever else it leaves out is retired.
     fn known_now(&self, config: &Config) -> Result<Arc<Known>, Refusal> {
         let named: BTreeSet<_> = self.lasting().chain(self.chips_to_keep()).collect();
-        if named.iter().eq(self.known.sources.entries.keys()) {
+        let attached = gather(self.attachments(config)?.into_iter().collect(), |id| self.attachment(id));
+        let old = &self.known.sources;
+        if named.iter().eq(old.entries.keys()) && attached.keys().eq(old.attached.keys()) {
             return Ok(self.known.clone());
         }
         let indexes = named.iter().filter_map(|id| Some((*id, self.index_of(id)?))).collect();
@@ -193,7 +259,7 @@ impl Reading {
         if counted.chain(lists.values()).map(Bytes::len).sum::<usize>() > MAX_OFFER_BYTES {
             return Err(OfferError::TooLarge.into());
         }
-        Known::load(File::Entries.frame(&Sources { entries, indexes, lists }), config)
+        Known::load(File::Entries.frame(&Sources { entries, indexes, lists, attached }), config)
     }
 
     /// The entries worth keeping. A key lasts only a day.
@@ -217,13 +283,17 @@ impl Reading {
     fn lists(&self, config: &Config) -> Result<BTreeSet<Hash>, Refusal> {
         let mut lists = BTreeSet::new();
         for id in &self.offer.jobs {
-            let job = match self.known.jobs.get(id) {
-                Some((job, _)) => job.clone(),
-                None => check_job(*id, self.entry(id).ok_or(OfferError::Missing(*id))?, config)?,
-            };
+            let job = self.job(id, config)?;
             lists.extend(lists_of(&job).map(|(blob, ..)| blob));
         }
         Ok(lists)
+    }
+
+    fn job(&self, id: &Hash, config: &Config) -> Result<Arc<CheckedJob>, Refusal> {
+        match self.known.jobs.get(id) {
+            Some((job, _)) => Ok(job.clone()),
+            None => check_job(*id, self.entry(id).ok_or(OfferError::Missing(*id))?, config),
+        }
     }
 
     fn entry(&self, id: &Hash) -> Option<&Bytes> {

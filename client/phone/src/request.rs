@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, Receipt, TOKENS_PATH};
+use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, TOKENS_PATH};
 use tlog::Hash;
 
 /// The longest view that a phone downloads.
 pub const MAX_VIEW_BYTES: usize = 4 << 20;
 /// An entry, its index and the longest proof.
 const MAX_PROVEN_ENTRY_BYTES: usize = MAX_ENTRY_BYTES + 4096;
+/// A receipt, and whatever a later version adds after it.
+const MAX_RECEIPT_BYTES: usize = 1024;
 /// The longest list of names that a phone downloads.
 pub const MAX_LIST_BYTES: usize = 16 << 20;
 
@@ -64,7 +66,7 @@ impl Request {
     }
 
     pub(crate) fn upload(upload: Bytes) -> Self {
-        Self { body: Some(upload), ..Self::get("/v1/upload".into(), size_of::<Receipt>()) }
+        Self { body: Some(upload), ..Self::get("/v1/upload".into(), MAX_RECEIPT_BYTES) }
     }
 
     pub(crate) fn token(run: Day, request: Bytes) -> Self {

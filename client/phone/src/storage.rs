@@ -119,7 +119,7 @@ impl File {
 
     /// The format in which the file is written. The state's stands for the whole folder, so raise it when any file changes.
     fn format(self) -> u8 {
-        if self == Self::State { 2 } else { 1 }
+        if matches!(self, Self::State | Self::Entries) { 2 } else { 1 }
     }
 
     /// The file's bytes: a format number, `value` and a checksum. **No format may change this frame**, since it is how an older

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use protocol::{
-    Closing, Entry, GRACE_SECONDS, Header, OfferError, PublicKey, ReceiptKey, Slot, Upload, Verdict, View,
-    decode,
+    Closing, Entry, GRACE_SECONDS, Header, OfferError, PublicKey, Receipt, ReceiptKey, Slot, Upload, Verdict,
+    View, decode,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -161,7 +161,8 @@ impl<S: Storage> Phone<S> {
     pub(crate) fn take_receipt(&mut self, response: Response) -> Result<(Slot, Verdict), Refusal> {
         let pending = self.state.pending.as_ref().ok_or(Refusal::OutOfStep)?;
         let receipt = response.ok_or(Refusal::Unanswered)?;
-        let verdict = pending.receipt_key.check(&receipt).ok_or(Refusal::ForgedReceipt)?;
+        let known: Option<&Receipt> = receipt.first_chunk();
+        let verdict = known.and_then(|it| pending.receipt_key.check(it)).ok_or(Refusal::ForgedReceipt)?;
         let slot = pending.slot;
         self.end_upload(slot, Fate::Answered(verdict))?;
         Ok((slot, verdict))

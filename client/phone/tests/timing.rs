@@ -567,3 +567,16 @@ fn a_long_list_takes_little_more_memory_than_its_bytes() {
     assert_eq!(world.collect(&mut phone), [[(0x12345, vec![1])]]);
     assert!(times_the_list(HELD.get().1) < 5.0, "a check-in takes {} bytes", HELD.get().1);
 }
+
+#[test]
+fn an_app_that_cannot_read_a_question_looks_like_one_that_answers_it() {
+    // Of one length, as if they were one job before two versions of the app.
+    let [known, unknown] = ["select", "future"].map(|member| {
+        let question = format!(r#"{{"from":"warnings","{member}":{{}}}}"#);
+        let world = World::new([job_with("a", |job| job.question = question)]).with_tokens();
+        let warnings = vec![Warning::new(Columns::default().integer("n", 1)); MAX_WARNINGS];
+        a_day_at(Duration::ZERO, world, warnings, Duration::ZERO)
+    });
+    assert_ne!(known.1, unknown.1);
+    assert_eq!(known.0, unknown.0);
+}

@@ -14,6 +14,7 @@
 //! # Ok::<(), serde_json::Error>(())
 //! ```
 
+mod attachments;
 mod count;
 pub mod domain_name;
 mod expr;
@@ -31,6 +32,7 @@ use protocol::Job;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
+    attachments::attachments,
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},

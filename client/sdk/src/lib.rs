@@ -19,6 +19,8 @@ mod session;
 mod shared_run;
 mod store;
 mod tally;
+#[cfg(test)]
+mod test_app;
 mod timetable;
 mod vault;
 mod withdrawals;

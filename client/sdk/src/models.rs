@@ -60,17 +60,23 @@ impl Tally {
         session: &Session,
         version: Option<u32>,
     ) -> Result<Option<u32>, TallyError> {
-        let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
+        let (offered, attached): (Vec<_>, _) = {
+            let phone = self.phone_in_fixed_time();
+            (phone.models().into_iter().cloned().collect(), phone.attached_models())
+        };
         let version = version.or_else(|| self.best_first(offered.iter()).first().copied());
         let wanted = offered.iter().find(|model| version == Some(model.version));
         let Some(wanted) = wanted else { return Ok(None) };
         // Files that the offer no longer names can never be loaded, and the new ones may need their room.
         let kept: BTreeSet<_> =
-            offered.iter().flat_map(|model| model.files.values()).map(file_name).collect();
+            offered.iter().chain(&attached).flat_map(|model| model.files.values()).map(file_name).collect();
         self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
         for (name, hash) in &wanted.files {
             self.download(session, name, hash)?;
         }
+        // Only so that its requests are those of an app that can run them. So a failure is no error.
+        let mut others = attached.iter().flat_map(|model| &model.files);
+        others.try_for_each(|(name, hash)| self.download(session, name, hash)).ok();
         Ok(Some(wanted.version))
     }
 
@@ -115,4 +121,23 @@ impl Tally {
 /// Files go by their hashes, so no name that the operator chose becomes a path.
 fn file_name(hash: &Hash) -> String {
     format!("{PREFIX}{hash}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{test_app, world::World};
+
+    #[test]
+    fn a_model_that_a_future_job_attaches_is_downloaded_once_and_never_run() {
+        let mut world = World::new([]);
+        let (offered, candidate) = (world.log_model(1, b"offered"), world.log_model(2, b"candidate"));
+        (world.offer.models, world.offer.jobs) =
+            (vec![offered], vec![world.log_future_job("rollout", &[candidate])]);
+        let (_folder, tally, servers) = test_app::open(world);
+        assert_eq!([(); 2].map(|()| tally.update_model(None).unwrap().version), [1; 2]);
+        assert!(tally.load_model(Some(2)).is_err());
+        let path = format!("/v1/blobs/{}", Hash::of(b"candidate"));
+        assert_eq!(servers.0.lock().unwrap().requests.iter().filter(|it| it.path == path).count(), 1);
+    }
 }

@@ -10,6 +10,7 @@ mod crashes;
 mod endorsements;
 mod events;
 mod formats;
+mod future;
 mod hostile_lives;
 mod issuer;
 mod life;

@@ -141,9 +141,21 @@ impl World {
 
     /// Logs `entry`, valid or not.
     pub fn log(&mut self, entry: Entry) -> Hash {
-        let _ = self.catalog.push(encode(&entry).into());
-        self.tree.push(entry.id());
-        entry.id()
+        self.log_bytes(encode(&entry))
+    }
+
+    pub fn log_bytes(&mut self, entry: Vec<u8>) -> Hash {
+        let id = Hash::leaf(&entry);
+        let _ = self.catalog.push(entry.into());
+        self.tree.push(id);
+        id
+    }
+
+    /// Logs a job that no phone of this version can read, and that attaches `entries`.
+    pub fn log_future_job(&mut self, name: &str, entries: &[Hash]) -> Hash {
+        let ids: Vec<_> = entries.iter().map(Hash::to_string).collect();
+        let question = format!(r#"{{"from":"warnings","{name}":{{"share":10}},"attach":{ids:?}}}"#);
+        self.log(Entry::Job(job_with(name, |job| job.question = question)))
     }
 
     /// Logs that endorser number `n` vouches for `builds` and our chip, from today on.

@@ -5,52 +5,20 @@ use std::{
     time::Duration,
 };
 
-use phone::{Destination, Schema};
-use protocol::Slot;
-use tempfile::TempDir;
-
 use crate::{
-    DailyWork, Deployment, Https, HttpsError, Request, Response, Tally,
+    DailyWork,
     daily_work::Run,
-    recording::tests::deployment_texts,
     schedule::{DAY, now},
+    test_app::{is_fetch, open},
     timetable::Timetable,
-    vault_in_folder,
-    world::{HOUR, World},
+    world::World,
 };
-
-/// Both servers. Its function sees each request first, and says whether to answer it.
-struct Servers(Mutex<World>, Mutex<Arc<Gate>>);
-type Gate = dyn Fn(&str) -> bool + Send + Sync;
-
-impl Https for Servers {
-    fn send(&self, request: Request) -> Result<Response, HttpsError> {
-        let gate = self.1.lock().unwrap().clone();
-        let to = if is_fetch(&request.path) { Destination::Issuer } else { Destination::Front };
-        let request =
-            phone::Request { to, body: request.body.map(Into::into), ..phone::Request::get(request.path, 0) };
-        let body = gate(&request.path).then(|| self.0.lock().unwrap().serve(&request)).flatten();
-        Ok(Response { status: if body.is_some() { 200 } else { 503 }, body: body.unwrap_or_default().into() })
-    }
-}
-
-fn is_fetch(path: &str) -> bool {
-    path.starts_with("/v1/tokens")
-}
 
 /// One run of a phone that lacks the token for the day after tomorrow, and has been run only once a day.
 fn lone_run(spare_seconds: u64, gate: impl Fn(&str) -> bool + Send + Sync + 'static) -> DailyWork {
-    let mut world = World::new([]).with_tokens();
-    world.pass((now() - world.time) / HOUR);
-    let mut deployment = Deployment::new(deployment_texts().clone()).unwrap();
-    deployment.config = world.config();
-    let withheld = format!("/v1/tokens/{}", Slot::at(world.time).day().0 + 2);
-    let servers = Arc::new(Servers(world.into(), Mutex::new(Arc::new(move |path| path != withheld))));
-    let parent = TempDir::new().unwrap();
-    let [folder, vault] = ["tally", "vault"].map(|name| parent.path().join(name).display().to_string());
-    let (schema, vault) = (Schema::EXAMPLE.into(), Some(vault_in_folder(vault)));
-    let tally = Tally::new(folder, deployment.into(), schema, servers.clone(), false, vault).unwrap();
-    tally.opt_in().unwrap();
+    let (_folder, tally, servers) = open(World::new([]).with_tokens());
+    let withheld = format!("/v1/tokens/{}", now() / DAY + 2);
+    *servers.1.lock().unwrap() = Arc::new(move |path| path != withheld);
     assert_eq!(tally.fetch_tokens(servers.clone()).code, "unissued");
     tally.save_timetable(Timetable::new(now() - 2 * DAY).woken(now() - DAY)).unwrap();
 
