@@ -64,7 +64,7 @@ impl Ledger {
     }
 
     /// Asks for a named change. A retirement is witnessed when this returns. The others are only committed, since those
-    /// who ask for them must be able to start while the witnesses are down, and ask again if they are lost.
+    /// who ask for them must be able to start while the witnesses do not cosign.
     pub async fn change(&self, change: &Change) -> Result<Reading, LedgerError> {
         Ok(from_wire(&self.post("/v1/config/changes", to_wire(change)).await?)?)
     }

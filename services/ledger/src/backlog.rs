@@ -65,10 +65,10 @@ pub(crate) fn backlog(node: &Node) -> Result<Vec<Missing>, Unavailable> {
     Ok(missing)
 }
 
-/// The hashes of the charged releases whose numbers the blob store lacks.
-pub(crate) fn unstored(state: &State, shelves: &Shelves) -> Vec<Hash> {
+/// The hashes of the charged releases' numbers.
+pub(crate) fn charged(state: &State) -> Vec<Hash> {
     let charged = state.catalog.jobs().values().flat_map(|logged| logged.releases.values());
-    charged.map(|entry| entry.numbers).filter(|numbers| !shelves.has(Visibility::Private, *numbers)).collect()
+    charged.map(|entry| entry.numbers).collect()
 }
 
 fn of_job(state: &State, shelves: &Shelves, job: &Hash) -> Vec<Missing> {

@@ -16,7 +16,7 @@ use axum::{
     routing::{get, post},
 };
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledger_client::{MAX_BLOB_BYTES, Visibility};
 use protocol::encode;
 pub(crate) use repair::keep_repairing;
@@ -105,6 +105,27 @@ pub(crate) async fn find(node: &Node, name: Name) -> Result<Option<u64>, Problem
         store(node, name, fetch(node, name).await.ok_or_else(|| too_few(None))?).await?;
     }
     Ok(length)
+}
+
+/// Those of `hashes` that no proposer has. It fails unless all the others are stored, since callers both report losses and
+/// delete their copies by the answer.
+pub(crate) async fn absent_among(
+    node: &Node,
+    shelf: Visibility,
+    mut hashes: Vec<Hash>,
+) -> Result<Vec<Hash>, Problem> {
+    let (digest, ours) = node.shelves.list();
+    let asking = try_join_all(node.heard_peers().into_iter().map(|peer| repair::names_at(peer, digest)));
+    let theirs = asking.await.map_err(|error| too_few(Some(error)))?;
+    let lists = Vec::from_iter(theirs.iter().map(|names| names.as_ref().unwrap_or(&ours)).chain([&ours]));
+    let copies =
+        |hash: &Hash| lists.iter().filter(|names| names.binary_search(&(shelf, *hash)).is_ok()).count();
+    let counts = hashes.iter().map(copies).chain([lists.len()]);
+    if !counts.filter(|count| *count > 0).all(|count| node.config.is_majority(count)) {
+        return Err(too_few(None));
+    }
+    hashes.retain(|hash| copies(hash) == 0);
+    Ok(hashes)
 }
 
 /// The blob, from the first proposer that has a sound copy.

@@ -122,7 +122,7 @@ pub(crate) async fn refuse_revoked(
 ) -> Result<Request, Problem> {
     let is_revoked =
         |state: &State| hash.parse().is_ok_and(|it| state.config.current().revoked.contains(&it));
-    if node.read(is_revoked) == Ok(true) {
+    if node.read_copy(is_revoked) {
         let detail = "that token was rotated away; use the newest copy of `admin/`";
         return Err(Problem::new(StatusCode::UNAUTHORIZED, "revoked_token", detail));
     }

@@ -48,7 +48,8 @@ impl Health for Node {
                 u64::from(days) * 24 * 3600,
             );
         }
-        let Ok(missing) = backlog(self) else { return };
+        // Until it has copied the blobs, every release would look overdue.
+        let Some(Ok(missing)) = self.has_all_blobs.load(Relaxed).then(|| backlog(self)) else { return };
         let count = |is: fn(Why) -> bool| missing.iter().filter(|missing| is(missing.why)).count() as u64;
         metrics.gauge(
             "releases_overdue",

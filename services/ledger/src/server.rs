@@ -282,8 +282,9 @@ async fn status(node: Shared) -> impl IntoResponse {
 
 async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
-    let unstored = move || node.read(|state| encode(&crate::backlog::unstored(state, &node.shelves)));
-    in_background(unstored).await?.map_err(unavailable)
+    let reader = node.clone();
+    let charged = in_background(move || reader.read(crate::backlog::charged)).await?.map_err(unavailable)?;
+    Ok(encode(&blobs::absent_among(&node, Visibility::Private, charged).await?))
 }
 
 async fn missing_releases(node: Shared) -> Result<impl IntoResponse, Problem> {

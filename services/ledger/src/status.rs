@@ -88,7 +88,11 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
-            missing_builds: node.read(|state| missing_builds(node, state)).unwrap_or_default(),
+            missing_builds: node
+                .read(|state| missing_builds(node, state))
+                .ok()
+                .filter(|_| replica.is_serving())
+                .unwrap_or_default(),
             stalled,
             stock_witnesses: node
                 .stock_witnesses

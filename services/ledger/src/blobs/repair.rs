@@ -31,9 +31,14 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 pub(super) fn routes() -> Router<Arc<Node>> {
     let names = async |node: extract::State<Arc<Node>>, body: Body| {
         let is_same = peers::request::<Hash>(body).await? == node.shelves.digest();
-        Ok::<_, Problem>(encode(&if is_same { Vec::new() } else { node.shelves.names() }))
+        Ok::<_, Problem>(encode(&(!is_same).then(|| node.shelves.list().1)))
     };
     Router::new().route(NAMES_PATH, post(names))
+}
+
+/// The names of the peer's blobs, in order, unless they have this `digest`.
+pub(super) async fn names_at(peer: &Peer, digest: Hash) -> Result<Option<Vec<Name>>> {
+    peer.ask(NAMES_PATH, &digest, NAMES_TIMEOUT).await
 }
 
 /// Runs for as long as the proposer does.
@@ -64,11 +69,11 @@ async fn keep_copying(node: &Node) -> Infallible {
 
 /// Whether we now have all that the peer had. It fails only if our own disk does.
 async fn copy_from(peer: &Peer, shelves: &Shelves) -> Result<bool, store::Error> {
-    let Ok(names) = peer.ask::<Vec<Name>>(NAMES_PATH, &shelves.digest(), NAMES_TIMEOUT).await else {
+    let Ok(names) = names_at(peer, shelves.digest()).await else {
         return Ok(false);
     };
     let mut is_whole = true;
-    for name in names.into_iter().filter(|(shelf, hash)| !shelves.has(*shelf, *hash)) {
+    for name in names.into_iter().flatten().filter(|(shelf, hash)| !shelves.has(*shelf, *hash)) {
         match fetch_from(peer, name).await {
             Ok(blob) => shelves.put(name.0, blob).await?,
             Err(_) => is_whole = false,
@@ -86,7 +91,7 @@ async fn falls_silent(node: &Node, peer: &Peer) {
 async fn keep_scrubbing(shelves: &Shelves) {
     loop {
         sleep(SCRUB_PAUSE).await;
-        for name in shelves.names() {
+        for name in shelves.list().1 {
             let bytes = shelves.get(name).await.ok().flatten().map_or(0, |blob| blob.len() as u64);
             sleep(Duration::from_millis(100 + 1000 * bytes / SCRUB_BYTES_PER_SECOND)).await;
         }

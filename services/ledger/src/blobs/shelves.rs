@@ -78,8 +78,10 @@ impl Shelves {
         self.index().digest
     }
 
-    pub(super) fn names(&self) -> Vec<Name> {
-        self.index().names.iter().copied().collect()
+    /// The digest, and the names in order.
+    pub(super) fn list(&self) -> (Hash, Vec<Name>) {
+        let index = self.index();
+        (index.digest, index.names.iter().copied().collect())
     }
 
     fn index(&self) -> MutexGuard<'_, Index> {

@@ -71,6 +71,7 @@ async fn p6_a_blob_is_said_to_be_stored_only_once_two_disks_have_it() {
     let (ledger, blob, name) = (cluster.ledger(), Bytes::from("numbers"), Hash::of(b"numbers"));
     assert!(ledger.put_blob(Public, blob.clone()).await.is_err());
     assert!(ledger.has_blob(Public, &name).await.is_err());
+    assert!(ledger.unstored_releases().await.is_err(), "one copy would pass for stored");
 
     cluster.start_replica(1);
     assert!(eventually("an answer", async || cluster.replica(0).has_blob(Public, &name).await.ok()).await);
