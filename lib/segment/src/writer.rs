@@ -189,6 +189,8 @@ impl Writer {
 
     fn follow_opening(&mut self, ledger: &Segments) {
         let Some(opener) = &mut self.opening else { return };
+        let is_urgent = self.lanes.last().is_some_and(|lane| lane.is_stalled(self.now, &self.timing));
+        let patience = if is_urgent { self.timing.patience / 5 } else { self.timing.patience };
         if let Some(segment) = ledger.get(opener.segment()) {
             self.lanes.push(Lane::new(Appender::new(
                 segment,
@@ -199,7 +201,7 @@ impl Writer {
             self.opening = None;
         } else if opener.segment().first_slot < ledger.floor() {
             self.opening = None;
-        } else if self.now >= self.last_opening + self.timing.patience {
+        } else if self.now >= self.last_opening + patience {
             opener.stop_waiting();
         }
     }

@@ -7,6 +7,7 @@ use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use configuration::Configuration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Entry, Hash, Slot};
+use register::Horizon;
 use segment::{
     AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId, Timing,
     Writer,
@@ -101,6 +102,7 @@ pub(crate) async fn run(node: Arc<Node>, appends: Appends, stop: impl Future) {
     tokio::select! {
         () = write(&node, appends, &mut last_mark) => {}
         () = test_the_ledger(&node) => {}
+        () = finish_registers(&node) => {}
         _ = stop => {}
     }
     if let Some(mark) = last_mark {
@@ -180,6 +182,18 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
 fn triple(node: &Node, configuration: &Configuration) -> Option<Vec<NodeId>> {
     let (_, triple) = configuration.document.triple_of(node.config.id.0)?;
     Some(triple.nodes.keys().copied().map(NodeId).collect())
+}
+
+/// Has the keepers delete the registers of finished slots. One that misses this is told with the next slot.
+async fn finish_registers(node: &Node) {
+    let (mut log, mut told) = (node.log.subscribe(), Horizon::Segments(0));
+    loop {
+        let risen = log.wait_for(|log| log.segments.horizon() != told);
+        let Ok(horizon) = risen.await.map(|log| log.segments.horizon()) else { return };
+        let finish = register::Request::Finish(node.keepers.keys().sign_horizon(horizon));
+        node.keepers.ask_all(&finish, STUCK_AFTER).await;
+        told = horizon;
+    }
 }
 
 /// A quiet ledger looks like one whose witnesses are down. So when a seal is due, this logs a nonce to find out.

@@ -8,6 +8,7 @@ mod operating;
 mod operator;
 #[path = "../fleet/random.rs"]
 mod random;
+mod receipts;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;

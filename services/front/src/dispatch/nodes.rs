@@ -77,3 +77,59 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use transport::Client;
+
+    use super::*;
+    use crate::dispatch::tests::{Fake, Mood, dispatcher, eventually, receipt, upload};
+
+    #[test]
+    fn the_first_node_takes_every_batch_unless_it_is_late_or_far_or_cannot_commit() {
+        // For each node: how long its answers have taken, its round trip, and whether it can commit.
+        let idle = (&[][..], 1, true);
+        let cases = [
+            ([(&[5, 20][..], 1, true), idle, idle], "a"),
+            ([(&[5, 30], 1, true), idle, idle], "b"),
+            ([(&[5, 30], 1, true), (&[50], 1, true), idle], "c"),
+            ([(&[], 70, true), (&[], 70, true), idle], "c"),
+            ([(&[], 1, false), (&[5, 90], 1, true), (&[], 1, false)], "b"),
+        ];
+        for (nodes, expected) in cases {
+            let dispatcher = Dispatcher::of_nodes(Client::plain(), ["a", "b", "c"].map(String::from).into());
+            let now = Instant::now();
+            let note = |timings: &mut crate::lateness::Timings, ms| {
+                let asked = timings.ask(now - Duration::from_millis(ms));
+                timings.answered(asked, now);
+            };
+            for (node, (answers, round_trip, can_commit)) in dispatcher.replicas.iter().zip(nodes) {
+                answers.iter().for_each(|ms| note(&mut node.timings(), *ms));
+                note(&mut node.round_trips(), round_trip);
+                *node.had_quorum.lock().unwrap() = can_commit.then_some(now);
+            }
+            assert_eq!(
+                [(); 2].map(|()| &dispatcher.in_order(now)[0].address[..]),
+                [expected; 2],
+                "{nodes:?}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_that_says_it_can_commit_is_passed_over_if_it_is_silent_or_lacks_the_key() {
+        for bad in [Mood::Losing, Mood::Behind] {
+            let fakes = Fake::group([bad, Mood::Well]).await;
+            eventually(async || {
+                let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) }.with_reminders();
+                eventually(async || dispatcher.replicas.iter().all(|it| it.is_live()).then_some(())).await;
+                let first = || &dispatcher.in_order(Instant::now())[0].address;
+                (*first() == dispatcher.replicas[0].address).then_some(())?;
+                let outcomes = dispatcher.send(vec![upload(0)]).await?;
+                (outcomes == [receipt(&upload(0))] && *first() == dispatcher.replicas[1].address)
+                    .then_some(())
+            })
+            .await;
+        }
+    }
+}

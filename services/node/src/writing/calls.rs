@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use segment::{Call, NodeId, Record, Reply, Request};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Node, node::Setback};
 
@@ -11,6 +12,11 @@ use crate::{Node, node::Setback};
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A store reads a segment's files whole before it first lists them.
 const LIST_TIMEOUT: Duration = Duration::from_secs(10);
+const REPEAT_AFTER: Duration = Duration::from_millis(750);
+/// A larger put may only be slow to send, and a second would make it slower.
+const MAX_REPEATED_BYTES: usize = 64 << 10;
+/// Calls fail for so long before that is logged.
+const QUIET_FOR: Duration = Duration::from_secs(1);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
@@ -21,16 +27,38 @@ enum Callee {
     Ledger,
 }
 
-/// For each callee whose last call failed: since when its calls have, and why.
+/// The callees whose last calls failed.
 #[derive(Default)]
-pub(super) struct Troubles(BTreeMap<Callee, (Instant, Setback)>);
+pub(super) struct Troubles(BTreeMap<Callee, Trouble>);
+
+struct Trouble {
+    since: Instant,
+    why: Setback,
+    is_logged: bool,
+}
 
 pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (Call, Result<Reply, Setback>) {
     if let Some(pause) = pause {
         sleep(pause).await;
     }
-    let outcome = ask(node, &call.request).await;
+    let outcome = match &call.request {
+        Request::Put(_, _, bytes, _) if bytes.len() <= MAX_REPEATED_BYTES => {
+            insist(node, &call.request).await
+        }
+        request => ask(node, request).await,
+    };
     (call, outcome)
+}
+
+/// A put whose packets were lost looks like one that waits for a slow disk. So it is repeated, and not given up.
+async fn insist(node: &Node, request: &Request) -> Result<Reply, Setback> {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(ask(node, request));
+        if let Ok(Some(outcome)) = timeout(REPEAT_AFTER, attempts.next()).await {
+            return outcome;
+        }
+    }
 }
 
 async fn ask(node: &Node, request: &Request) -> Result<Reply, Setback> {
@@ -64,19 +92,30 @@ impl Troubles {
     /// Notes how a call ended, and gives its reply.
     pub fn note(&mut self, call: &Call, outcome: Result<Reply, Setback>) -> Option<Reply> {
         let callee = Callee::of(call);
-        let since = self.0.remove(&callee).map(|(since, _)| since);
-        match (&outcome, since) {
-            (Ok(_), Some(_)) => tracing::info!("{callee} answers again"),
-            (Err(why), None) => tracing::info!("{callee} fails: {why}"),
-            _ => {}
+        let (since, was_logged) = self.0.remove(&callee).map(|it| (it.since, it.is_logged)).unzip();
+        let was_logged = was_logged == Some(true);
+        match outcome {
+            Ok(reply) => {
+                if was_logged {
+                    tracing::info!("{callee} answers again");
+                }
+                Some(reply)
+            }
+            Err(why) => {
+                let since = since.unwrap_or_else(Instant::now);
+                let is_logged = since.elapsed() >= QUIET_FOR;
+                if is_logged && !was_logged {
+                    tracing::warn!("{callee} fails: {why}");
+                }
+                self.0.insert(callee, Trouble { since, why, is_logged });
+                None
+            }
         }
-        outcome.map_err(|why| self.0.insert(callee, (since.unwrap_or_else(Instant::now), why))).ok()
     }
 
     /// The longer a callee has failed, the less often it is called.
     pub fn pause_before(&self, call: &Call) -> Option<Duration> {
-        let failed_for =
-            || self.0.get(&Callee::of(call)).map_or(Duration::ZERO, |(since, _)| since.elapsed());
+        let failed_for = || self.0.get(&Callee::of(call)).map_or(Duration::ZERO, |it| it.since.elapsed());
         call.is_retry.then(|| (failed_for() / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
     }
 
@@ -86,7 +125,7 @@ impl Troubles {
 
     /// Each after a semicolon.
     pub fn in_words(&self) -> String {
-        self.0.iter().map(|(callee, (_, why))| format!("; {callee}: {why}")).collect()
+        self.0.iter().map(|(callee, Trouble { why, .. })| format!("; {callee}: {why}")).collect()
     }
 }
 

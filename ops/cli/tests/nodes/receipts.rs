@@ -1,0 +1,150 @@
+//! When nodes give receipts, and when they must not.
+
+use std::fs;
+
+use anyhow::{Context, ensure};
+use deployment::{Options, Process, Role};
+use phone::Verdict;
+use power_cut::{Survivors, Syncs};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::{
+    operator::{insist, run_while, workload},
+    stage::{GRACE, Stage, cut_power, eventually, hours, with_nodes},
+};
+
+async fn on_volatile_disks() -> Stage {
+    Stage::shaped(Options::default(), true, with_nodes).await
+}
+
+fn lose_power(stage: &Stage, victims: &[&Process]) {
+    victims.iter().for_each(|victim| victim.pause());
+    victims.iter().for_each(|victim| stage.disks.lose_unsynced(victim, Survivors::ALL[0]).unwrap());
+}
+
+async fn until_status_says(stage: &Stage, words: &str) {
+    eventually(words, async || {
+        let complaint = stage.tally("status").err().context("the status is good")?;
+        ensure!(complaint.contains(words), "{complaint}");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_receipt_leaves_until_two_stores_and_three_keepers_have_synced() {
+    let stage = on_volatile_disks().await;
+    for role in [Role::Aggregator, Role::Witness] {
+        stage.save_some().await;
+        let (upload, hung) = (stage.seal().await, &stage.all(role)[..2]);
+        hung.iter().for_each(|it| stage.disks.of_node(it).unwrap().set_syncs(Syncs::Hang));
+        assert_eq!(stage.send(&upload).await, None, "{role:?}");
+        lose_power(&stage, hung);
+        stage.recover().await;
+        assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    }
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_writer_is_sealed_by_its_peers_and_saves_nothing_more_in_that_slot() {
+    let stage = Stage::on_nodes().await;
+    let (saved, unsent) = (stage.save_some().await, stage.seal().await);
+    let [writer, others @ ..] = stage.aggregators().await;
+    writer.pause();
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    writer.resume();
+    others[0].kill();
+    assert_eq!(stage.deliver(&unsent).await, Verdict::Refused);
+    for upload in &saved {
+        assert_eq!(stage.deliver(upload).await, Verdict::Saved);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_resume_by_themselves_after_a_power_cut_from_which_the_writer_never_returns() {
+    let stage = on_volatile_disks().await;
+    stage.save_some().await;
+    let [dead, ..] = stage.aggregators().await;
+    lose_power(&stage, &Vec::from_iter(stage.cluster.present()));
+    stage.cluster.present().filter(|it| it.node() != dead.node()).for_each(|it| it.start().unwrap());
+    stage.save_some().await;
+
+    // Every keeper has restarted, so only a person can say that the absent store holds nothing more.
+    stage.go_to(3).await;
+    let declare = format!("machine lost {}", dead.node().machine);
+    until_status_says(&stage, &declare).await;
+    assert!(stage.api.raw_release(stage.hourly, hours(1, 1)).await.is_err());
+    eventually(&declare, async || stage.tally(&declare)).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_restart_one_by_one_and_give_receipts_while_the_ledger_is_down() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    stage.recover().await;
+    cut_power(stage.all(Role::Ledger));
+    for node in stage.all(Role::Aggregator) {
+        node.stop();
+        node.start().unwrap();
+        eventually("the node's return", async || {
+            let status = stage.cluster.status(node).await?;
+            ensure!(status.waiting_for().is_none(), "{:?}", status.waiting_for());
+            Ok(())
+        })
+        .await;
+        stage.save_some().await;
+    }
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_waits_for_phones_that_an_outage_kept_away() {
+    let options = Options { probe_hour_ms: Some(GRACE.as_millis() as u64), ..Options::default() };
+    let stage = Stage::shaped(options, false, with_nodes).await;
+    let kept_away = stage.seal().await;
+    cut_power(stage.all(Role::Front));
+    stage.set_clock(7);
+    sleep(GRACE).await;
+    stage.recover().await;
+    assert_eq!(stage.deliver(&kept_away).await, Verdict::Saved);
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_full_disk_costs_nothing_and_two_stop_receipts_and_fail_the_status() {
+    let stage = Stage::on_nodes().await;
+    let reserve = |node: &Process, bytes: u64| {
+        let path = stage.cluster.deployment().machine(&node.node().machine).path().join("node.json");
+        let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        file["reserve_bytes"] = bytes.into();
+        fs::write(path, file.to_string()).unwrap();
+        node.restart().unwrap();
+    };
+    let nodes = stage.all(Role::Aggregator);
+    reserve(nodes[0], u64::MAX);
+    stage.save_some().await;
+    reserve(nodes[1], u64::MAX);
+    let upload = stage.seal().await;
+    assert_eq!(stage.send(&upload).await, None);
+    until_status_says(&stage, "disk is full").await;
+    reserve(nodes[1], 0);
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[test]
+fn added_nodes_take_the_uploads_of_the_old_shard() {
+    let fault = r#"fault = [{ at_s = 35, action = "kill-all", role = "aggregator", for_s = 10 }]"#;
+    let run = run_while(&workload(fault), "--core segments", |tally, _| drop(insist(tally, "group add")));
+    assert_eq!(run.victims()[0].len(), 3);
+    assert!(run.count("/longest_stall_ms") < 5000, "{}", run.report["gaps"]);
+}
