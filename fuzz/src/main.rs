@@ -72,6 +72,7 @@ const TARGETS: &[Target] = &[
     ("store-files", disks::damage_seeds, segments::files),
     ("counter-files", node::fuzzing::file_seeds, node::fuzzing::files),
     ("counter-chains", node::fuzzing::chain_seeds, node::fuzzing::chains),
+    ("node-log", node::log_fuzzing::seeds, node::log_fuzzing::file),
     ("state-machine", state_machine::seeds, state_machine::run),
 ];
 

@@ -60,6 +60,7 @@ pub struct Writer {
     watch: Watch,
     sealing: Sealing,
     awaits_publishing: bool,
+    is_resting: bool,
 }
 
 struct Lane {
@@ -101,6 +102,7 @@ impl Writer {
             marks: VecDeque::new(),
             fates: VecDeque::new(),
             awaits_publishing: false,
+            is_resting: false,
             placement,
             process,
             keys,
@@ -152,6 +154,11 @@ impl Writer {
         self.placement.stores = stores;
     }
 
+    /// While it rests it takes no batch, seals its segment and opens no other, so that its stores can be removed.
+    pub fn set_resting(&mut self, is_resting: bool) {
+        self.is_resting = is_resting;
+    }
+
     /// Makes a mark due without waiting for [`Timing::mark_every`].
     pub fn mark_soon(&mut self) {
         self.next_mark = self.now;
@@ -165,7 +172,7 @@ impl Writer {
 
     /// Adds a batch, whose name will come from [`next_fate`](Self::next_fate).
     pub fn append(&mut self, sections: Vec<Section>) -> Result<BatchName, AppendError> {
-        let lane = self.lanes.last_mut().ok_or(AppendError::NotReady)?;
+        let lane = self.lanes.last_mut().filter(|_| !self.is_resting).ok_or(AppendError::NotReady)?;
         if lane.waiting.len() >= MAX_WAITING {
             return Err(AppendError::Busy);
         }
@@ -207,7 +214,7 @@ impl Writer {
     }
 
     fn end_lanes(&mut self, ledger: &Segments) {
-        let newest = self.lanes.last().map(Lane::segment);
+        let newest = self.lanes.last().map(Lane::segment).filter(|_| !self.is_resting);
         let has_ended = |lane: &mut Lane| {
             let is_done = lane.waiting.is_empty() || lane.is_stalled(self.now, &self.timing);
             let is_sealed = ledger.get(lane.segment()).is_none_or(|segment| segment.seal().is_some());
@@ -232,7 +239,7 @@ impl Writer {
                 || waited >= pause
                     && self.watch.would_name_others(lane.appender.open(), self.now, silence / 2)
         });
-        if is_due && self.opening.is_none() {
+        if is_due && self.opening.is_none() && !self.is_resting {
             self.back_off = if waited > 2 * silence { patience } else { silence.min(2 * self.back_off) };
             (self.openings, self.last_opening) = (self.openings + 1, self.now);
             let nonce = (u128::from(self.process.0) << 64 | u128::from(self.openings)).to_be_bytes();

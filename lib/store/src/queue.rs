@@ -82,14 +82,15 @@ impl Queue {
 
     /// Says whether `put` depends on the writing of `new`, to which it is added if need be.
     fn admit(&self, put: &Put, new: &mut BTreeMap<BatchName, Bytes>, free: &mut u64) -> Result<bool, Error> {
+        let left = free.saturating_sub(size_on_disk(put.bytes.len()) as u64);
+        // Even if it is here already: a writer must not go on by way of the copies that repair makes in the reserve.
+        if put.purpose == Purpose::Write && left < self.reserve_bytes {
+            return Err(Error::Full);
+        }
         // A copy that cannot be read is written again.
         let durable = self.log.get(put.name).ok().flatten();
         if let Some(earlier) = durable.as_ref().or(new.get(&put.name)) {
             return if *earlier == put.bytes { Ok(durable.is_none()) } else { Err(Error::Conflict) };
-        }
-        let left = free.saturating_sub(size_on_disk(put.bytes.len()) as u64);
-        if put.purpose == Purpose::Write && left < self.reserve_bytes {
-            return Err(Error::Full);
         }
         *free = left;
         new.insert(put.name, put.bytes.clone());

@@ -344,6 +344,7 @@ async fn the_reserve_is_kept_for_what_lets_slots_be_counted() {
     let store = open(folder.path(), u64::MAX).unwrap();
     assert_eq!(put(&store, name(1, 0)).await, Err(Error::Full));
     store.put_batch(name(1, 1), bytes(name(1, 1)), Purpose::Copy).await.unwrap();
+    assert_eq!(put(&store, name(1, 1)).await, Err(Error::Full));
     store.put_blob("a checkpoint".into()).await.unwrap();
     assert_eq!(held(&store, 1).await, [1]);
 }

@@ -118,10 +118,11 @@ fn naming(client: &Client, group: GroupId) -> Client {
     client.clone().with_header(GROUP_HEADER, group.0)
 }
 
-/// Every front prefers the same nodes, so that their batches share commits. Those of drained triples come last.
+/// Every front prefers the same nodes, so that their batches share commits.
 fn nodes_in_order(configuration: &Configuration, dial: &BTreeMap<String, String>) -> Vec<String> {
-    let Configuration { document, drained, .. } = configuration;
-    let mut nodes = Vec::from_iter(document.nodes());
-    nodes.sort_by_key(|(id, _)| document.triple_of(*id).is_some_and(|(triple, _)| drained.contains(&triple)));
-    nodes.into_iter().map(|(_, node)| dial.get(&node.host).unwrap_or(&node.host).clone()).collect()
+    configuration
+        .document
+        .nodes()
+        .map(|(_, node)| dial.get(&node.host).unwrap_or(&node.host).clone())
+        .collect()
 }

@@ -21,5 +21,7 @@ pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
 pub use counter::fuzzing;
 pub use keys::Launcher;
 pub use log::Log;
+#[cfg(fuzzing)]
+pub use log::file::fuzzing as log_fuzzing;
 pub use node::{Node, run};
 pub use stores::AnyStore;

@@ -1,6 +1,6 @@
 //! Following the witnessed log.
 
-mod file;
+pub(crate) mod file;
 
 use std::{path::Path, sync::Arc, time::Duration};
 

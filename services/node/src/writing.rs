@@ -42,6 +42,7 @@ pub(crate) struct Writing {
 struct Standing {
     first_slot: Option<Slot>,
     can_commit: bool,
+    is_resting: bool,
     awaits_publishing: bool,
     awaited_stores: Vec<(SegmentId, NodeId)>,
     /// Why calls fail, if that keeps it from committing.
@@ -73,12 +74,12 @@ impl Writing {
 
     /// What keeps it from giving receipts, in words that follow "it waits for".
     pub fn lacks(&self) -> Option<String> {
-        let Standing { first_slot, can_commit, troubles, .. } = &*self.standing.borrow();
+        let Standing { first_slot, can_commit, is_resting, troubles, .. } = &*self.standing.borrow();
         let what = match first_slot {
             None => "a segment, which needs the ledger and most of its stores and keepers",
             Some(_) => "most of the stores and keepers that its segment names, or else the ledger",
         };
-        (!can_commit).then(|| format!("{what}{troubles}"))
+        (!can_commit && !is_resting).then(|| format!("{what}{troubles}"))
     }
 
     /// A sentence for each store that a seal waits for.
@@ -124,6 +125,7 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
         Writer::start(placement, ProcessId::generate(), keys, timing, &log.borrow().segments, Duration::ZERO);
     let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
     let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
+    let mut is_resting = false;
     let mut waiting = HashMap::<BatchName, (Answer, Instant)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
@@ -143,6 +145,8 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
                 let configuration = configuration.borrow_and_update();
                 configuration.document.lost_nodes.iter().for_each(|lost| writer.excuse(NodeId(*lost)));
                 triple(node, &configuration).into_iter().for_each(|stores| writer.use_stores(stores));
+                is_resting = rests(node, &configuration);
+                writer.set_resting(is_resting);
                 true
             }
             _ = log.changed() => true,
@@ -171,6 +175,7 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
         let standing = Standing {
             first_slot: writer.first_slot(),
             can_commit,
+            is_resting,
             awaits_publishing: writer.awaits_publishing(),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },
@@ -182,6 +187,14 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
 fn triple(node: &Node, configuration: &Configuration) -> Option<Vec<NodeId>> {
     let (_, triple) = configuration.document.triple_of(node.config.id.0)?;
     Some(triple.nodes.keys().copied().map(NodeId).collect())
+}
+
+/// A drained triple leaves all uploads to the others, if there are any. A node that was declared lost takes none.
+fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration) -> bool {
+    let is_drained =
+        document.triple_of(node.config.id.0).is_some_and(|(triple, _)| drained.contains(&triple));
+    is_drained && document.triples.keys().any(|other| !drained.contains(other))
+        || document.lost_nodes.contains(&node.config.id.0)
 }
 
 /// Has the keepers delete the registers of finished slots. One that misses this is told with the next slot.

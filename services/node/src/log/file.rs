@@ -2,6 +2,10 @@
 //!
 //! It is only a cache. Whatever follows a torn or damaged update is fetched again.
 
+#[cfg(fuzzing)]
+#[path = "../../../../fuzz/inside/node_log.rs"]
+pub mod fuzzing;
+
 use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Result, ensure};
