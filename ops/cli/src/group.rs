@@ -149,9 +149,8 @@ impl When {
 }
 
 /// Says what new groups need from the operator, and waits until they have given keys.
-pub async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
+async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
     tell_folders(groups, folder);
-    say!("Waiting for them to give keys... To call this off, drain them.");
     survey.wait_until_ready(groups).await
 }
 
@@ -171,6 +170,7 @@ pub fn tell_folders(groups: &[Group], folder: &Folder) {
         "A `tally up` of the whole deployment starts them by itself. Otherwise copy each to its machine, and"
     );
     say!("there run: tally up --dir FOLDER");
+    say!("Waiting for them to give keys... To call this off, drain them.");
 }
 
 /// Says from when phones are offered each of these new groups.

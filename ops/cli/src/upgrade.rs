@@ -44,10 +44,10 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
     }
     let is_unready = !upgrade.new.is_empty() && !upgrade.new.iter().any(|group| survey.is_ready(group.id));
     let has_work = !upgrade.old.is_empty() || is_unready;
+    if has_work {
+        group::tell_folders(&upgrade.new, folder);
+    }
     if survey.has_shards_to_switch(measurement) {
-        if is_unready {
-            group::tell_folders(&upgrade.new, folder);
-        }
         say!(
             "Waiting for most nodes of each triple to run it... To call this off, upgrade to the old build."
         );
@@ -55,8 +55,11 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
     }
     let mut is_finished = !has_work;
     while !is_finished {
-        group::see_started(survey, &upgrade.new, folder).await?;
+        survey.wait_until_ready(&upgrade.new).await?;
         is_finished = survey.finish_upgrade(&mut upgrade, &binary).await?;
+        if !is_finished {
+            group::tell_folders(&upgrade.new, folder);
+        }
     }
     let Upgrade { new, old, .. } = upgrade;
     when.apply(survey, &old).await?;

@@ -12,7 +12,7 @@ use phone::Verdict;
 use protocol::{Catalog, Domain, Hash, Job, decode};
 
 use crate::{
-    operator::{insist, run_while},
+    operator::{insist, run_while, workload},
     run::SMALL,
     stage::{Stage, Upload, cut_power, eventually, hours, job, slot},
 };
@@ -233,5 +233,20 @@ fn with_tokens_an_upgrade_waits_for_a_day_that_is_not_on_offer() {
     let used = BTreeSet::from_iter(run.sealed().map(|sealed| (sealed.slot / 24, build_of(sealed.key))));
     let (days, builds): (BTreeSet<_>, BTreeSet<_>) = used.iter().copied().unzip();
     assert_eq!((builds.len(), days.len()), (2, used.len()), "each day must have one build: {used:?}");
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn an_upgrade_replaces_a_raft_group_by_nodes_whose_build_is_then_upgraded_and_retired() {
+    let run = run_while(&workload(""), "", |tally, folder| {
+        fs::write(folder.join("second"), another_build()).unwrap();
+        fs::write(folder.join("third"), [&another_build()[..], b"!"].concat()).unwrap();
+        assert!(insist(tally, "upgrade second --commit two --core segments").contains("Group 1 is serving"));
+        assert!(!insist(tally, "upgrade third --commit three").contains("Group 2"));
+        insist(tally, &format!("build retire {}", Hash::of(&another_build())));
+    });
+    let builds =
+        run.events.iter().filter_map(|it| if let Event::Key(key) = it { Some(&key.build) } else { None });
+    assert_eq!(BTreeSet::from_iter(builds).len(), 3);
     assert_eq!(run.count("/releases/released"), run.sum("/releases"));
 }

@@ -7,6 +7,7 @@ use tee_emulator::Vendor;
 use tlog::Policy;
 
 mod endorsements;
+mod shards;
 
 use configuration::v0_1::{Directory, LedgerFile};
 

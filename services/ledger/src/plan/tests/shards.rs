@@ -1,0 +1,44 @@
+//! Shards, whose build changes at an upgrade while their numbers stay.
+
+use super::*;
+
+/// Settles today and tomorrow, and then upgrades its one shard. Its nodes then answer under the new build for every day.
+fn upgraded(mut world: World) -> World {
+    world.config.document.groups.insert(GroupId(0), configuration::Group::default());
+    world.log(entry(job("weekly", Slots::starting(hour(0), 168), 168)));
+    world.settle();
+    (world.config.document.build, world.groups[0].build) = (Some(NEW), NEW);
+    world.settle();
+    world
+}
+
+fn builds_at(world: &World, hours: u32) -> Vec<Hash> {
+    world.keys(hour(hours)).iter().map(|key| key.build()).collect()
+}
+
+#[test]
+fn without_tokens_a_shard_changes_its_build_at_once_and_no_node_can_change_it_back() {
+    let mut world = upgraded(World::new(&[OLD]));
+    world.groups[0].build = OLD;
+    world.settle();
+    assert_eq!([5, 24].map(|hours| builds_at(&world, hours)), [[NEW], [NEW]]);
+    assert!(world.has_coordinator(Slots::starting(hour(0), 168)));
+}
+
+#[test]
+fn with_tokens_a_shard_keeps_its_build_on_each_day_that_is_on_offer() {
+    let mut world = upgraded(World::with_tokens(&[OLD]));
+    world.now = hour(24);
+    world.settle();
+    assert_eq!([5, 24, 48].map(|hours| builds_at(&world, hours)), [[OLD], [OLD], [NEW]]);
+    assert!(world.has_coordinator(Slots::starting(hour(0), 168)));
+}
+
+#[test]
+fn a_retired_build_leaves_a_shard_vacant_only_on_its_own_days() {
+    let mut world = upgraded(World::with_tokens(&[OLD]));
+    world.config.retired.insert(OLD);
+    world.now = hour(24);
+    world.settle();
+    assert_eq!([24, 48].map(|hours| builds_at(&world, hours)), [vec![], vec![NEW]]);
+}
