@@ -24,7 +24,11 @@ fn record_bytes() -> usize {
 fn checkpoint(closes: bool) -> Request {
     let header = OPERATOR.header();
     let close = Vec::from_iter(closes.then_some((header.key, header.slot)));
-    Request::Checkpoint { state: LOG, secret: SealingKeyId::of_checkpoints(&header.key, TODAY), close }
+    Request::Checkpoint {
+        state: LOG,
+        secret: SealingKeyId::of_checkpoints(&header.key, TODAY.start.day()),
+        close,
+    }
 }
 
 /// Any requests at all, in any order.
@@ -40,15 +44,12 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
     let section = node.forge(header, &vec![0x55; size_of::<UploadId>() + record_bytes()]);
     let root = [&[ROOT_VERSION], &node.answer(checkpoint(false), Vec::new()).unwrap().0[..]].concat();
     let partial = PartialId { key: header.key, job: job.id(), slots: job.schedule()[0].slots };
-    let erase = Request::EraseSecrets([SealingKeyId::of_batches(&header.key, TODAY)].into());
+    let erase = Request::EraseSecrets([SealingKeyId::of_batches(&header.key, TODAY.start.day())].into());
     let seeds = [
         vec![Request::OpenSections { keys: [header.key].into(), first_slot: Slot(0), uploads }],
         vec![Request::CountSections(LOG, vec![(header, section)]), checkpoint(true)],
         vec![Request::Load(1, Some(root.into())), Request::Load(2, None), Request::GivePartial(2, partial)],
-        vec![
-            Request::GenerateShardKey { shard: GroupId(1), slots: TODAY.slots(), readers: [].into() },
-            erase,
-        ],
+        vec![Request::GenerateShardKey { shard: GroupId(1), slots: TODAY, readers: [].into() }, erase],
     ];
     seeds.iter().map(encode).collect()
 }

@@ -114,7 +114,8 @@ impl Run {
                 assert_eq!(self.state.save().parts, saved.parts);
             }
             Step::BackUp => {
-                self.backup = Some((self.state.catalog().clone(), self.snapshot(), self.saved.clone()))
+                let catalog = self.state.catalog().clone();
+                self.backup = Some((catalog, self.snapshot(), self.saved.clone()))
             }
             Step::RollBack => {
                 let Some((catalog, snapshot, saved)) = self.backup.clone() else { return };
