@@ -31,18 +31,20 @@ tests:
           - exp_labels: { name: domains, hours: "1", column: uploads, domain: wave, severity: ticket }
             exp_annotations: { summary: "In domains, a cohort that was withheld is now over three times the threshold." }
 
-  - name: a spike in a release with uneven hours says that an outage may be the cause
+  - name: uploads that an outage has piled up are no spike, unless each 1,000 have more too
     interval: 5m
     input_series:
+      - { series: 'tally_result_low{name="piled",hours="1",column="warnings"}', values: 50x50 900x10 }
+      - { series: 'tally_result_high{name="piled",hours="1",column="warnings"}', values: 100x50 1000x10 }
+      - { series: 'tally_result_per_1000_low{name="piled",hours="1",column="warnings"}', values: 5x60 }
+      - { series: 'tally_result_per_1000_high{name="piled",hours="1",column="warnings"}', values: 10x60 }
       - { series: 'tally_result_low{name="waves",hours="1",column="warnings"}', values: 50x50 900x10 }
       - { series: 'tally_result_high{name="waves",hours="1",column="warnings"}', values: 100x50 1000x10 }
-      - { series: 'tally_result_uneven_slots{name="waves",hours="1"}', values: 0x50 1x10 }
+      - { series: 'tally_result_per_1000_low{name="waves",hours="1",column="warnings"}', values: 5x50 90x10 }
+      - { series: 'tally_result_per_1000_high{name="waves",hours="1",column="warnings"}', values: 10x50 100x10 }
     alert_rule_test:
       - alertname: TallyResultSpike
         eval_time: 265m
         exp_alerts:
           - exp_labels: { name: waves, hours: "1", column: warnings, severity: ticket }
-            exp_annotations:
-              summary: >-
-                In waves, warnings is over three times its average of the last week.
-                Far more or fewer phones uploaded than usual, so an outage may be the cause.
+            exp_annotations: { summary: "In waves, warnings is over three times its average of the last week." }

@@ -1,6 +1,6 @@
 # Rules on what phones report, for whoever watches for a wave of scams. They read /api/metrics, so they see only
 # released numbers. Copy them and change the factors to suit a job. See docs/company.md.
-# An outage piles uploads up, which looks like a wave. So each alert says if its release had uneven hours.
+# An outage piles uploads up, which looks like a wave. So a count must rise for each 1,000 phone-days too.
 groups:
   - name: tally-results
     rules:
@@ -10,12 +10,15 @@ groups:
         expr: >-
           max without (instance, node) (tally_result_low)
           > 3 * clamp_min(max without (instance, node) (avg_over_time(tally_result_high[7d])), 0)
+          unless max without (instance, node) (tally_result_per_1000_low)
+          <= 3 * clamp_min(max without (instance, node) (avg_over_time(tally_result_per_1000_high[7d])), 0)
+          unless on (name, hours, column) (
+            tally_result_low{column="uploads"} and on (name, hours)
+            tally_result_check_ins > 1.5 * avg_over_time(tally_result_check_ins[7d]))
         labels: { severity: ticket }
         annotations:
           summary: >-
             In {{ $labels.name }}, {{ $labels.column }} is over three times its average of the last week.
-            {{- if query (printf "tally_result_uneven_slots{name=%q,hours=%q} > 0" $labels.name $labels.hours) }}
-            Far more or fewer phones uploaded than usual, so an outage may be the cause.{{ end }}
 
       # A cohort that was withheld has no average, but it is known to have been below the threshold.
       - alert: TallyResultAppeared
@@ -23,9 +26,8 @@ groups:
           max without (instance, node) (tally_result_low{column="uploads"})
           > on (name, hours) group_left 3 * max by (name, hours) (tally_result_threshold offset 1h)
           unless max without (instance, node) (tally_result_low offset 1h)
+          unless on (name, hours) tally_result_check_ins > 1.5 * avg_over_time(tally_result_check_ins[7d])
         labels: { severity: ticket }
         annotations:
           summary: >-
             In {{ $labels.name }}, a cohort that was withheld is now over three times the threshold.
-            {{- if query (printf "tally_result_uneven_slots{name=%q,hours=%q} > 0" $labels.name $labels.hours) }}
-            Far more or fewer phones uploaded than usual, so an outage may be the cause.{{ end }}

@@ -99,6 +99,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Admitting jobs](admitting-jobs.md)
 - [Intervals for rates and percentiles](intervals.md). Replaced in part (for jobs that give no bounds): see [right-answers-by-default](right-answers-by-default.md).
 - [Right answers under the default options](right-answers-by-default.md)
+- [Measuring coverage, and counting by the day of the event](measuring-coverage.md)
 - [Phones beyond the wide cap](phones-beyond-the-wide-cap.md)
 - [Jobs that last](jobs-that-last.md)
 - [Trying a job without a cluster](trying-a-job.md). Replaced in part (files of events): see [reading-event-files](reading-event-files.md).
@@ -203,27 +204,27 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [G15: the auditor called a hidden offer a failed attempt](bug-g15-a-hidden-offer-called-an-attempt.md)
 - [G16: with about 480,000 blobs, an empty ledger replica could never catch up](bug-g16-a-list-of-parts-too-long-to-send.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 - [G17: retiring a job's successor ended the job's own renewals](bug-g17-a-retired-successor-ended-renewals.md)
-- [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md)
-- [H1b: the day after an outage was released as a wave](bug-h1b-the-day-after-an-outage.md)
-- [H1c: a long outage of part of the fleet became the usual thing](bug-h1c-a-long-outage-became-usual.md)
+- [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1b: the day after an outage was released as a wave](bug-h1b-the-day-after-an-outage.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1c: a long outage of part of the fleet became the usual thing](bug-h1c-a-long-outage-became-usual.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
 - [H1d: a lying front could hide a release's marks](bug-h1d-a-front-hid-the-marks.md)
 - [H1e: a release that had only just come out was shown without its marks](bug-h1e-marks-from-an-earlier-list.md)
-- [H1f: a job with a new name took an outage for the whole fleet](bug-h1f-a-new-name-hid-an-outage.md)
-- [H1g: an outage of a young or growing fleet stopped being marked](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md)
-- [H1h: the console did not show that a job goes by a smaller fleet](bug-h1h-the-console-hid-a-smaller-fleet.md)
-- [H1i: phones that all came in one hour were not missed](bug-h1i-a-pile-was-no-evidence.md)
-- [H1j: one busy day marks the ordinary days after it](bug-h1j-one-busy-day-marks-the-days-after-it.md)
-- [H1k: a lasting outage was not marked in hours whose share was too low](bug-h1k-an-outage-lowered-its-own-hours-shares.md)
-- [H1l: a pile in a quiet hour had no mark](bug-h1l-a-pile-in-a-quiet-hour.md)
-- [H1m: in a deployment's first days, a pile in a quiet hour had no mark](bug-h1m-a-pile-in-a-young-deployment.md)
-- [H1n: in a deployment's first days, one pile hid the next](bug-h1n-one-pile-hid-the-next.md)
-- [H1o: a pile that came every day became usual](bug-h1o-a-daily-pile-became-usual.md)
-- [H1p: in a deployment's first days, a busy hour that lost uploads had no mark](bug-h1p-a-busy-hour-lost-uploads-unmarked.md)
-- [H1q: an outage that came every day became the fleet's rhythm](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md)
-- [H1r: the median hour was taken for a 24th of the fleet](bug-h1r-the-median-hour-was-taken-for-a-24th.md)
-- [H1s: a fleet's first steady days marked it for good](bug-h1s-the-first-steady-days-marked-a-fleet-for-good.md)
-- [H1t: an outage that recurred was judged by totals alone](bug-h1t-a-recurring-outage-was-judged-by-totals.md)
-- [H1u: an outage on every evening lowered whole days, with no mark](bug-h1u-an-evening-outage-lowered-whole-days.md)
+- [H1f: a job with a new name took an outage for the whole fleet](bug-h1f-a-new-name-hid-an-outage.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1g: an outage of a young or growing fleet stopped being marked](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1h: the console did not show that a job goes by a smaller fleet](bug-h1h-the-console-hid-a-smaller-fleet.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1i: phones that all came in one hour were not missed](bug-h1i-a-pile-was-no-evidence.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1j: one busy day marks the ordinary days after it](bug-h1j-one-busy-day-marks-the-days-after-it.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1k: a lasting outage was not marked in hours whose share was too low](bug-h1k-an-outage-lowered-its-own-hours-shares.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1l: a pile in a quiet hour had no mark](bug-h1l-a-pile-in-a-quiet-hour.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1m: in a deployment's first days, a pile in a quiet hour had no mark](bug-h1m-a-pile-in-a-young-deployment.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1n: in a deployment's first days, one pile hid the next](bug-h1n-one-pile-hid-the-next.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1o: a pile that came every day became usual](bug-h1o-a-daily-pile-became-usual.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1p: in a deployment's first days, a busy hour that lost uploads had no mark](bug-h1p-a-busy-hour-lost-uploads-unmarked.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1q: an outage that came every day became the fleet's rhythm](bug-h1q-a-daily-outage-became-the-fleets-rhythm.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1r: the median hour was taken for a 24th of the fleet](bug-h1r-the-median-hour-was-taken-for-a-24th.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1s: a fleet's first steady days marked it for good](bug-h1s-the-first-steady-days-marked-a-fleet-for-good.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1t: an outage that recurred was judged by totals alone](bug-h1t-a-recurring-outage-was-judged-by-totals.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
+- [H1u: an outage on every evening lowered whole days, with no mark](bug-h1u-an-evening-outage-lowered-whole-days.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H2b: a quotient of check-ins was cut on each side alone](bug-h2b-a-quotient-of-check-ins-was-cut.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)

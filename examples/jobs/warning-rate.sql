@@ -2,8 +2,8 @@
 SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 0.25)
   model_version,
-  COUNT(*) AS phones,
+  COUNT(*) AS check_ins,
   COUNTIF(warnings_seen > 0) AS warned,
-  warned / phones AS share
+  warned / check_ins AS share
 FROM check_ins
 GROUP BY model_version

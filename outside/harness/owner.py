@@ -52,6 +52,8 @@ class OwnedPhone(Phone):
         if not self.warnings:
             for warning in workload.warnings(self.chance):
                 self.warn(warning | {"number": unique_number()})
+        for _ in range(self.chance.choice([0, 0, 1, 3])):
+            self.record("links_scanned", {}, now // 3600 - self.chance.randrange(72))
 
     def advance(self, front, now):
         view = super().advance(front, now)

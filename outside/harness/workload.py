@@ -53,6 +53,8 @@ def first_jobs(start):
         job("scores", "warnings", slots, [numbers("score", -3, 12), names("action", ACTIONS)], [], {1: "1"}, 5, k=6),
         job("noisy", "warnings", slots, [numbers("shard", 0, 6)], by_score, {1: "1/2", 4: "1/2"}, k=3, epsilon=900),
         job("domains", "warnings", slots, [{"column": "site", "domain": "opaque"}], [], {2: "1"}, cohorts=2, k=3),
+        job("dated", "links_scanned", slots, [numbers("event_date", 1, 7)], [], {2: "1"}, 2, k=3, epsilon=900)
+        | {"question": json.dumps({"from": "links_scanned", "whole_days": True})},
     ]
 
 

@@ -96,7 +96,7 @@ def cells(job, tables, lists, coin=sampling.secret_coin):
     if not (question := questions.read(job.question)) or not sampling.fits(job):
         return []
     levels = [{} for _ in range(1 + len(job.dimensions) * question["rollup"])]
-    for row in tables.get(question["from"], []):
+    for row in tables.get((question["from"], "whole days") if question["whole_days"] else question["from"], []):
         if isinstance(passes := question["where"](row, 0), int) and passes:
             for by_cohort, cohort in zip(levels, cohorts_of(row, job, question, lists), strict=False):
                 if cohort is None:

@@ -9,6 +9,7 @@ import secrets
 
 from . import checkpoints, counting, merkle, oblivious, questions, recovery, sampling, sealing, tokens
 from .jobs import is_opaque
+from .days import WholeDays
 from .messages import TRUST, VIEW, entry_id, sha256
 from .meter import PERIOD, Meter, may_answer
 from .offers import Shelf, fetch
@@ -34,6 +35,7 @@ class Phone:
         self.events, self.names_domains = [], False
         # The day, warnings and events of each upload that is not known to have counted. The last may be pending.
         self.held = []
+        self.days = WholeDays()
         self.meter = self.meter_if_sealed = Meter()
         # A reinstalled app is given the device's vault. `found_day` is another holder's last day, until step 5.
         self.vault, self.name, self.found_day = recovery.Vault(), None, None
@@ -48,10 +50,11 @@ class Phone:
 
     def record(self, table, event, slot):
         self.events.append((table, self.columns | event, slot))
+        self.days.record(table, self.columns | event, slot)
 
     def opt_out_and_in(self):
         self.warnings, self.events, self.plans, self.blindings, self.pending = [], [], {}, {}, None
-        self.held = []
+        self.held, self.days = [], WholeDays()
         self.meter = type(self.meter)(wiped_on=self.last_dated if self.last_day >= 0 else None)
 
     def check_in(self, front, now):
@@ -93,7 +96,9 @@ class Phone:
             require(self.found_day is None, "out-of-date")
             self.vault.last_day = verified.slot // 24
         self.held = [held for held in self.held if verified.slot // 24 <= held[0] + MOST_DAYS_CARRIED]
+        self.days.keep_only([held[0] for held in self.held])
         self.pending = self.seal(verified, self.count(verified), token)
+        self.days.seal(verified.slot, self.own_slot(verified))
         self.held.append((verified.slot // 24, self.warnings, self.events))
         self.last_day, self.warnings, self.events, self.meter = verified.slot // 24, [], [], self.meter_if_sealed
         self.last_dated = max(self.last_dated, self.last_day, self.own_slot(verified) // 24)
@@ -175,6 +180,7 @@ class Phone:
         for table, row, slot in [event for *_, events in self.held for event in events] + self.events:
             tables.setdefault(table, []).append(row | {"hours_ago": min(48, max(0, self.own_slot(verified) - slot))})
         tables["check_ins"] = [self.columns | {f"{table}_seen": len(rows) for table, rows in tables.items()}]
+        tables |= self.days.tables(verified.slot, self.own_slot(verified))
         answers = [(job, yes and may_answer(job, verified.slot, self.installed)) for job, yes in answers]
         cells = [
             counting.cells(job, tables, verified.lists) if yes and (self.names_domains or not is_opaque(job)) else []

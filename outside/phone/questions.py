@@ -14,7 +14,7 @@ def read(text):
     """The question, with a function of (row, earlier) for each expression. None if this phone cannot read it."""
     try:
         question = json.loads(text)
-        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup", "needs", "sample"}:
+        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup", "needs", "sample", "whole_days"}:
             raise Unreadable
         # This phone has no schema, so it lacks no value.
         if not all(type(low) is type(high) is int for low, high in question.get("needs", {}).values()):
@@ -24,7 +24,8 @@ def read(text):
         sample, rollup = question.get("sample"), question.get("rollup", False)
         if sample is not None and not sample.keys() <= {"narrow", "cut"}:
             raise Unreadable
-        return {"from": question["from"], "where": where, "select": select, "rollup": rollup, "sample": sample}
+        forms = {"rollup": rollup, "sample": sample, "whole_days": question.get("whole_days", False)}
+        return {"from": question["from"], "where": where, "select": select} | forms
     except (Unreadable, ValueError, TypeError, AttributeError):
         return None
 

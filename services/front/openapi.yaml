@@ -307,6 +307,28 @@ paths:
         "502": { $ref: "#/components/responses/Unfit" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/jobs/{job}/sum:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    get:
+      operationId: sumReleases
+      summary: The sum of a job's releases of one length
+      description: If the job groups by `event_date`, this puts each day's instalments together, and `from` and `to` choose those days.
+      parameters:
+        - { name: hours, in: query, description: As in an export, schema: { $ref: "#/components/schemas/U32" } }
+        - { name: from, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
+        - { name: to, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
+        - { name: by, in: query, description: "The dimensions to keep, with commas between", schema: { type: string } }
+      responses:
+        "200":
+          description: The sum
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReleaseReport" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "502": { $ref: "#/components/responses/Unfit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/jobs/{job}/export/{format}:
     parameters:
       - $ref: "#/components/parameters/job"
@@ -315,10 +337,11 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed`, `hours_uneven` and `caveats`; each dimension;
+        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed` and `caveats`; each dimension;
         then `uploads` and each
         counter, then each measure, all followed by their `_low` and `_high`; then `can_answer`, and `_at_least` for each
-        selected count. Withheld cohorts and releases that are not out have no rows.
+        selected count; then `check_ins`, `denominator` and `base`, and each selected count `_per_1000`.
+        Withheld cohorts and releases that are not out have no rows. A job that groups by `event_date` has rows for whole days.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
         - name: hours
@@ -696,26 +719,34 @@ components:
 
     ReleaseSummary:
       type: object
-      required: [job, slots, share, standing, hours_missed, hours_uneven]
+      required: [job, slots, share, standing, hours_missed]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         share: { $ref: "#/components/schemas/Fraction" }
         standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large, unattested] }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
-        hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
     ReleaseReport:
       description: >-
         Its numbers are about the uploads that were counted in its slots. They leave out phones
-        that did not get through, which `hours_uneven` shows only if fewer upload than before, and may leave out phones that
+        that did not get through, as does its `coverage`, and may leave out phones that
         installed the app after the job began.
       type: object
-      required: [job, slots, hours_missed, hours_uneven, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
+      required: [job, slots, hours_missed, coverage, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
-        hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
+        coverage:
+          type: object
+          description: What it is from
+          required: [check_ins, check_ins_before, phone_days, denominator, has_schema]
+          properties:
+            check_ins: { $ref: "#/components/schemas/U64", description: All the uploads of its hours }
+            check_ins_before: { $ref: "#/components/schemas/U64", description: Those of the same hours one period of whole days earlier }
+            phone_days: { $ref: "#/components/schemas/Measured", description: The time that the uploads of phones that can answer cover }
+            denominator: { enum: [check_ins, phone_days], description: What each row's `base` counts }
+            has_schema: { $ref: "#/components/schemas/Measured", description: The share of those phones whose app has the job's schema }
         caveats:
           type: array
           description: What else the numbers may lack. See `docs/api.md`. A change of the schema can add to these
@@ -723,8 +754,8 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, time_of_day, skipped_days, older_apps, may_be_outgrown, outgrown] }
-              column: { type: string, description: The column that is outgrown }
+              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
+              column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
         can_answer:
@@ -789,6 +820,11 @@ components:
         left_out:
           $ref: "#/components/schemas/Rows"
           description: The released rows and subtotals that the job's `HAVING` or `LIMIT` leaves out of the other two lists, if any
+    Measured:
+      type: [object, "null"]
+      description: A number with a 95% interval. Null if it is not measured
+      required: [value, low, high]
+      properties: { value: { type: number }, low: { type: number }, high: { type: number } }
     Rows:
       type: array
       items:
@@ -808,6 +844,14 @@ components:
                 low: { $ref: "#/components/schemas/I64" }
                 high: { $ref: "#/components/schemas/I64" }
                 at_least: { type: boolean, description: Whether the count is only a lower bound }
+          base: { $ref: "#/components/schemas/Measured", description: The phone-days of its region or of the fleet; or the check-ins }
+          per_1000:
+            type: array
+            description: Each selected count for 1,000 of its base. Empty if it has no base
+            items:
+              type: object
+              required: [value, low, high, at_least]
+              properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean } }
           beyond_bounds: { type: integer, description: "About how many uploads were over even the wide caps, if there surely were some" }
           measures:
             type: array

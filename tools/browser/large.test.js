@@ -119,24 +119,25 @@ browse("an hourly estimate is added up over cohorts, and averaged over hours", a
   });
   const rows = [row("android", 1, 3000), row("android", 2, 1000), row("ios", 1, 700), row("ios", 2, 300)];
   const hourly = { ...job, dimensions, notes: JSON.stringify({ measures }) };
-  await serve(page, hourly, (start) => ({ ...report(start), measures, rows, withheld: 0 }));
+  await serve(page, hourly, (start) => ({ ...report(start), measures: [{ ...measures[0], name: "warnings_per_hour_per_1000" }], rows, withheld: 0 }));
   await page.goto(link);
-  await see(page, "what the whole fleet saw in an hour");
-  await see(page.getByRole("row", { name: /android/ }), "2,000 ± 134");
+  await see(page, "what 1,000 phones saw in an hour");
+  await see(page.getByRole("row", { name: /android/ }), /2000 \(1866\sto\s2134\)/);
   await page.getByLabel("By", { exact: true }).selectOption("hours_ago");
-  await see(page.getByRole("row", { name: /^1 / }), "3,700 ± 252");
+  await see(page.getByRole("row", { name: /^1 / }), /3700 \(3449\sto\s3951\)/);
 });
 
-browse("a release with uneven hours is marked wherever its numbers are shown", async (page) => {
-  const isUneven = (start) => Number(start) >= START + 6 * 109;
-  await serve(page, job, (start) => ({ ...report(start), hours_uneven: isUneven(start) ? 3 : 0 }));
+browse("an outage shows as missing check-ins, and counts are charted for each 1,000", async (page) => {
+  const covered = (start) => {
+    const [check_ins, plain] = [Number(start) >= START + 6 * 109 ? 400_000 : 1_000_000, report(start)];
+    const rows = plain.rows.map((row) => ({ ...row, base: { value: check_ins } }));
+    return { ...plain, rows, coverage: { check_ins, check_ins_before: 1_000_000, phone_days: null, denominator: "check_ins" } };
+  };
+  await serve(page, job, covered);
   await page.goto(link);
-  await see(page, "uneven, 3 h");
-  await page.locator(".chart svg").waitFor();
-  assert.equal(await page.locator(".chart .marked rect").count(), 2);
-  await page.getByText("As a table").click();
-  assert.equal(await page.locator("details .chip.marked").count(), 2);
-  await inspect(page, "uneven");
+  await see(page, "It is from 400,000 check-ins (600,000 or 60% fewer");
+  await see(page.getByRole("heading", { name: /in each release/ }), "per 1,000 check-ins");
+  await inspect(page, "outage");
 });
 
 browse("a partial release is marked, and one that missed every hour was not collected", async (page) => {
@@ -223,17 +224,15 @@ browse("a sum over a CASE or a test is marked once the schema lets it come out a
 });
 
 browse("each of a release's caveats is shown", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "time_of_day" }, { kind: "skipped_days" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
   await see(page, "made when score ran from 5 to 9");
   await see(page, "phones whose app lacks them are left out");
   await see(page, "cuts the newer values");
-  await see(page, "time of day The log does not show that phones upload evenly");
   await see(page, "may be too low This job asked for less noise");
   await see(page, "may be too low Other jobs");
-  await see(page, "may be too low The last hours of the day");
   await inspect(page, "widened");
 });
 
@@ -241,15 +240,6 @@ browse("a sum of cohorts says what it may lack, whatever schema the front serves
   await serve(page, { ...job, question: JSON.stringify({ from: "warnings" }) }, report);
   await page.goto(link);
   await see(page, "A sum of cohorts has only the values that this job lists");
-});
-
-browse("a job that goes by a smaller fleet says so, and shares no chart with one that does not", async (page) => {
-  await serve(page, { ...job, notes: JSON.stringify({ fleet_since: START - 24 * 10 }) }, report);
-  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job } }));
-  await page.goto(link);
-  await see(page, "It takes the phones that have uploaded since 24 Sep 2024 for the whole fleet");
-  await see(page.locator(".legend"), "another job’s");
-  await inspect(page, "smaller-fleet");
 });
 
 browse("a term's last week is marked if it is short", async (page) => {

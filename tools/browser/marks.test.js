@@ -1,4 +1,4 @@
-// A front says that phones held back 77% of their answers to the job "census", whose one release is uneven.
+// A front says that phones held back 77% of their answers to the job "census".
 // `ops/cli/tests/attacks/answers.rs` plays it, and says what the page must show in place of that share.
 
 import assert from "node:assert/strict";
@@ -12,5 +12,5 @@ browse("what phones held back is not the front's word", async (page) => {
   await page.reload();
   await see(page, process.env.SHOWN);
   const text = await page.locator("main").innerText();
-  assert.ok(text.includes("uneven") && !/77(\.0)?%/.test(text), text);
+  assert.ok(text.includes("It is from") && !/77(\.0)?%/.test(text), text);
 });

@@ -38,6 +38,7 @@ mod change_log;
 mod check_in;
 mod config;
 mod count;
+pub mod coverage;
 mod disclosure;
 mod endorsements;
 mod event;

@@ -5,8 +5,8 @@ use protocol::{Day, PublicKey, ReceiptKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Columns, Event, Meter, PaddedDisclosure, WarningId, rows::Rows, state::State, tokens::Tokens,
-    upload::Pending,
+    Columns, Event, Meter, PaddedDisclosure, WarningId, coverage::Coverage, rows::Rows, state::State,
+    tokens::Tokens, upload::Pending,
 };
 
 /// The state in format 1, which version 0.1 wrote.
@@ -36,6 +36,7 @@ pub(crate) struct Pending1 {
 impl From<State1> for State {
     fn from(old: State1) -> Self {
         let mut rows = Rows::default();
+        rows.coverage = Coverage::erased_on(old.last_day);
         old.events.into_iter().for_each(|(id, event)| rows.push(id, event));
         Self {
             opted_out: old.opted_out,

@@ -189,7 +189,7 @@ impl<S: Storage> Phone<S> {
         self.commit_within(CHANGES_TIME, |_| Ok(()), |state| state.apply(changes.to_vec(), &config))
     }
 
-    /// The events that some job has yet to count, oldest first. They wait for a later upload.
+    /// The events that wait for a later upload, oldest first. Those that wait only for their day to end are left out.
     pub fn events(&self) -> impl Iterator<Item = &Event> {
         self.state.rows.waiting()
     }
@@ -202,6 +202,13 @@ impl<S: Storage> Phone<S> {
     /// The events in the pending upload, oldest first, as the jobs that read no action see them.
     pub fn sealed_events(&self) -> impl Iterator<Item = &Event> {
         self.state.rows.sealed(Cursor::Prompt)
+    }
+
+    /// The same for such jobs by whole days, each with its [`EVENT_DATE`](crate::coverage::EVENT_DATE).
+    pub fn sealed_days(&self) -> impl Iterator<Item = (&Event, u32)> {
+        let days_ago =
+            |event: &Event| self.state.rows.coverage.days_ago(event.hour?.day(), self.state.last_day?);
+        self.state.rows.sealed(Cursor::WholeDay).filter_map(move |event| Some((event, days_ago(event)?)))
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
@@ -246,6 +253,15 @@ impl<S: Storage> Phone<S> {
     pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
         self.apply(vec![Change::Act(warning, action)])?;
         Ok(self.state.rows.awaits_action(warning))
+    }
+
+    /// Says that a check-in failed at `now`, by the phone's clock in Unix seconds. A later upload then [covers](crate::coverage)
+    /// this day, which would otherwise pass for one on which the phone was off. It writes once a day at most.
+    pub fn note_failed_check_in(&mut self, now: u64) -> Result<(), StorageError> {
+        if self.state.opted_out || self.state.rows.coverage.has_attempt(Slot::at(now)) {
+            return Ok(());
+        }
+        self.commit(|state| state.rows.coverage.note_attempt(Slot::at(now)))
     }
 
     /// For tests: has the next upload count the warnings so far for every job, without waiting for what the user does.

@@ -12,7 +12,11 @@ use protocol::{Job, Slot};
 use question::{Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Config, Event, HOURS_AGO, WarningId, event::Actions};
+use crate::{
+    Action, Config, Event, HOURS_AGO, WarningId,
+    coverage::{Coverage, Covered, Moment},
+    event::Actions,
+};
 
 /// How many whole hours a user has to act on a warning before jobs that read the action count it.
 pub const HOURS_TO_ACT: u32 = 3;
@@ -28,6 +32,10 @@ pub(crate) enum Cursor {
     Prompt,
     /// Once the user has had time to act on it, whether or not they have. Otherwise quick actions would be overcounted.
     Settled,
+    /// Once its UTC day has ended.
+    WholeDay,
+    /// Once the user has had time to act on the last warning that its day can have.
+    SettledDay,
 }
 
 /// A set of cursors. Each has the bit of its place in [`Cursor`], so new ones go last.
@@ -40,6 +48,7 @@ pub(crate) struct Rows {
     /// The uploads whose rows are held because none is known to have counted, oldest first. The pending one is the last.
     /// It is public, since it lists empty uploads too.
     uploads: Vec<Slot>,
+    pub coverage: Coverage,
     /// How many events have made way since the phone was opened, before every job had counted them.
     #[serde(skip)]
     pub dropped: u64,
@@ -63,13 +72,22 @@ pub(crate) struct Row {
 }
 
 impl Cursor {
-    pub const ALL: [Self; 2] = [Self::Prompt, Self::Settled];
+    pub const ALL: [Self; 4] = [Self::Prompt, Self::Settled, Self::WholeDay, Self::SettledDay];
 
     /// A job that reads [`HOURS_AGO`] asks about the hours just before an upload, and would find them empty if it waited.
     pub fn of(question: &Question, job: &Job, config: &Config) -> Self {
         let columns = question.columns(job);
         let reads_action = Action::COLUMNS.iter().any(|it| columns.contains(it) && config.fills_in(it));
-        if reads_action && !columns.contains(HOURS_AGO) { Self::Settled } else { Self::Prompt }
+        match (question.whole_days, reads_action) {
+            (true, true) => Self::SettledDay,
+            (true, false) => Self::WholeDay,
+            (false, true) if !columns.contains(HOURS_AGO) => Self::Settled,
+            (false, _) => Self::Prompt,
+        }
+    }
+
+    pub fn is_by_day(self) -> bool {
+        matches!(self, Self::WholeDay | Self::SettledDay)
     }
 
     fn bit(self) -> Cursors {
@@ -97,13 +115,22 @@ impl Row {
         iter::repeat_n(&self.event, self.times as usize)
     }
 
-    /// Whether an upload that is sealed in the hour `now`, by the clock that dated the row, counts it for `cursor`.
-    fn is_due(&self, cursor: Cursor, now: Slot) -> bool {
-        // A row that is dated far ahead is from a clock that has been set back, so its age is unknown.
-        let is_fresh = |hour: Slot| hour.0.abs_diff(now.0) <= HOURS_TO_ACT;
-        let awaits_action =
-            self.event.table == WARNINGS && !self.actions.is_final() && self.event.hour.is_some_and(is_fresh);
-        self.waiting & cursor.bit() != 0 && !(cursor == Cursor::Settled && awaits_action)
+    /// Whether an upload that is sealed at `moment` counts it for `cursor`. A row that is dated far ahead is from a clock that
+    /// has been set back. Its age is unknown, so it waits for nothing.
+    fn is_due(&self, cursor: Cursor, moment: Moment) -> bool {
+        let must_wait = |hour: Slot| match cursor {
+            Cursor::Prompt => false,
+            Cursor::Settled => {
+                self.event.table == WARNINGS
+                    && !self.actions.is_final()
+                    && hour.0.abs_diff(moment.now.0) <= HOURS_TO_ACT
+            }
+            Cursor::WholeDay | Cursor::SettledDay => {
+                moment.first_open_day(cursor == Cursor::SettledDay) <= hour.day()
+                    && hour <= moment.now.plus(24)
+            }
+        };
+        self.waiting & cursor.bit() != 0 && !self.event.hour.is_some_and(must_wait)
     }
 }
 
@@ -162,9 +189,10 @@ impl Rows {
         self.rows.iter_mut().for_each(|row| row.actions.make_final());
     }
 
-    /// The events that some cursor has yet to pass.
+    /// The events that jobs by the time of the upload have yet to count.
     pub fn waiting(&self) -> impl Iterator<Item = &Event> {
-        self.rows.iter().filter(|row| row.waiting != 0).flat_map(Row::events)
+        let by_upload = Cursor::Prompt.bit() | Cursor::Settled.bit();
+        self.rows.iter().filter(move |row| row.waiting & by_upload != 0).flat_map(Row::events)
     }
 
     /// The events that the pending upload counts for `cursor`.
@@ -173,8 +201,13 @@ impl Rows {
     }
 
     /// The rows that [`seal`](Self::seal) will take for `cursor`.
-    pub fn due(&self, cursor: Cursor, now: Slot) -> impl Iterator<Item = &Row> {
-        self.rows.iter().filter(move |row| row.is_due(cursor, now))
+    pub fn due(&self, cursor: Cursor, moment: Moment) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(move |row| row.is_due(cursor, moment))
+    }
+
+    /// The time that those rows are from.
+    pub fn covered(&self, moment: Moment) -> Covered<'_> {
+        self.coverage.at(moment, self.rows.iter().filter_map(|row| row.event.hour))
     }
 
     pub fn events_mut(&mut self) -> impl Iterator<Item = &mut Event> {
@@ -185,10 +218,11 @@ impl Rows {
         &self.uploads
     }
 
-    /// Moves the cursors, for an upload in `slot` that is sealed in the hour `now` by the phone's clock.
-    pub fn seal(&mut self, slot: Slot, now: Slot) {
+    /// Moves the cursors, for an upload that is sealed at `moment`.
+    pub fn seal(&mut self, moment @ Moment { slot, .. }: Moment) {
+        self.coverage.seal(moment);
         for row in &mut self.rows {
-            row.sealed = Cursor::ALL.iter().filter(|it| row.is_due(**it, now)).map(|it| it.bit()).sum();
+            row.sealed = Cursor::ALL.iter().filter(|it| row.is_due(**it, moment)).map(|it| it.bit()).sum();
             row.waiting &= !row.sealed;
             row.first_upload = row.first_upload.or((row.sealed != 0).then_some(slot));
         }
@@ -200,6 +234,7 @@ impl Rows {
         self.rows.retain(|row| row.waiting != 0);
         self.rows.iter_mut().for_each(|row| (row.sealed, row.first_upload) = (0, None));
         self.uploads.clear();
+        self.coverage.erase_sealed();
     }
 
     /// The pending upload has not counted, and never will. So the cursors move back.
@@ -220,6 +255,6 @@ impl Rows {
     pub fn abandon(&mut self, oldest: usize) {
         let abandoned = &self.uploads[..oldest];
         self.rows.retain(|row| row.first_upload.is_none_or(|slot| !abandoned.contains(&slot)));
-        self.uploads.drain(..oldest);
+        self.uploads.drain(..oldest).for_each(|slot| self.coverage.abandon(slot));
     }
 }

@@ -5,12 +5,18 @@ use std::{collections::HashSet, str::FromStr};
 use question::{CHECK_INS, Value, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS, event::seen_column};
+use crate::{
+    Action, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
+    coverage::{EVENT_DATE, HOURS_COVERED, MAX_DAYS_AGO, MAX_HOURS_COVERED, SCHEMA_SIZE, day_column},
+    event::seen_column,
+};
 
 /// The column that every release has: how many uploads named the cohort.
 pub const UPLOADS: &str = "uploads";
 /// Plans take a column of domains to have this many values.
 const DOMAINS_EXPECTED: i64 = 1_000_000;
+/// It keeps a schema's size within the integers that JSON holds exactly.
+const MAX_VALUES_IN_SIZE: u64 = 1 << 40;
 
 /// A checked schema. It is parsed from TOML.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -72,6 +78,8 @@ pub enum Subject {
     Events(Vec<String>),
     /// How many events of this table an upload holds. Only `check_ins` has it.
     CheckIn(String),
+    /// What an upload [covers](crate::coverage). Only `check_ins` has it.
+    Upload,
 }
 
 /// What a column may hold.
@@ -158,7 +166,7 @@ impl Schema {
         self.columns.iter().filter(move |column| match &column.of {
             Subject::Phone => true,
             Subject::Events(tables) => tables.iter().any(|it| it == table),
-            Subject::CheckIn(_) => table == CHECK_INS,
+            Subject::CheckIn(_) | Subject::Upload => table == CHECK_INS,
         })
     }
 
@@ -190,8 +198,18 @@ impl Schema {
         Ok(additions)
     }
 
+    /// A number that rises with every table, column and value that is declared. A schema only grows, so of two that one
+    /// deployment has had, the smaller is the older.
+    pub fn size(&self) -> i64 {
+        let size = |column: &Column| {
+            let tables = if let Subject::Events(tables) = &column.of { tables.len() } else { 1 };
+            column.values.size().min(MAX_VALUES_IN_SIZE) as i64 + tables as i64
+        };
+        self.tables.len() as i64 + self.columns.iter().filter(|it| !it.is_built_in).map(size).sum::<i64>()
+    }
+
     /// Whether `column` is one that the library fills in.
-    pub(crate) fn fills_in(&self, column: &str) -> bool {
+    pub fn fills_in(&self, column: &str) -> bool {
         self.columns.iter().any(|it| it.name == column && it.is_built_in)
     }
 
@@ -228,6 +246,7 @@ impl FromStr for Schema {
         let mut columns = declared.into_iter().map(|it| it.check(&tables)).collect::<Result<Vec<_>, _>>()?;
         columns.extend(built_in(&tables));
         columns.extend(of_actions(&columns));
+        columns.extend(of_coverage(&tables, &columns));
         let mut taken = HashSet::from([UPLOADS]);
         match columns.iter().find(|column| !taken.insert(&column.name)) {
             Some(twin) => Err(SchemaError::Column(twin.name.clone(), "is declared twice, or is built in")),
@@ -291,6 +310,35 @@ fn of_actions(declared: &[Column]) -> Vec<Column> {
         }
     };
     Action::EVER.into_iter().filter(|(name, _)| named(name).is_none()).map(column).collect()
+}
+
+/// The columns of [`crate::coverage`]. One that is `declared` under such a name stays the app's own.
+fn of_coverage(tables: &[Table], declared: &[Column]) -> Vec<Column> {
+    let column = |name: &str, about: &str, of, (from, to): (u32, i64), expect: &[f64]| Column {
+        name: name.into(),
+        about: about.into(),
+        of,
+        values: Values::Range { from: from.into(), to },
+        optional: false,
+        expect: expect.into(),
+        is_built_in: true,
+    };
+    let events = Subject::Events(tables.iter().map(|table| table.name.clone()).collect());
+    let gaps: Vec<_> = (0..48u32).map(|hours| f64::from(24 - hours.abs_diff(24))).collect();
+    let (hours, size) =
+        ("For how many hours the app has run since its last upload", "It rises as the app's schema grows");
+    let mut columns = vec![
+        column(EVENT_DATE, "The UTC day on which it happened", events, (1, MAX_DAYS_AGO.into()), &[1.0]),
+        column(HOURS_COVERED, hours, Subject::Upload, (0, MAX_HOURS_COVERED.into()), &gaps),
+        column(SCHEMA_SIZE, size, Subject::Upload, (0, 1 << 53), &[1.0]),
+    ];
+    for (days, awaits_actions) in (1..=MAX_DAYS_AGO).flat_map(|days| [(days, false), (days, true)]) {
+        let about = format!("1 if the upload carries the whole day that was {days} before its own");
+        let expect = [f64::from(days > 1), f64::from(days == 1)];
+        columns.push(column(&day_column(days, awaits_actions), &about, Subject::Upload, (0, 1), &expect));
+    }
+    columns.retain(|column| declared.iter().all(|it| it.name != column.name));
+    columns
 }
 
 impl Column {

@@ -16,6 +16,7 @@ use crate::{
     agenda::Agenda,
     check_in::Began,
     count,
+    coverage::Moment,
     head::Head,
     metering::Metered,
     random,
@@ -104,7 +105,7 @@ impl<S: Storage> Phone<S> {
         let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
         let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
-            let tables = Tables::of(&self.state, now, &self.config);
+            let tables = Tables::of(&self.state, Moment { slot, now }, &self.config);
             let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
             meter.read_clock(now.day());
@@ -137,7 +138,7 @@ impl<S: Storage> Phone<S> {
             |config| began.check_is_recent(config),
             |state| {
                 (state.last_day, state.pending) = (Some(slot.day()), Some(pending));
-                state.rows.seal(slot, now);
+                state.rows.seal(Moment { slot, now });
                 state.meter = meter;
                 state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
             },

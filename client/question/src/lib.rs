@@ -69,6 +69,9 @@ pub struct Question {
     /// With this, a phone sends one cohort, drawn at random. Without it, it sends those with the most rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sample: Option<Sample>,
+    /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole_days: bool,
 }
 
 impl Question {
@@ -81,6 +84,7 @@ impl Question {
             rollup: false,
             needs: BTreeMap::new(),
             sample: None,
+            whole_days: false,
         }
     }
 
@@ -106,6 +110,13 @@ impl Question {
         let mut columns: BTreeSet<_> = plain.filter(|name| !self.select.contains_key(*name)).collect();
         columns.extend(self.filter.iter().chain(self.select.values()).flat_map(Expr::columns));
         columns
+    }
+
+    /// The number of the dimension of `job` that holds `column` as it is.
+    pub fn dimension_of(&self, job: &Job, column: &str) -> Option<usize> {
+        let is_it =
+            |name: &String| self.select.get(name).map_or(name == column, |it| *it == Expr::column(column));
+        job.dimensions.iter().position(|it| is_it(&it.column))
     }
 
     /// How many cohorts each row counts in: its own, and then one subtotal for each dimension that is rolled up.

@@ -5,7 +5,7 @@ use std::{
     ops::Not,
 };
 
-use protocol::{Hash, Job, Slot};
+use protocol::{Hash, Job};
 use serde::{Deserialize, Serialize};
 
 use crate::{Question, Term};
@@ -38,9 +38,9 @@ pub struct Notes {
     /// The job that this one follows, if the ledger logged it as a renewal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renewal_of: Option<Hash>,
-    /// If the fleet has shrunk for good, the slot from which its uploads show its size. Earlier days mark no hour as uneven.
+    /// The size of the schema that the job was made for, if its phones also answer the job that measures coverage.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub fleet_since: Option<Slot>,
+    pub schema_size: Option<i64>,
     /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub measures: Vec<Measure>,
@@ -119,7 +119,7 @@ impl Pair {
     }
 }
 
-/// A rate, an average, a percentile, an estimate of the whole fleet's count in an hour, or arithmetic on other numbers.
+/// A rate, an average, a percentile, an estimate for each hour, or arithmetic on other numbers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measure {
     /// The name of its column in a release.
@@ -153,7 +153,7 @@ pub enum Formula {
         /// The least value of each bucket, and then one more than the greatest value of the last.
         edges: Vec<i64>,
     },
-    /// What the whole fleet counts in an hour, estimated from events whose age is known.
+    /// What 1,000 phones count in an hour, estimated from events whose age is known.
     Hourly {
         /// A column.
         column: usize,
@@ -195,7 +195,11 @@ impl Notes {
 
     /// The measures that a release shows: those that were selected, and then the derived numbers.
     pub fn shown_measures(&self) -> Vec<Measure> {
-        let selected = self.measures.iter().filter(|it| !self.is_hidden(it)).cloned();
+        let shown = |Measure { name, formula }: &Measure| {
+            let unit = if matches!(formula, Formula::Hourly { .. }) { "_per_1000" } else { "" };
+            Measure { name: format!("{name}{unit}"), formula: formula.clone() }
+        };
+        let selected = self.measures.iter().filter(|it| !self.is_hidden(it)).map(shown);
         let derived = self.derived.iter().cloned();
         selected
             .chain(derived.map(|(name, term)| Measure { name, formula: Formula::Arithmetic(term) }))

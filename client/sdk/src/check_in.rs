@@ -66,7 +66,9 @@ impl Tally {
         // If this write fails, the rows stay in the queue, for a later upload.
         drop(self.flush_in_fixed_time());
         session.has_flushed.set(true);
-        self.exchange(session, None, Phone::check_in)
+        // If this write fails, the day is only missing from the next upload's coverage.
+        let note_failure = |_: &Refusal| drop(self.phone_in_fixed_time().note_failed_check_in(now()));
+        self.exchange(session, None, Phone::check_in).inspect_err(note_failure)
     }
 
     pub(crate) fn exchange(

@@ -129,8 +129,11 @@ fn live_a_day(world: &World, visit: &mut Visit<'_>, mut row: Vec<u64>, arrival: 
         visit.phone.name_domains(true).expect(MEMORY_NEVER_FAILS);
     }
     if !warnings.is_empty() {
-        let recorded = warnings.iter().map(|warning| columns::warning(workload, warning)).collect();
-        visit.phone.record_all(recorded).expect(MEMORY_NEVER_FAILS);
+        let (now, numbered) =
+            (world.timeline.protocol_now(), warnings.iter().zip(visit.handset.unsealed.len()..));
+        let recorded =
+            numbered.map(|(row, earlier)| crate::whole_days::warning(workload, row, earlier, now)).collect();
+        visit.phone.record_events(recorded).expect(MEMORY_NEVER_FAILS);
         let unsealed = &mut visit.handset.unsealed;
         unsealed.append(&mut warnings);
     }

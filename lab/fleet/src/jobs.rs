@@ -117,9 +117,14 @@ fn job(
             (Question { sample, ..Question::of(phone::WARNINGS) }, counters, 1)
         }
     };
+    let whole_days = table.metric == Metric::Warnings && crate::whole_days::dimension(workload).is_some();
+    anyhow::ensure!(
+        !whole_days || !table.group_by.iter().any(|it| it == phone::Action::COLUMN),
+        "a workload that has event_date cannot group by action"
+    );
     Ok(Job {
         name,
-        question: question.text(),
+        question: Question { whole_days, ..question }.text(),
         notes: String::new(),
         dimensions: table.group_by.iter().map(dimension).collect::<Result<_>>()?,
         counters,

@@ -45,6 +45,7 @@ mod timeline;
 mod turnstile;
 mod visit;
 mod volatile;
+mod whole_days;
 pub mod workload;
 mod world;
 

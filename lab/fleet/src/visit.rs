@@ -18,6 +18,7 @@ use crate::{
     https::{Call, Dialer, Line, Reply},
     recorder::fingerprint,
     timeline::seconds,
+    whole_days,
     workload::Network,
     world::World,
 };
@@ -308,7 +309,11 @@ impl<'a> Visit<'a> {
         };
         // The phone holds the newest, which include those of an upload that did not count.
         let erased = self.handset.unsealed.len().saturating_sub(self.phone.sealed_events().count());
-        self.handset.unsealed.drain(..erased);
+        let by_day = whole_days::dimension(&world.workload)
+            .map(|date| whole_days::sealed(&self.phone, &self.handset.unsealed, date));
+        if by_day.is_none() {
+            self.handset.unsealed.drain(..erased);
+        }
         self.handset.days.hold(self.phone.held_uploads());
         let mut earlier = self.handset.days.seal(slot, sent.serial);
         let before = self.handset.last_sealed.replace((sent.serial, self.handset.unsealed.len()));
@@ -321,7 +326,11 @@ impl<'a> Visit<'a> {
             key: recorder.key(key, checked),
             offer: recorder.offer(offer, jobs),
             checkpoint: self.checkpoint().expect("a phone seals only after it has read the ledger"),
-            contents: columns::contents(&world.workload, row, &self.handset.unsealed),
+            contents: columns::contents(
+                &world.workload,
+                row,
+                by_day.as_ref().unwrap_or(&self.handset.unsealed),
+            ),
             hash: fingerprint(&sent.bytes),
             size: sent.bytes.len() as u32,
         }));

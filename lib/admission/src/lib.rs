@@ -7,15 +7,11 @@
 //! - A front calls [`check_with_renewals`] before it logs a job, whichever route the job came by.
 //! - The ledger's planner calls [`select`], so a job that was logged behind the fronts' backs is not offered.
 //! - Reports call [`hours_missed`], so an offer that was written by hand does not pass for a whole answer.
-//!
-//! Reports also call [`hours_uneven`], so that an outage does not pass for a change in what phones saw.
 
-mod full_days;
 mod missed;
 mod renewal;
 mod size;
 pub mod spending;
-mod uneven;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -30,7 +26,6 @@ pub use crate::{
         renewing, term_to_resume, terms_of,
     },
     size::{TooLarge, check_size},
-    uneven::{EVEN_WITHIN, Evenness, follows_time_of_day, hours_uneven, may_skip_days},
 };
 
 /// Why a job cannot join others.

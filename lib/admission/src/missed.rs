@@ -23,7 +23,7 @@ fn offers(catalog: &Catalog, size: u64, slot: Slot) -> impl Iterator<Item = &Arc
 }
 
 /// The index of the entry that charged the release of `job` over `slots`. Its marks go by the entries before that one.
-pub(crate) fn charged_at(catalog: &Catalog, job: &Hash, slots: Slots) -> Option<u64> {
+fn charged_at(catalog: &Catalog, job: &Hash, slots: Slots) -> Option<u64> {
     catalog.index_of(&Entry::Release(*catalog.jobs().get(job)?.releases.get(&slots)?).id())
 }
 

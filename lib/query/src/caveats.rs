@@ -7,7 +7,7 @@ use protocol::{CheckedJob, Counter, Job, Slots};
 use question::{CHECK_INS, Expr, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, noise::can_run_out};
+use crate::{Schema, noise::can_run_out, unlisted::lacks_values};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
@@ -27,10 +27,6 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
-    /// The release is of part of a day, and uploads may not be even around the clock, by habit or through a daily outage.
-    TimeOfDay,
-    /// The release is of whole days whose last hours lack uploads, so phones may have waited over midnight and skipped a day.
-    SkippedDays,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -45,11 +41,19 @@ pub enum Caveat {
         /// Its greatest value then.
         to: i64,
     },
+    /// The schema has gained values that a dimension of the job does not list, so rows that have them are in no cohort.
+    Unlisted {
+        /// The dimension's name.
+        column: String,
+    },
 }
 
 impl Caveat {
     /// Those that follow from `job` alone.
     pub fn of(job: &Job) -> Vec<Self> {
+        if crate::coverage::is_measured_by(job) {
+            return Vec::new();
+        }
         let loses_rows = job.question.parse().is_ok_and(|question| loses_rows_of_old_apps(job, &question));
         let is_bounded = match &Self::bounded_columns(job)[..] {
             [uploads] => *uploads,
@@ -67,6 +71,9 @@ impl Caveat {
     /// For each column of `job`, whether its bounds make it only a lower bound.
     pub fn bounded_columns(job: &Job) -> Vec<bool> {
         let Ok(question) = job.question.parse::<Question>() else { return vec![true; job.columns()] };
+        if crate::coverage::is_measured_by(job) {
+            return vec![false; job.columns()];
+        }
         let (notes, is_of_events) = (Notes::of(job), question.from != CHECK_INS);
         // A phone is left out of the cohorts that it does not name.
         let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort;
@@ -94,12 +101,18 @@ impl Caveat {
             .then_some(Self::SharedLimit)
     }
 
-    /// Whether any schema could [outgrow](Self::outgrown) `job`.
+    /// Whether some schema would have [outgrown](Self::outgrown) `job`.
+    pub fn depends_on_schema(job: &Job) -> bool {
+        Self::can_be_outgrown(job) || !job.dimensions.is_empty()
+    }
+
+    /// Whether any schema could outgrow the bounds of `job`.
     pub fn can_be_outgrown(job: &Job) -> bool {
         !Notes::of(job).ranges.is_empty()
     }
 
-    /// One for each column whose range in `schema` is wider than the bounds of `job` were made for.
+    /// One for each column whose range in `schema` is wider than the bounds of `job` were made for, and one for each
+    /// dimension that lacks some of its values.
     pub fn outgrown(job: &Job, schema: &Schema) -> Vec<Self> {
         let Ok(question) = job.question.parse::<Question>() else { return Vec::new() };
         let ranges = Notes::of(job).ranges;
@@ -108,7 +121,11 @@ impl Caveat {
             let (least, most) = column.values.ends();
             (least < from || to < most).then(|| Self::Outgrown { column: column.name.clone(), from, to })
         });
-        outgrown.take(MAX_OUTGROWN).collect()
+        let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, schema));
+        outgrown
+            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
+            .take(MAX_OUTGROWN)
+            .collect()
     }
 
     /// What it means, for people.
@@ -127,14 +144,6 @@ impl Caveat {
             Self::SharedLimit => "May be too low: other jobs could have brought the phones \
                                   with most events to their limit for all jobs together. Those hold back from this job too."
                 .into(),
-            Self::TimeOfDay => "Time of day: the log does not show that phones upload evenly around the clock, so \
-                                these counts and estimates may be too high or too low for their hours. Phones' habits \
-                                do that, and so does an outage that comes every day. Compare whole days."
-                .into(),
-            Self::SkippedDays => "May be too low: the last hours of the day had far fewer uploads than their share. \
-                                  Phones that wait over midnight, by habit or through an outage that comes every day, \
-                                  skip a day, and that day's counts lack them."
-                .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
                  left out, or count as having none of the new values, until it is updated."
@@ -145,6 +154,10 @@ impl Caveat {
                  cuts the newer values. Its arithmetic is wrong for them too."
                     .into()
             }
+            Self::Unlisted { column } => format!(
+                "Unlisted values: the schema has gained values of {column} since this job was made. Rows that have them are \
+                 in none of its cohorts, so a sum of cohorts is a lower bound. Replace the job."
+            ),
             Self::Outgrown { column, from, to } => format!(
                 "Outgrown: this job was made when {column} ran from {from} to {to} (names are numbered from 0), and the \
                  schema has since widened it. Its sums, averages and percentiles of {column} may cut the newer values, and \
@@ -181,10 +194,9 @@ impl fmt::Display for Caveat {
             Self::OlderSdks => f.write_str("older_sdks"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
-            Self::TimeOfDay => f.write_str("time_of_day"),
-            Self::SkippedDays => f.write_str("skipped_days"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
+            Self::Unlisted { column } => write!(f, "unlisted:{column}"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }
     }

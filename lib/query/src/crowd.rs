@@ -13,6 +13,7 @@ use crate::{Column, Fleet, Schema, Subject};
 /// The phones of a [`Fleet`] that records what a [`Schema`] describes.
 pub struct Crowd {
     of_phone: Vec<Source>,
+    of_upload: Vec<Source>,
     tables: Vec<Events>,
 }
 
@@ -27,6 +28,8 @@ pub struct DrawnRow<'a>(Vec<(&'a str, &'a Value)>);
 struct Source {
     name: String,
     values: Vec<Value>,
+    /// The place of the likeliest value.
+    commonest: usize,
     chances: WeightedIndex<f64>,
 }
 
@@ -65,6 +68,7 @@ impl Crowd {
         };
         Self {
             of_phone: sources(CHECK_INS, &|of| *of == Subject::Phone),
+            of_upload: sources(CHECK_INS, &|of| *of == Subject::Upload),
             tables: schema.table_names().filter(|table| *table != CHECK_INS).map(events).collect(),
         }
     }
@@ -78,6 +82,7 @@ impl Crowd {
             check_in.0.push((&seen.name, &seen.values[rows.len()]));
             tables.push((name.as_str(), rows));
         }
+        check_in.0.extend(self.of_upload.iter().map(|it| (it.name.as_str(), &it.values[it.commonest])));
         tables.push((CHECK_INS, vec![check_in]));
         PhoneDay(tables)
     }
@@ -114,6 +119,7 @@ impl Source {
         Self {
             name: column.name.clone(),
             values: (first..=last).take(weights.len()).map(|number| column.values.value(number)).collect(),
+            commonest: (0..weights.len()).max_by(|a, b| weights[*a].total_cmp(&weights[*b])).unwrap_or(0),
             chances: WeightedIndex::new(weights).expect("a schema's weights are sound"),
         }
     }
@@ -121,7 +127,8 @@ impl Source {
 
 impl<'a> DrawnRow<'a> {
     fn with(mut self, sources: &'a [Source], dice: &mut impl Rng) -> Self {
-        self.0.extend(sources.iter().map(|it| (it.name.as_str(), &it.values[it.chances.sample(dice)])));
+        let mut place = |it: &Source| if it.values.len() > 1 { it.chances.sample(dice) } else { 0 };
+        self.0.extend(sources.iter().map(|it| (it.name.as_str(), &it.values[place(it)])));
         self
     }
 }

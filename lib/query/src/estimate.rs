@@ -25,7 +25,7 @@ pub struct Interval {
 }
 
 /// One column of a released row.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Total {
     /// As released.
     pub value: f64,
@@ -42,6 +42,11 @@ impl Total {
         Interval { value: self.value, low: self.value - margin, high: self.value + margin }
     }
 
+    /// Multiplied by `factor`.
+    pub fn scaled(self, factor: f64) -> Self {
+        Self { value: factor * self.value, variance: factor.powi(2) * self.variance, ..self }
+    }
+
     /// Of totals whose noises are independent, and to all of which one phone may add.
     pub fn sum(totals: impl Iterator<Item = Self>) -> Self {
         totals.fold(Self { value: 0.0, variance: 0.0, cap: 0.0 }, |sum, it| Self {
@@ -53,6 +58,11 @@ impl Total {
 }
 
 impl Interval {
+    /// Multiplied by a `factor` that is not negative.
+    pub fn scaled(self, factor: f64) -> Self {
+        Self { value: factor * self.value, low: factor * self.low, high: factor * self.high }
+    }
+
     /// This less `other`, if the two are independent, as different phones' cohorts are. Each end takes its distance from
     /// the ends that push it that way (the MOVER method), so lopsided intervals stay lopsided.
     pub fn minus(self, other: Self) -> Self {
@@ -66,7 +76,7 @@ impl Interval {
 }
 
 /// The measure in a `row` of the release for `slots`, whose cohort has these `labels`. `None` if the noise hides whether
-/// the cohort has any rows to measure.
+/// the cohort has any rows to measure. An estimate for each hour is for [some number of phones](crate::phones_behind).
 pub fn estimate(formula: &Formula, row: &[Total], slots: Slots, labels: &[Value]) -> Option<Interval> {
     match formula {
         // It is worked out from the other numbers, by `Released`.

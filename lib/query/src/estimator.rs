@@ -116,7 +116,8 @@ impl Estimator {
             }
         }
         let pool = self.pools.get(&level);
-        let beyond_bounds = job.cuts(row, pool).find(is_surely_cut).map(|it| it.value);
+        let surely_cut = job.cuts(row, pool).find(is_surely_cut);
+        let beyond_bounds = surely_cut.map(|it| it.value);
         let likely_beyond =
             job.cuts(row, pool).map(|it| it.value - LIKELY * it.variance.sqrt()).fold(0.0, f64::max);
         for (at, pair) in job.pairs.iter().enumerate() {
@@ -124,7 +125,9 @@ impl Estimator {
             lost[pair.wide] =
                 job.caps[pair.wide] * beyond_bounds.map_or(0.0, |it| it * job.caps_lost(row, it));
             let unseen = UNSEEN_IN_COUNT * total.value.max(0.0)
-                + BEYOND_CAP * job.caps[pair.wide] * beyond_bounds.unwrap_or(likely_beyond / 2.0);
+                + BEYOND_CAP
+                    * job.caps[pair.wide]
+                    * surely_cut.map_or(likely_beyond / 2.0, |it| it.interval().high);
             let count = with_the_draw(total);
             (totals[pair.wide], counts[pair.wide]) = (total, Interval { high: count.high + unseen, ..count });
         }
@@ -198,7 +201,7 @@ impl Sampled {
         let share = |rows: &[&Vec<Total>], power: i32| {
             let weight = |row: &[Total]| row[0].value.powi(power);
             let uploads: f64 = rows.iter().map(|row| weight(row) * row[0].value).sum();
-            Total::sum(rows.iter().map(|row| times(row[column], weight(row) / uploads)))
+            Total::sum(rows.iter().map(|row| row[column].scaled(weight(row) / uploads)))
         };
         let all: Vec<_> = rows.iter().filter(|row| row[0].value > 0.0).collect();
         let quiet: Vec<_> = all.iter().copied().filter(|row| !is_surely_cut(&row[column])).collect();
@@ -213,7 +216,7 @@ impl Sampled {
     /// own count rules that out.
     fn cuts(&self, row: &[Total], pool: Option<&Pool>) -> impl Iterator<Item = Total> + use<> {
         let own = self.cut.map(|column| row[column]);
-        let pooled = pool.and_then(|pool| Some(times(pool.cut_per_upload?, row[0].value)));
+        let pooled = pool.and_then(|pool| Some(pool.cut_per_upload?.scaled(row[0].value)));
         let fits = |it: &Total| {
             own.is_some_and(|own| (1.0..=own.value + SURE * own.variance.sqrt()).contains(&it.value))
         };
@@ -256,7 +259,8 @@ impl Sampled {
         let (uploads, rows) = (row[0], self.all_rows(row));
         let shortfall = (pool.rows_per_upload * uploads.value - rows.value).max(0.0);
         let variance = pool.rows_per_upload.powi(2) * uploads.variance + rows.variance;
-        let own = (shortfall.powi(2) - LIKELY.powi(2) * variance).max(0.0).sqrt();
+        let explained = if self.is_rationed { variance } else { LIKELY.powi(2) * variance };
+        let own = (shortfall.powi(2) - explained).max(0.0).sqrt();
         own.max(pool.missing_per_upload * uploads.value)
     }
 
@@ -267,10 +271,6 @@ impl Sampled {
 
 fn is_surely_cut(cut: &Total) -> bool {
     cut.value > SURE_OF_CUT * cut.variance.sqrt()
-}
-
-fn times(total: Total, factor: f64) -> Total {
-    Total { value: factor * total.value, variance: factor.powi(2) * total.variance, ..total }
 }
 
 impl Ratio {

@@ -1,14 +1,17 @@
-//! Estimating the present: how many events the whole fleet sees in an hour, from the phones that have uploaded so far.
+//! Estimating the present: how many events phones see in an hour, from the phones that have uploaded so far.
 //!
 //! Each phone uploads at a random moment of each UTC day. So the uploads of one hour hold a known share of the events of
-//! each earlier hour, and a count of events by their `hours_ago`, divided by that share, estimates the whole fleet's.
+//! each earlier hour, and a count of events by their `hours_ago`, divided by that share, estimates all of that hour's.
+//! Releases give it for 1,000 phones, so that it does not depend on how many uploaded.
 
-use admission::EVEN_WITHIN;
 use phone::{HOURS_AGO, MAX_HOURS_AGO};
 use protocol::{Job, Slot, Slots};
 use question::{Expr, Formula, Measure, Question, Row, Value};
 
 use crate::{Interval, Total, Z_95};
+
+/// The share by which an estimate may be off because phones do not quite keep their schedule.
+const OFF_SCHEDULE: f64 = 0.05 / 0.95;
 
 /// An event of which only the age is known.
 struct Aged(Value);
@@ -25,10 +28,7 @@ pub(crate) fn measures(job: &Job, question: &Question, selected: usize) -> Vec<M
             _ => {}
         }
     }
-    let is_age = |name: &String| {
-        question.select.get(name).map_or(name == HOURS_AGO, |it| *it == Expr::column(HOURS_AGO))
-    };
-    let dimension = job.dimensions.iter().position(|it| is_age(&it.column));
+    let dimension = question.dimension_of(job, HOURS_AGO);
     let is_mixed = tests.iter().any(|test| test.columns().any(|column| column != HOURS_AGO))
         || question.select.iter().any(|(name, expr)| {
             reads_age(expr) && dimension.is_none_or(|at| job.dimensions[at].column != *name)
@@ -47,7 +47,12 @@ pub(crate) fn measures(job: &Job, question: &Question, selected: usize) -> Vec<M
     (1..=selected).map(measure).collect()
 }
 
-/// The fleet's events in an hour, from a `count` of those that were `hours_ago` old when they were uploaded in `slots`.
+/// How many phones make so many `check_ins` in `slots`, if they keep their schedule.
+pub fn phones_behind(check_ins: u64, slots: Slots) -> f64 {
+    check_ins as f64 * 24.0 / f64::from(slots.len())
+}
+
+/// The events in an hour of the phones [behind](phones_behind) a release, from a `count` of those that were `hours_ago` old when they were uploaded in `slots`.
 /// `None` if phones that keep to their schedule upload no such events.
 pub(crate) fn per_hour(count: Total, slots: Slots, hours_ago: &[u32]) -> Option<Interval> {
     // The shares are the same on every day, and a release can have a great many rows.
@@ -58,8 +63,7 @@ pub(crate) fn per_hour(count: Total, slots: Slots, hours_ago: &[u32]) -> Option<
     let hours: f64 = (0..slots.len().min(24)).map(in_hour).sum();
     // Which phones upload in these hours is chance. At worst each of them has as many events as the bound allows.
     let margin = Z_95 * (count.variance + count.cap * count.value.max(0.0)).sqrt();
-    // An hour whose uploads are further than this from the usual number gets no estimate. One within it may be that far off.
-    let margin = margin + EVEN_WITHIN / (1.0 - EVEN_WITHIN) * count.value.max(0.0);
+    let margin = margin + OFF_SCHEDULE * count.value.max(0.0);
     let [value, low, high] = [0.0, -margin, margin].map(|by| (count.value + by).max(0.0) / hours);
     (hours > 0.0).then_some(Interval { value, low, high })
 }

@@ -12,7 +12,7 @@ pub(crate) fn passing(test: &Expr, column: &Column) -> Set {
 }
 
 /// The values with which `test` may come out as `wanted`.
-fn giving(wanted: bool, test: &Expr, column: &Column) -> Set {
+pub(crate) fn giving(wanted: bool, test: &Expr, column: &Column) -> Set {
     let is_ours = |operand: &Expr| {
         matches!(operand, Expr::Column(name) if *name == column.name) && column.values != Values::Domains
     };

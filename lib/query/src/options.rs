@@ -16,7 +16,7 @@ use crate::{
     parse::{number, text},
 };
 
-const NAMES: [&str; 12] = [
+const NAMES: [&str; 11] = [
     "epsilon",
     "delta",
     "noise",
@@ -26,7 +26,6 @@ const NAMES: [&str; 12] = [
     "releases",
     "start",
     "renew",
-    "fleet_since",
     "owner",
     "description",
 ];
@@ -118,7 +117,6 @@ impl Options {
                 owner: words("owner")?,
                 description: words("description")?,
                 renews,
-                fleet_since: get("fleet_since").map(|value| fleet_since(value, start)).transpose()?,
                 ..Notes::default()
             },
         })
@@ -226,15 +224,6 @@ fn aligned(earliest: Slot, releases: &[ReleaseKind]) -> Slot {
         |step: &u32| DAY.is_multiple_of(*step) && releases.iter().all(|it| step.is_multiple_of(it.length));
     let step = (1..DAY).find(suits).unwrap_or(DAY);
     Slot(earliest.0.div_ceil(step).saturating_mul(step))
-}
-
-/// A week of uploads shows the fleet's size, so that an outage in the job's first days is noticed.
-fn fleet_since(value: &Expr, begins: Slot) -> Result<Slot> {
-    let is_usable = |since: &Slot| since.0.is_multiple_of(DAY) && since.0.saturating_add(7 * DAY) <= begins.0;
-    start(value, begins).ok().filter(is_usable).ok_or_else(|| {
-        let hint = "give a day at least a week before the job starts, as '2030-01-31'";
-        SqlError::new(value.span(), format!("fleet_since cannot be {value}"), hint)
-    })
 }
 
 fn start(value: &Expr, earliest: Slot) -> Result<Slot> {

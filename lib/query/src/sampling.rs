@@ -161,21 +161,24 @@ impl Draft<'_> {
         };
         let relative: Vec<_> =
             [shares.uploads.sqrt().recip()].into_iter().chain(self.job.counters.iter().map(noise)).collect();
-        // There each column has an equal share. The noise on `uploads` then gives that of a column with all of ρ.
-        let unit = self.job.counters.iter().map(|it| Counter { cap: 1, ..it.clone() }).collect();
-        let releases = Job { counters: unit, ..self.job.clone() }.calibrated()?.releases;
-        let mut job = Job { releases, ..self.job.clone() };
-        let columns = job.columns() as f64;
-        for (at, kind) in job.releases.iter_mut().enumerate() {
-            for (days, calibration) in &mut kind.calibrations {
-                let whole =
-                    (ROUNDING * calibration.variances[0] as f64 * kind.share.to_f64() / columns).sqrt();
-                let noise: Vec<_> = relative.iter().map(|it| it * whole).collect();
-                *calibration = self.job.clone().with_noise(&noise)?.releases[at].calibrations[days].clone();
-            }
-        }
-        Ok(job)
+        with_relative_noise(&self.job, &relative)
     }
+}
+
+/// `job`, with each column's noise so many times that of a column which has a cap of 1 and all of ρ.
+pub(crate) fn with_relative_noise(job: &Job, relative: &[f64]) -> Result<Job, JobError> {
+    // There each column has an equal share. The noise on `uploads` then gives that of a column with all of ρ.
+    let unit = job.counters.iter().map(|it| Counter { cap: 1, ..it.clone() }).collect();
+    let mut releases = Job { counters: unit, ..job.clone() }.calibrated()?.releases;
+    let columns = job.columns() as f64;
+    for (at, kind) in releases.iter_mut().enumerate() {
+        for (days, calibration) in &mut kind.calibrations {
+            let whole = (ROUNDING * calibration.variances[0] as f64 * kind.share.to_f64() / columns).sqrt();
+            let noise: Vec<_> = relative.iter().map(|it| it * whole).collect();
+            *calibration = job.clone().with_noise(&noise)?.releases[at].calibrations[days].clone();
+        }
+    }
+    Ok(Job { releases, ..job.clone() })
 }
 
 /// The largest cap of a `counter` whose noise aggregators can draw, from the job in which its cap is 1.

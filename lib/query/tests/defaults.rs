@@ -339,14 +339,14 @@ fn a_rate_over_28_days_is_much_sharper_than_over_one() {
 fn new_installations_widen_intervals_and_lower_no_count() {
     let (fleet, what) = (Fleet::new(Kind::Guessed), "region, COUNT(*) AS n FROM warnings GROUP BY 1");
     // In every so many regions, so many of each 20 phones are new.
-    for (step, new) in [(1, 20), (1, 10), (1, 4), (10, 20), (10, 10), (10, 5)] {
+    for (step, new) in [(1, 20), (1, 10), (1, 4), (10, 20), (10, 10), (10, 5), (10, 2)] {
         let is_new = |phone: &Phone, copy| phone.region % step == step - 1 && copy < new;
         let numbers =
             fleet.day_without_narrow(job("epsilon = 2, noise = 'typical'", what), is_new).numbers(1);
         let theirs = numbers.iter().filter(|it| it.cohort.number().unwrap() as usize % step == step - 1);
         let (held, in_all) = (share_holding(theirs), share_holding(numbers.iter()));
         println!("{new} in 20 are new in each {step} regions: {held:.3} hold there, and {in_all:.3} in all");
-        assert!(held >= 0.85 && in_all >= 0.93);
+        assert!(held >= 0.93 && in_all >= 0.93);
     }
 }
 
@@ -361,6 +361,26 @@ fn many_phones_beyond_the_wide_cap_mark_their_cohort_and_no_other() {
     assert!(burst.len() == RELEASES && burst.iter().all(|it| it.is_beyond_bounds));
     assert!(share_holding(burst.into_iter()) >= 0.9);
     assert!(others.iter().filter(|it| it.is_beyond_bounds).count() * 1000 <= others.len());
+}
+
+#[test]
+fn a_marked_count_holds_up_to_five_times_the_wide_cap_and_is_a_lower_bound_beyond() {
+    for (phones, each) in [(20, 60), (20, 120), (50, 120), (50, 1000)] {
+        let mut fleet = Fleet::new(Kind::Guessed);
+        for phone in fleet.phones.iter_mut().filter(|phone| phone.region == 19).take(phones) {
+            phone.warnings = (0..each).map(|_| Warning(phone.warnings[0].0.clone())).collect();
+        }
+        let numbers =
+            fleet.day(job("epsilon = 1", "region, COUNT(*) AS n FROM warnings GROUP BY 1")).numbers(1);
+        let marked = numbers.iter().filter(|it| it.cohort == 19.into() && it.is_beyond_bounds);
+        let held = share_holding(marked.clone());
+        println!(
+            "{} phones with {each}: {} of {RELEASES} are marked, and {held:.2} of those hold",
+            20 * phones,
+            marked.clone().count()
+        );
+        assert!(marked.clone().all(|it| it.found.low <= it.truth) && (held >= 0.93 || each > 120));
+    }
 }
 
 /// A fleet in which every hundredth phone has 80 warnings, and overrules them all.

@@ -265,18 +265,3 @@ fn no_argument_is_accepted_and_then_ignored() {
     assert_eq!(names, ["n", "high", "a_numerator", "a_denominator"]);
     assert_eq!([1, 4].map(|column| job.releases[0].calibrations[&1].variances[column]), [50 * 50, 90 * 90]);
 }
-
-#[test]
-fn a_job_s_fleet_is_known_for_a_week_before_it_starts() {
-    let since = |day: &str| {
-        let sql = format!(
-            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, start = '1970-01-10', fleet_since = '{day}') \
-             COUNT(*) AS n FROM warnings"
-        );
-        compile("a", &sql, &Schema::EXAMPLE.parse().unwrap(), Slot(0)).map(|job| Notes::of(&job).fleet_since)
-    };
-    assert_eq!(since("1970-01-03"), Ok(Some(Slot(48))));
-    for day in ["1970-01-04", "1970-01-02T09:00:00Z", "next hour", "soon"] {
-        assert!(since(day).is_err_and(|it| it.hint.contains("a week before")), "{day}");
-    }
-}

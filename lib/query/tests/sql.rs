@@ -130,7 +130,7 @@ fn the_twenty_examples_fit_one_phone_together_and_each_shows_most_of_its_rows() 
         assert!(plan.releases.iter().all(|it| it.share_released > least), "{}\n{plan}", job.name);
         cap += plan.phone.share_of_daily_cap;
     }
-    let coverage = query::coverage::job("coverage", MIDNIGHT);
+    let coverage = query::coverage::job("coverage", MIDNIGHT, &schema());
     Limits::default().would_accept(&coverage, &jobs).unwrap();
     let together = query::together(&jobs);
     assert!((cap - together.share_of_limit).abs() < 1e-9 && together.share_of_limit <= 1.0, "{together:?}");
@@ -138,6 +138,8 @@ fn the_twenty_examples_fit_one_phone_together_and_each_shows_most_of_its_rows() 
         together.loss.epsilon <= 4.0 && together.loss.epsilon_without_meter > together.loss.epsilon,
         "{together:?}"
     );
+    let jobs = [jobs, vec![coverage]].concat();
+    assert!(query::together(&jobs).share_of_limit <= 1.0, "{:?}", query::together(&jobs));
     assert_eq!(jobs.iter().map(Job::server_cost).sum::<protocol::ServerCost>().check(), Ok(()));
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../../docs/protocol-vectors.json")).unwrap();

@@ -231,9 +231,6 @@ pub fn definition(job: &Job) -> String {
     let expr = |name: &String| question.select.get(name);
     let filter = question.filter.as_ref().map(|test| format!(", where {test}")).unwrap_or_default();
     lines.push(format!("counts     {}{filter}", question.from.replace('_', " ")));
-    let fleet =
-        |since: protocol::Slot| format!("fleet      as large as it has been since {}", date(since.time()));
-    lines.extend(notes.fleet_since.map(fleet));
     for Dimension { column, domain } in &job.dimensions {
         let meaning = expr(column).map(|expr| format!(": {expr}")).unwrap_or_default();
         lines.push(format!("by         {column} ({}){meaning}", values(domain, question.rollup)));

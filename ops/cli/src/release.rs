@@ -32,14 +32,14 @@ pub enum Command {
     /// List a job's releases, past and to come
     ///
     /// A release is `open` until about an hour after its period ends, even if the period has not begun. MISSED is the
-    /// number of its hours in which phones were not asked the job's question. UNEVEN is the number in which far more or
-    /// fewer phones uploaded than usual, as around an outage.
+    /// number of its hours in which phones were not asked the job's question.
     List(List),
     /// Print a release's numbers, with 95% intervals
     Get(Get),
     /// Add up a job's releases, and print the sum with 95% intervals
     ///
-    /// It is more precise than a sum of the printed numbers, whose errors do not all cancel.
+    /// It is more precise than a sum of the printed numbers, whose errors do not all cancel. For a job that groups by
+    /// event_date, it puts each day's instalments together, and --from and --to choose the days of the events.
     Sum(Sum),
     /// Print a job's releases as one table, for pandas, DuckDB or a spreadsheet
     Export(Export),
@@ -183,8 +183,9 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
                 .map(|it| words::held_back(it) + "\n");
             // A name proves nothing: the operator can log another question under it.
             let (note, asked) = (note.unwrap_or_default(), job::definition(job));
-            let bounds = one_line(&bounds(job));
-            let text = format!("{title}\n\n{table}\n{bounds}\n{note}\njob        {id}\n{asked}\n");
+            let lines = [bounds(job), words::instalment(job)].into_iter().flatten();
+            let lines: String = lines.map(|it| one_line(&it) + "\n").collect();
+            let text = format!("{title}\n\n{table}\n{lines}{note}\njob        {id}\n{asked}\n");
             return print(harmless(&text).as_bytes());
         }
         Format::Json => return output::json(&report),
@@ -202,15 +203,23 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
 async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
     let series = job::find(&target.client(Role::Reader)?, &job).await?;
     let releases = target.verifying_client().await?.reports(&series, range.into()).await?;
-    let report =
-        api::sum(&releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(), by.as_deref())?;
+    let report = api::sum(
+        &releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(),
+        by.as_deref(),
+        range.into(),
+    )?;
     if json {
         return output::json(&report);
     }
     let (job, count) = (&releases[0].0, releases.len());
     let title = format!("{}, {}: the sum of {count} release(s)", one_line(&job.name), period(report.slots));
     let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
-    let lacking = "A count is also a lower bound if its cohort was withheld from any of the releases.";
+    let lacking = match query::days::ByDay::of(job) {
+        Some(_) => {
+            "A day's count is a lower bound for a week, while late phones still send it. Its rate is of those that have."
+        }
+        None => "A count is also a lower bound if its cohort was withheld from any of the releases.",
+    };
     print(harmless(&format!("{title}\n\n{table}\n{lacking}\n\n{}\n", job::definition(job))).as_bytes())
 }
 
@@ -292,20 +301,13 @@ fn print(bytes: &[u8]) -> Result<()> {
 }
 
 fn listing(releases: &[ReleaseSummary]) -> String {
-    let row = |(number, ReleaseSummary { slots, standing, hours_missed, hours_uneven, .. }): (
-        usize,
-        &ReleaseSummary,
-    )| {
+    let row = |(number, ReleaseSummary { slots, standing, hours_missed, .. }): (usize, &ReleaseSummary)| {
         let (from, to) = (date(slots.start.time()), date(slots.end.time()));
         let missed = if *hours_missed > 0 { format!("{hours_missed}h") } else { String::new() };
         let standing = standing.code().replace('_', " ");
-        let uneven = if *hours_uneven > 0 { format!("{hours_uneven}h") } else { String::new() };
-        vec![number.to_string(), from, to, length(slots.len()), standing, missed, uneven]
+        vec![number.to_string(), from, to, length(slots.len()), standing, missed]
     };
-    table(
-        ["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED", "UNEVEN"],
-        (1..).zip(releases).map(row),
-    )
+    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED"], (1..).zip(releases).map(row))
 }
 
 fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&ReleaseSummary> {

@@ -69,19 +69,11 @@ export function parsed(text) {
 /** What the job asks of phones. */
 export function question(job) {
   const { from, where } = parsed(job.question);
-  const rows = from === "check_ins" ? "phones that check in" : spaced(String(from));
+  const rows = from === "check_ins" ? "check-ins" : spaced(String(from));
   const column = ({ column, domain }) => spaced(column) + (domain === "opaque" ? " (any registrable domain)" : "");
   const by = job.dimensions.length > 0 ? `, by ${list(job.dimensions.map(column))}` : "";
   const schedule = list(job.releases.map(({ length }) => every(length)));
-  return `Counts ${rows}${where ? ` where ${expression(where)}` : ""}${by}, ${schedule}.${smallerFleet(job)}`;
-}
-
-/** A job with `fleet_since` is not marked for the phones that were lost before that day. */
-function smallerFleet(job) {
-  const slot = parsed(job.notes).fleet_since;
-  if (typeof slot !== "number") return "";
-  const since = isDated(slot * HOUR) ? `${day(slot * HOUR)} ${year(slot * HOUR)}` : "the far future";
-  return ` It takes the phones that have uploaded since ${since} for the whole fleet.`;
+  return `Counts ${rows}${where ? ` where ${expression(where)}` : ""}${by}, ${schedule}.`;
 }
 
 /** All that one phone gives the job, and what protects it: a sentence each. */

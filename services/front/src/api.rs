@@ -12,26 +12,29 @@ mod selection;
 mod verified_log;
 mod verifying;
 
+use std::sync::Arc;
+
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
-use query::{Caveat, Interval};
+use query::{Caveat, Interval, coverage::Census};
 use question::{Formula, Measure, Term, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
-    report::{label, label_rows, logged_caveats},
+    coverage::{Context, Logged},
+    report::{label, label_rows},
     sql::why_refused_by_any,
     sums::{SumError, sum},
 };
 pub use admission::spending::Spending;
-pub use admission::{earliest_start, hours_missed, hours_uneven};
+pub use admission::{earliest_start, hours_missed};
 pub use client::{Client, Error};
 pub use configuration::Role;
 pub use console::*;
-pub use export::{Format, Table};
+pub use export::{Export, Format, Table};
 pub use lists::move_long_lists_out;
 pub(crate) use prometheus::Samples;
-pub use selection::{Selection, summed_by};
+pub use selection::{Selection, SumQuery, summed_by};
 pub use verified_log::VerifiedLog;
 pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 
@@ -134,8 +137,6 @@ pub struct ReleaseSummary {
     pub standing: ReleaseStanding,
     /// See [`ReleaseReport::hours_missed`]. Only hours that have begun count.
     pub hours_missed: u32,
-    /// See [`ReleaseReport::hours_uneven`]. It is 0 until the release is charged.
-    pub hours_uneven: u32,
 }
 
 /// Whether a scheduled release can be read, and if not, why.
@@ -215,9 +216,9 @@ pub struct ReleaseReport {
     /// In how many of those hours phones did not answer the job: it was not on offer, or phones with the default
     /// limits declined it. The totals are of the uploads that phones made for it, and are not scaled up.
     pub hours_missed: u32,
-    /// In how many of the hours that it rests on far more or fewer phones uploaded than usual, as in and around an
-    /// outage. The totals are of the uploads that were made, so they follow the outage and not what the fleet saw.
-    pub hours_uneven: u32,
+    /// What it is from.
+    #[serde(default)]
+    pub coverage: Coverage,
     /// What else the numbers may lack, which their intervals do not cover. A change of the schema can add to these.
     pub caveats: Vec<Caveat>,
     /// The share of phones whose SDK can answer the job, from 0 to 1. `None` if it is not known.
@@ -271,11 +272,74 @@ pub struct LabelledRow {
     /// One for each column.
     pub estimates: Vec<Estimate>,
     /// One for each measure. `None` where the noise hides whether there is anything to divide by, and for an estimate
-    /// for each hour in a release that has missed or uneven hours.
+    /// for each hour in a release that has missed hours.
     pub measures: Vec<Option<Interval>>,
     /// About how many of its uploads were over even the wide caps, if there surely were some.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond_bounds: Option<u64>,
+    /// The [phone-days or check-ins](Coverage::denominator) of its region, if it has one and they are phone-days, and otherwise
+    /// of the whole fleet. `None` if they are not known, or if the job missed some hours.
+    #[serde(default)]
+    pub base: Option<Interval>,
+    /// For each [selected count](ReleaseReport::counts), its estimate for 1,000 of those. Empty if there is no base.
+    #[serde(default)]
+    pub per_1000: Vec<Rate>,
+}
+
+/// A count for each 1,000 phone-days or check-ins.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rate {
+    /// With its 95% interval.
+    #[serde(flatten)]
+    pub interval: Interval,
+    /// Whether it is only a lower bound.
+    pub at_least: bool,
+}
+
+/// What a release is from. After an outage there is less of it, and counts for each 1,000 stay comparable.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// All the uploads of its hours, as the operator's hosts logged them.
+    pub check_ins: u64,
+    /// Those of the same hours a day earlier, or as many days earlier as the release is long. It is 0 in a sum of releases.
+    pub check_ins_before: u64,
+    /// The time that the uploads of the phones that can answer cover, if that is measured.
+    pub phone_days: Option<Interval>,
+    /// What the counts for each 1,000 are of.
+    pub denominator: Denominator,
+    /// The share of those phones whose app has the very schema that the job was made for, if that is measured.
+    pub has_schema: Option<Interval>,
+    /// One for each of its days, if phone-days are measured.
+    #[serde(skip)]
+    pub censuses: Vec<Arc<Census>>,
+}
+
+/// What counts are divided by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Denominator {
+    /// Uploads, whatever time each covers.
+    #[default]
+    CheckIns,
+    /// Days of one phone each.
+    PhoneDays,
+}
+
+impl Denominator {
+    /// Its name in JSON and in exports.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::CheckIns => "check_ins",
+            Self::PhoneDays => "phone_days",
+        }
+    }
+}
+
+impl ReleaseReport {
+    /// The places among its columns of the counts that the job selected, or of `uploads` if it has no other column.
+    pub fn counts(&self) -> impl Iterator<Item = usize> {
+        (usize::from(self.columns.len() > 1)..self.columns.len()).filter(|at| !self.columns[*at].is_part)
+    }
 }
 
 impl LabelledRow {

@@ -43,6 +43,7 @@ const FILES: &[(&str, &[u8])] = files![
     "pages/sign-in.js",
     "pages/transparency.js",
     "results/chart.js",
+    "results/days.js",
     "results/measures.js",
     "results/outgrown.js",
     "results/result.js",

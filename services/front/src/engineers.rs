@@ -7,6 +7,7 @@ mod create;
 mod export;
 mod health;
 pub(crate) mod held_back;
+mod instalments;
 mod jobs;
 mod metrics;
 mod publish;
@@ -105,6 +106,7 @@ pub fn router(
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{job}", get(jobs::show))
         .route("/api/jobs/{job}/export/{format}", get(export::export))
+        .route("/api/jobs/{job}/sum", get(export::sum))
         .route("/api/jobs/{job}/held-back/{end}", get(held_back::estimate))
         .route("/api/jobs/{job}/releases", get(releases::list))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(releases::labelled))

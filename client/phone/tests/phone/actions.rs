@@ -101,7 +101,7 @@ fn a_schema_that_has_its_own_column_of_such_a_name_keeps_it() {
     let own = |name| format!("\n[[column]]\nname = '{name}'\nof = 'warnings'\nfrom = 0\nto = 99\n");
     let schema: Schema = [Schema::EXAMPLE, &own("n"), &own("was_blocked")].concat().parse().unwrap();
     let built_in = schema.columns(WARNINGS).filter(|it| it.is_built_in()).map(|it| it.name.as_str());
-    assert!(built_in.eq(["action", "hours_ago", "was_reported"]));
+    assert!(built_in.eq(["action", "hours_ago", "was_reported", "event_date"]));
 
     let mut world = World::new([counting("own", Expr::column("was_blocked").between(Some(7), None))]);
     let mut phone = Phone::open(world.config().with_schema(schema), MemoryStorage::default()).unwrap();

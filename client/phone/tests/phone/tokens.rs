@@ -165,7 +165,10 @@ fn a_spent_token_and_an_opt_out_leave_no_nonce_on_the_phone() {
     let holds = |file: &[u8]| file.windows(32).any(|bytes| bytes == nonce);
     assert!(holds(&before) && !holds(&state(&phone)));
     phone.opt_out().unwrap();
-    assert!(state(&phone).len() < 64 + 50, "it holds more than its recovery secret and two flags");
+    assert!(
+        state(&phone).len() < 64 + 50 + 4,
+        "it holds more than its recovery secret, two flags and an empty coverage"
+    );
     assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "opted-out");
 }
 

@@ -133,9 +133,16 @@ impl Report {
             uploads.truth.keys().copied().filter(|it| !released.contains(it)).collect();
         withheld.sort_by_key(|cohort| (Reverse(uploads.truth[cohort][0] as u64), *cohort));
 
+        let check_ins = match source {
+            Source::Simulated { fleet, .. } => fleet * u64::from(uploads.release.len()) / 24,
+            Source::File { .. } => (uploads.sent[0] * scale) as u64,
+        };
+        let coverage = front::api::Coverage { check_ins, ..Default::default() };
+        let context =
+            front::api::Context { can_answer: Some(query::coverage::ALL), coverage, ..Default::default() };
         // A front names the cohorts, works out the intervals and applies the job's clauses.
         let label = |shown: &[Row]| {
-            label_rows(&trial.job, &trial.domains, &outcome.release, shown, Hash::default(), [0, 0])
+            label_rows(&trial.job, &trial.domains, &outcome.release, shown, Hash::default(), context.clone())
                 .context("the release does not fit its job")
         };
         let (labelled, notes) = (label(&outcome.release.rows)?, Notes::of(&trial.job));
@@ -245,7 +252,9 @@ impl Cohort {
                     let (above, below) = (truth[*numerator], truth[*denominator]);
                     (below > 0.0).then(|| *offset as f64 + above / below)
                 }
-                formula => query::estimate(formula, &exact, release.slots, &row.labels).map(|it| it.value),
+                formula => query::estimate(formula, &exact, release.slots, &row.labels).map(|it| {
+                    1000.0 * it.value / query::phones_behind(release.coverage.check_ins.max(1), release.slots)
+                }),
             }
         };
         let true_row = Released {

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use phone::{HOURS_AGO, Meter};
+use phone::{HOURS_AGO, Meter, coverage::EVENT_DATE};
 use protocol::{Slot, Slots};
 use question::{CHECK_INS, Value};
 use rayon::prelude::*;
@@ -150,8 +150,11 @@ fn sent_at(day: &[Event]) -> Slot {
 impl question::Row for &Row<'_> {
     fn get(&self, column: &str) -> Option<&Value> {
         // The file's own column of that name, if it has one, is the one that is read.
-        self.columns
-            .get(self.event, column)
-            .unwrap_or_else(|| (column == HOURS_AGO).then_some(&self.hours_ago))
+        self.columns.get(self.event, column).unwrap_or(match column {
+            HOURS_AGO => Some(&self.hours_ago),
+            // Each upload holds one day, as that of a punctual phone does.
+            EVENT_DATE => Some(&Value::Integer(1)),
+            _ => None,
+        })
     }
 }

@@ -10,7 +10,7 @@ use crate::output::{self, table};
 const WORTH_ADVICE: f64 = 0.05;
 
 pub const PER_HOUR_FROM_A_FILE: &str = "Do not rely on the columns per hour. They assume that phones upload at random times, and these \
-     phones uploaded in the hour of each day's last event.";
+     phones uploaded in the hour of each day's last event. Phones that had no events are not in the file.";
 
 pub fn describe(report: &Report) -> String {
     let Report { dimensions, columns, rows, cohorts_released, cohorts_withheld, .. } = report;

@@ -19,7 +19,6 @@ use indicatif::ProgressBar;
 use phone::Evidence;
 use platform::Clock;
 use protocol::{Domain, EndorserKey, Slot, Trust, decode};
-use query::Caveat;
 use rustls::ClientConfig;
 use serde_json::json;
 use tlog::{Ed25519, Signed};
@@ -86,6 +85,9 @@ enum Subject {
     Release {
         /// As `tally release get --format raw` writes it
         file: PathBuf,
+        /// A release of the job `coverage`, in the same format. Give one for each day, to get the estimates that readers get
+        #[arg(long, value_name = "FILE")]
+        coverage: Vec<PathBuf>,
     },
     /// Check that evidence proves a fork. Offline, unless --url is given
     Evidence {
@@ -118,7 +120,7 @@ async fn carry_out(args: &Args, printer: &Printer) -> Result<Verdict> {
         Some(Subject::Build { measurement, output }) => {
             entries::download_build(auditor()?, measurement.as_deref(), output, printer).await
         }
-        Some(Subject::Release { file }) => check_release(args, file, printer).await,
+        Some(Subject::Release { file, coverage }) => check_release(args, file, coverage, printer).await,
         Some(Subject::Evidence { file }) => check_evidence(args, file, printer).await,
     }
 }
@@ -156,11 +158,12 @@ async fn follow(args: &Args, printer: &Printer) -> Result<Verdict> {
     }
 }
 
-async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Verdict> {
+async fn check_release(args: &Args, file: &Path, coverage: &[PathBuf], printer: &Printer) -> Result<Verdict> {
     let (bytes, mut auditor) = (read(file)?, args.auditor(printer.spinner())?);
     let (job, checked) = auditor.check_release(&bytes).await?;
     let (release, build) = (checked.release(), checked.build());
-    if checked.rests_on_any(&deployment::Deployment::distrusted_beside(&args.policy())?) {
+    let distrusted = deployment::Deployment::distrusted_beside(&args.policy())?;
+    if checked.rests_on_any(&distrusted) {
         let text = "The release is logged, but rests on a build or a chip that you distrust.";
         return Ok(printer.conclude(Verdict::Failed, text, json!({ "distrusted": true })));
     }
@@ -175,16 +178,31 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
             domain => domain.clone(),
         });
     }
-    let missed = api::hours_missed(auditor.catalog(), &job.id(), release.slots);
-    let uneven = api::hours_uneven(auditor.catalog(), &job.id(), release.slots);
-    let report = api::label(&job, &domains, release, checked.hash(), missed, uneven);
     let schema = deployment::Deployment::schema_beside(&args.policy())?;
-    let outgrown = schema.map(|schema| Caveat::outgrown(&job, &schema)).unwrap_or_default();
-    let caveats =
-        api::logged_caveats(auditor.catalog(), &job, release.slots, uneven).into_iter().chain(outgrown);
-    let Some(report) = report
-        .map(|report| report.raised_by(checked.raised_by()).with_caveats(caveats).with_coverage(&job, None))
-    else {
+    let mut measured = Vec::new();
+    for file in coverage {
+        let (_, other) = auditor.check_release(&read(file)?).await?;
+        measured.extend((!other.rests_on_any(&distrusted)).then(|| other.release().clone()));
+    }
+    let logged = api::Logged::of(auditor.catalog(), &job, release.slots, schema.as_ref());
+    let lacking = logged
+        .wanted()
+        .into_iter()
+        .filter(|it| !measured.iter().any(|has| (has.job, has.slots) == (it.job, it.slots)));
+    let ask = |it: protocol::ReleaseEntry| {
+        format!(
+            "For its coverage, give --coverage with the release of job {} for {}.",
+            it.job.short(),
+            period(it.slots)
+        )
+    };
+    let notes: String = release::bounds(&job)
+        .into_iter()
+        .chain(lacking.map(ask))
+        .map(|it| crate::output::one_line(&it) + "\n")
+        .collect();
+    let report = api::label(&job, &domains, release, checked.hash(), logged.with(&measured, &job));
+    let Some(report) = report.map(|report| report.raised_by(checked.raised_by())) else {
         return Ok(printer.conclude(
             Verdict::Failed,
             "The release is logged, but does not fit its job.",
@@ -192,12 +210,11 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
         ));
     };
     let text = format!(
-        "{}, {}\n\n{}\n{}\n\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.\n\
-         Whether an hour was uneven goes by the number of uploads that the operator's hosts logged, which no quote covers.",
+        "{}, {}\n\n{}\n{notes}\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.\n\
+         The number of check-ins is the one that the operator's hosts logged, which no quote covers.",
         job.name,
         period(release.slots),
         release::as_table(&report),
-        crate::output::one_line(&release::bounds(&job)),
         build.short(),
     );
     Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": report, "build": build })))

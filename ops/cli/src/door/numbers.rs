@@ -12,8 +12,8 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, Query, ReleaseReport, ReleaseSummary, Selection, UnknownShare,
-    VerifiedLog, VerifyingClient, summed_by,
+    Client, Error, Format, JobReport, Query, ReleaseReport, ReleaseSummary, Selection, SumQuery,
+    UnknownShare, VerifiedLog, VerifyingClient, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
@@ -46,6 +46,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
+        .route("/api/jobs/{job}/sum", get(sum))
         .route("/api/jobs/{job}/held-back/{end}", get(held_back))
         .route("/api/jobs/{job}/export/{format}", get(export))
         .with_state(Arc::new(reader)))
@@ -101,6 +102,16 @@ async fn release(
     };
     let (report, job) = verify.await.map_err(as_problem)?;
     summed_by(&query.unwrap_or_default(), &job, report).map(Json)
+}
+
+async fn sum(
+    State(reader): State<Arc<Reader>>,
+    Path(series): Path<String>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<ReleaseReport>, Problem> {
+    let query = SumQuery::parse(&query.unwrap_or_default())?;
+    let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
+    query.of(verify.await.map_err(as_problem)?.iter().map(|(job, report)| (job, report))).map(Json)
 }
 
 async fn held_back(

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Estimate, LabelledRow, ReleaseReport};
+use front::api::{Coverage, Estimate, LabelledRow, Rate, ReleaseReport};
 use protocol::Job;
 use query::Interval;
 use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question};
@@ -22,6 +22,7 @@ pub fn as_table(report: &ReleaseReport) -> String {
     let count =
         |it: &Estimate| format!("{}{} ± {}", at_least(it.at_least), it.value, it.high.abs_diff(it.value));
     let is_any_beyond = is_any_beyond(report);
+    let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
     let line = |row: &LabelledRow| {
         let labels =
             (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
@@ -33,17 +34,22 @@ pub fn as_table(report: &ReleaseReport) -> String {
             )
         });
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
-        labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).collect()
+        let rates = (0..rates.len()).map(|at| row.per_1000.get(at).map_or("unknown".into(), rate));
+        labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).chain(rates).collect()
     };
     let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
-    if !report.is_ordered {
+    // Days, and sums of cohorts, are in order already.
+    if !report.is_ordered && (report.withheld.is_none() || rows.iter().all(|row| row.cohort.is_some())) {
         // Domains have no order of their own, so the commonest come first.
         rows.sort_by_key(|row| {
             (row.cohort, std::cmp::Reverse(row.estimates.first().map(|uploads| uploads.value)))
         });
     }
     let names = report.dimensions.iter().chain(numbers(report)).map(String::as_str);
-    let heading: Vec<_> = names.chain(is_any_beyond.then_some("beyond_bounds")).collect();
+    let heading: Vec<_> = names
+        .chain(is_any_beyond.then_some("beyond_bounds"))
+        .chain(rates.iter().map(String::as_str))
+        .collect();
     format!("{}\n\n{}", table(heading, rows.into_iter().map(line)), footer(report))
 }
 
@@ -125,6 +131,11 @@ fn is_any_beyond(report: &ReleaseReport) -> bool {
     report.rows.iter().chain(&report.totals).any(|row| row.beyond_bounds.is_some())
 }
 
+fn rate(&Rate { interval: Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
+    let number = |it| output::measured(it, false, (high - low).max(value.abs() / 100.0));
+    format!("{}{} ± {}", at_least(is_low), number(value), number((high - value).max(value - low)))
+}
+
 /// A rate is in percent. `plus` goes before positive numbers.
 fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String {
     let Some(Interval { value, low, high }) = interval else { return "unknown".into() };
@@ -140,23 +151,44 @@ fn footer(report: &ReleaseReport) -> String {
         report.measures.iter().any(|it| matches!(it.formula, Formula::Arithmetic(_)) == is_arithmetic)
     };
     let lines = ["± is a 95% interval.".to_owned()].into_iter();
-    lines
-        .chain(has(false).then(|| ranges.into()))
-        .chain(
-            has(true).then(|| {
+    let usual =
+        lines
+            .chain(has(false).then(|| ranges.into()))
+            .chain(has(true).then(|| {
                 "The range of arithmetic holds every result that its operands' intervals allow.".into()
-            }),
-        )
-        .chain(report.measures.iter().filter_map(hourly))
-        .chain(
-            report
-                .can_answer
-                .map(can_answer)
-                .or(Some("The share of phones that can answer this job is unknown.".into())),
-        )
-        .chain(notes(report))
-        .collect::<Vec<_>>()
-        .join("\n")
+            }))
+            .chain(report.measures.iter().filter_map(hourly))
+            .chain([coverage(report)])
+            .chain(
+                report
+                    .can_answer
+                    .map(can_answer)
+                    .or(Some("The share of phones that can answer this job is unknown.".into())),
+            )
+            .chain(withheld(report));
+    [usual.collect::<Vec<_>>().join(" ")].into_iter().chain(faults(report)).collect::<Vec<_>>().join("\n")
+}
+
+fn coverage(ReleaseReport { coverage, slots, caveats, .. }: &ReleaseReport) -> String {
+    let &Coverage { check_ins, check_ins_before: before, phone_days, has_schema, .. } = coverage;
+    let mut text = format!("It is from {check_ins} check-ins");
+    if before > 0 {
+        let (change, way) = (check_ins.abs_diff(before), if check_ins < before { "fewer" } else { "more" });
+        let (percent, days) = (100.0 * change as f64 / before as f64, slots.len().div_ceil(24));
+        text += &format!(" ({change} or {percent:.0}% {way} than {days} day(s) before)");
+    }
+    text += &match phone_days {
+        Some(it) => format!(
+            ", which cover {:.0} ± {:.0} phone-days; rates are per 1,000 phone-days.",
+            it.value,
+            it.high - it.value
+        ),
+        None => "; rates are per 1,000 check-ins.".into(),
+    };
+    if let Some(share) = has_schema.filter(|_| caveats.contains(&query::Caveat::OlderApps)) {
+        text += &format!(" About {:.0}% of apps have this job's schema.", 100.0 * share.value);
+    }
+    text
 }
 
 fn can_answer(Interval { value, low, high }: Interval) -> String {
@@ -169,41 +201,31 @@ fn can_answer(Interval { value, low, high }: Interval) -> String {
 fn hourly(Measure { name, formula }: &Measure) -> Option<String> {
     matches!(formula, Formula::Hourly { .. }).then(|| {
         let name = output::one_line(name);
-        format!(
-            "{name} estimates what the whole fleet saw in an hour, from the share of it that had uploaded."
-        )
+        format!("{name} estimates what 1,000 phones saw in an hour, from those that had uploaded.")
     })
 }
 
 pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
+    withheld(report).into_iter().chain(faults(report))
+}
+
+/// What a healthy release does not have.
+fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let (missed, hours) = (report.hours_missed, report.slots.len());
     let partial = format!(
         "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
     );
-    let uneven = (report.hours_uneven > 0).then(|| {
-        format!(
-            "Uneven: in {} of the hours that this release rests on, far more or fewer phones uploaded than usual, as \
-             happens around an outage. Do not compare its counts with other releases'. It has no estimates for each hour.",
-            report.hours_uneven
-        )
-    });
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
-    withheld(report)
-        .into_iter()
-        .chain(left_out)
-        .chain((missed > 0).then_some(partial))
-        .chain(uneven)
-        .chain(beyond)
-        .chain(caveats)
+    left_out.into_iter().chain((missed > 0).then_some(partial)).chain(beyond).chain(caveats)
 }
 
-/// Which truth the intervals are about.
-pub fn bounds(job: &Job) -> String {
+/// Which truth the intervals are about, unless it is all the events of the phones that uploaded.
+pub fn bounds(job: &Job) -> Option<String> {
     let (question, notes) = (job.question.parse::<Question>().ok(), Notes::of(job));
     if !notes.pairs.is_empty() {
-        return "The intervals are for all the events of the phones that uploaded, unless a very few phones had very many.".into();
+        return None;
     }
     let is_drawn = question.as_ref().is_some_and(|it| it.sample.is_some());
     let cohorts = job.max_cohorts as usize / question.as_ref().map_or(1, |question| question.levels(job));
@@ -245,12 +267,17 @@ pub fn bounds(job: &Job) -> String {
         true => "A phone draws its cohort at random, and weights its counts.",
         false => "A phone keeps the cohorts in which most rows add to any of the job's numbers.",
     };
-    format!(
+    Some(format!(
         "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures} \
          {choice} \
          Phones that installed the app after the job began may be left out. \
-         So are phones that cannot reach the service, which is marked only if fewer upload than before."
-    )
+         So are phones that cannot reach the service."
+    ))
+}
+
+pub fn instalment(job: &Job) -> Option<String> {
+    query::days::ByDay::of(job)
+        .map(|_| "This is one instalment of each day. `tally release sum` puts the days together.".into())
 }
 
 /// In a wave, even if the plan expects none of that. A job on check-ins cannot be, and a sampled one measures its loss.
@@ -279,7 +306,7 @@ fn withheld(
     report @ ReleaseReport { withheld, threshold, dimensions, totals, .. }: &ReleaseReport,
 ) -> Option<String> {
     let Some(withheld) = *withheld else {
-        return Some(format!("Domains that under about {threshold} phones named are withheld."));
+        return Some(format!("Domains that under about {threshold} uploads named are withheld."));
     };
     let released = report.every_row().filter(|row| row.labels.len() == dimensions.len()).count();
     let cohorts = withheld.saturating_add(released as u64);
@@ -301,6 +328,7 @@ mod tests {
         let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, COUNT(*) AS n FROM warnings GROUP BY 1";
         let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
         let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        let context = front::api::Context { can_answer: Some(query::coverage::ALL), ..Default::default() };
         let compared = |cut| {
             let row = |cohort: u64, cut| Row {
                 cohort: cohort.into(),
@@ -308,7 +336,8 @@ mod tests {
             };
             let (slots, rows) = (Slots::starting(Slot(0), 24), vec![row(0, 0), row(1, cut)]);
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-            let report = front::api::label(&job, &domains, &release, Hash::default(), 0, 0).unwrap();
+            let report =
+                front::api::label(&job, &domains, &release, Hash::default(), context.clone()).unwrap();
             "platform=android,ios".parse::<super::Comparison>().unwrap().table(&report).unwrap()
         };
         let (whole, cut) = (compared(0), compared(2000));
@@ -321,7 +350,7 @@ mod tests {
         let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \
                    AVG(confidence, contribution_bounds_per_row => (800, 950)) AS mean FROM warnings";
         let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), protocol::Slot(0));
-        let said = super::bounds(&job.unwrap());
+        let said = super::bounds(&job.unwrap()).unwrap();
         assert!(said.contains("mean is for values from 800 to 950, and cuts"), "{said}");
     }
 }

@@ -378,7 +378,7 @@ fn a_front_cannot_log_another_job_than_an_engineer_wrote() {
         ("honest", SQL.into(), true),
         ("question", SQL.replace("= 'blocked'", "<> 'blocked'"), false),
         ("budget", SQL.replace("0.1", "0.2"), false),
-        ("fleet", SQL.replace("0.1", "0.1, fleet_since = '2000-01-01'"), false),
+        ("notes", SQL.replace("0.1", "0.1, description = 'another'"), false),
     ] {
         let query = |sql: &str| api::Query {
             name: name.into(),
@@ -532,13 +532,12 @@ fn a_release_that_comes_out_just_after_it_was_listed_is_not_shown_without_its_ma
     operator.group().save(&operator.uploads([1]));
     operator.end_first_hour();
     operator.raw_census();
-    // A deployment's first hour has nothing to be compared with.
     let (is_shown, text) = front.run(&["release", "get", "census", "1"]);
-    assert!(is_shown && text.contains("Uneven: in 1 of"), "{text}");
+    assert!(is_shown && text.contains("It is from 1 check-ins"), "{text}");
 
     front.lie("/api/jobs/census/releases", json!(listed_before).to_string());
     let (is_shown, text) = front.run(&["release", "get", "census", "1"]);
-    assert!(text.contains(if is_shown { "Uneven: in 1 of" } else { "still open" }), "{text}");
+    assert!(text.contains(if is_shown { "It is from 1 check-ins" } else { "still open" }), "{text}");
 }
 
 #[test]
@@ -697,10 +696,10 @@ fn a_front_cannot_hide_the_marks_of_a_release() {
     });
     operator.advance_to(3);
     let mut report = persist("the release", || wait(api.release(id(&late), late.slots)));
-    assert_eq!((report.hours_missed, report.hours_uneven), (1, 2));
+    assert_eq!((report.hours_missed, report.coverage.check_ins), (1, 0));
 
     let mut listed = wait(api.releases("late")).unwrap();
-    (report.hours_missed, report.hours_uneven, listed[0].hours_missed, listed[0].hours_uneven) = (0, 0, 0, 0);
+    (report.hours_missed, report.coverage.check_ins, listed[0].hours_missed) = (0, 1000, 0);
     let release = format!("releases/{}/{}", late.slots.start.0, late.slots.end.0);
     for series in ["late".into(), id(&late).to_string()] {
         liar.lie(&format!("/api/jobs/{series}/releases"), json!(listed).to_string());
@@ -710,10 +709,13 @@ fn a_front_cannot_hide_the_marks_of_a_release() {
         let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
         [
             (liar.run(&["release", "get", "late"]), "Partial: for 1 of these 2 hours"),
-            (liar.run(&["release", "get", "late"]), "Uneven: in 2 of the hours"),
-            (liar.run(&["release", "list", "late", "--json"]), "\"hours_uneven\": 2"),
-            (through(&door, "/api/jobs/late/releases"), "\"hours_missed\":1,\"hours_uneven\":2"),
-            (through(&door, &format!("/api/jobs/late/{release}")), "\"hours_missed\":1,\"hours_uneven\":2"),
+            (liar.run(&["release", "get", "late"]), "It is from 0 check-ins"),
+            (liar.run(&["release", "list", "late", "--json"]), "\"hours_missed\": 1"),
+            (through(&door, "/api/jobs/late/releases"), "\"hours_missed\":1"),
+            (
+                through(&door, &format!("/api/jobs/late/{release}")),
+                "\"hours_missed\":1,\"coverage\":{\"check_ins\":0,",
+            ),
         ]
     };
     for ((is_shown, text), mark) in everywhere() {

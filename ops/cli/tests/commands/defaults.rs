@@ -37,7 +37,7 @@ async fn check_in(stage: &Stage, count: usize, limits: Limits, platform: &str, s
     }
 }
 
-async fn served(stage: &Stage, path: &str) -> String {
+pub async fn served(stage: &Stage, path: &str) -> String {
     let (https, front) = to_front(&stage.site);
     let reader = https.with_token(stage.site.deployment().token(Role::Reader).unwrap());
     let answer = persist(async || reader.call(Method::GET, &front, path, Bytes::new(), PATIENCE).await).await;
@@ -56,7 +56,7 @@ async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let Estimate { value, low, high, at_least } = report.rows.last().unwrap().estimates[1];
     let (table, words) = (stage.site.ok("release get did"), if at_least { "at least " } else { "" });
     let row = table.lines().rfind(|line| line.contains("reported ")).unwrap();
-    assert!(row.ends_with(&format!("  {words}{value} ± {}", high - value)), "{table}");
+    assert!(row.contains(&format!("  {words}{value} ± {}  ", high - value)), "{table}");
     let share = report.can_answer.unwrap().value;
     assert!(table.contains(&format!("{:.1}% of phones", 100.0 * share)), "{table}");
 
@@ -168,7 +168,7 @@ async fn phones_of_release_0_1_skip_such_a_job_and_are_the_share_that_cannot_ans
         "{report:?}"
     );
     // Noise hides so few old phones from the share, but they must be among the uploads that it is a share of.
-    let answers = persist(async || stage.api.release("coverage", slots).await).await.rows[0].estimates[0];
+    let answers = persist(async || stage.api.release("coverage", slots).await).await.totals[0].estimates[0];
     let all = (NEW + OLD) as f64;
     assert!((report.can_answer.unwrap().low * all - all.min(answers.low as f64)).abs() <= 1.0, "{report:?}");
 }
@@ -210,7 +210,7 @@ async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 2, start = '2030-01-01') \
                platform, action, COUNT(*) AS n FROM warnings GROUP BY ALL";
     let job = query::compile("did", sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();
-    for job in [query::coverage::job("coverage", START), job] {
+    for job in [query::coverage::job("coverage", START, &Schema::EXAMPLE.parse().unwrap()), job] {
         let exact = Job { budget: None, k: 1, ..job }.calibrated().unwrap();
         persist(async || stage.api.create_job(&exact).await).await;
     }

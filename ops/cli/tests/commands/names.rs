@@ -52,7 +52,7 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     check_in(&stage, first, START).await;
     stage.advance_to(START.plus(13)).await;
     site.ok("release get sites --wait");
-    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,12,bounded older_apps,a,1,1,1,2,2,2";
+    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,bounded older_apps,a,1,1,1,2,2,2";
     eventually(|| {
         site.run("release export sites").and_then(|csv| csv.contains(row).then_some(()).ok_or(csv))
     });
@@ -68,15 +68,17 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     check_in(&stage, second, START.plus(24)).await;
     stage.advance_to(START.plus(37)).await;
     site.ok("release get sites 3 --wait");
-    // A column that only one of the jobs has is empty in the other's rows. The second rests on a day with 23 empty hours.
+    // A column that only one of the jobs has is empty in the other's rows.
     assert_eq!(
         site.ok("release export sites"),
         format!(
-            "job_id,subtotal,release_start,release_end,hours_missed,hours_uneven,caveats,site,uploads,uploads_low,uploads_high,\
+            "job_id,subtotal,release_start,release_end,hours_missed,caveats,site,uploads,uploads_low,uploads_high,\
              warnings,warnings_low,warnings_high,can_answer,uploads_at_least,warnings_at_least,\
-             shown,shown_low,shown_high,shown_at_least\n\
-             {first},0,{row},1.0,1,1,,,,\n\
-             {second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,23,bounded older_apps,a,1,1,1,,,,1.0,1,,2,2,2,1\n"
+             check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least,\
+             shown,shown_low,shown_high,shown_at_least,shown_per_1000,shown_per_1000_low,shown_per_1000_high,shown_per_1000_at_least\n\
+             {first},0,{row},1.0,1,1,1,check_ins,1.0,2000.0,2000.0,2000.0,1,,,,,,,,\n\
+             {second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,bounded older_apps,a,1,1,1,,,,1.0,1,,\
+             1,check_ins,1.0,,,,,2,2,2,1,2000.0,2000.0,2000.0,1\n"
         )
     );
     assert_eq!(site.ok(&format!("release export {}", second.short())).lines().count(), 2, "an id is one job");

@@ -89,7 +89,8 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let difference = get("rates --compare model_version=3,4");
     assert!(has_row(&difference, "(all) +0 ± 0 +0 ± 0 -40% ("), "{difference}");
     let csv = stage.site.ok("release export rates");
-    let last = ",overruled,overruled_low,overruled_high,can_answer,uploads_at_least,warnings_at_least";
+    let last = ",overruled,overruled_low,overruled_high,can_answer,uploads_at_least,warnings_at_least,\
+                check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least";
     assert!(csv.lines().next().unwrap().ends_with(last), "{csv}");
     assert!(csv.contains(",4,,40,40,40,40,40,40,4,4,4,0.1,") && csv.contains(",,,80,80,80,"), "{csv}");
     assert!(stage.site.output("release export rates --format parquet").0.starts_with(b"PAR1"));
@@ -122,18 +123,19 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     get("phones");
     let phones = stage.site.ok("release export phones");
     assert!(phones.lines().count() > 1 && !phones.contains("older_apps"), "{phones}");
-    // Nothing shows what share of the fleet uploads in a deployment's first hour. `uneven_hours.rs` has later ones.
     for row in [
-        "hours_ago uploads reports reports_per_hour",
-        "3 at least 40 ± 0 at least 40 ± 0 unknown",
-        "4 at least 40 ± 0 at least 40 ± 0 unknown",
-        "Uneven: in 25 of the hours",
+        "hours_ago uploads reports reports_per_hour_per_1000",
+        "3 at least 40 ± 0 at least 40 ± 0 at least",
+        "4 at least 40 ± 0 at least 40 ± 0 at least",
     ] {
         assert!(has_row(&reports, row), "{row:?} is not in {reports}");
     }
     let domains = get("domains");
-    let rows: Vec<_> =
-        domains.lines().filter(|line| line.ends_with("± 0")).flat_map(str::split_whitespace).collect();
+    let rows: Vec<_> = domains
+        .lines()
+        .filter(|line| line.contains("± 0 "))
+        .flat_map(|line| line.split_whitespace().take(6))
+        .collect();
     assert_eq!(rows.join(" "), "parcel-fee.co.uk at least 40 ± 0 prize.top at least 4 ± 0", "{domains}");
 
     // Once the schema allows scores above 9, every form of a release says that this job would cut them.

@@ -181,6 +181,32 @@ fn sampled_jobs_get_fair_draws_and_lose_only_narrow_counts_to_the_meter() {
 }
 
 #[test]
+fn jobs_by_whole_days_are_counted_exactly_and_keep_their_budgets() {
+    let run = Run::of(
+        r#"phones = 200
+        days = 4
+        phase = [{ duration_s = 16, rate = 45 }]
+        dimension = [{ name = "event_date", cardinality = 9 }]
+        job = [
+          { group_by = ["event_date"], k = 1, audit = true, window_h = 24, max_count = 2, max_cohorts = 7 },
+          { group_by = ["event_date"], k = 1, window_h = 24, max_count = 2, wide_count = 8, epsilon = 4, noise = 2 },
+        ]
+        warnings = { zero_share = 0.1, alpha = 0.6, max = 40 }
+        network = { lost_ack = 0.2, duplicate = 0.2 }
+        fault = [{ at_s = 5, action = "kill", role = "aggregator-leader", for_s = 2 }]"#,
+        &plain_unless(""),
+    );
+    assert!(run.any(|event| matches!(event, Event::Drew(it) if it.cohort == 7)));
+    assert!(!run.any(|event| matches!(event, Event::Drew(it) if !(1..=7).contains(&it.cohort))));
+    let broken = run.broken_once_edited(|event| {
+        if let Event::Drew(drew) = event {
+            drew.counts[1] = drew.counts[0].min(2);
+        }
+    });
+    assert!(broken.contains_key("phone-keeps-job-budget"), "{broken:?}");
+}
+
+#[test]
 fn jobs_of_every_shape_are_counted_over_several_days() {
     let run = Run::of(
         r#"seed = 7

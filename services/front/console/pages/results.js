@@ -6,7 +6,7 @@ import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
 import { hasClauses, result } from "../results/result.js";
-import { TIME_OF_DAY, TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
+import { TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { isSampled, size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
@@ -87,7 +87,7 @@ export async function results({ id, query, signal }) {
   return page(title, about(report.summary, report.running_cost), trouble, body, asked);
 }
 
-const measure = ({ metric }) => spaced(metric.name);
+const measure = ({ metric }) => metric.words ?? spaced(metric.name);
 
 function controls(view, choose, save) {
   const { job, metrics, model, series, filter } = view;
@@ -138,8 +138,9 @@ async function download(id, { job, length }) {
 
 function overTime(view, choose) {
   const { releases, series, back, pages } = view;
-  const title = `${measure(view)} in each release`;
-  const totals = series.flatMap(({ totals }) => totals);
+  const title = `${measure(view)} ${parsed(view.job.question).whole_days ? "on each day" : "in each release"}${view.rate ? `, per 1,000 ${view.rate.unit}` : ""}`;
+  const charted = series.map((line) => ({ ...line, totals: line.rates || line.totals }));
+  const totals = charted.flatMap(({ totals }) => totals);
   const missing = new Map(
     totals.filter(({ state }) => state !== "released").map(({ state }) => [describe(state).name, state]),
   );
@@ -162,7 +163,7 @@ function overTime(view, choose) {
       h("ul", { class: "key" }, series.map(key), h("li", { class: "aside" }, "UTC")),
       pages > 1 && h("div", {}, turn("Earlier", back + 1), turn("Later", back - 1)),
     ),
-    chart(title, releases, series, (release) => choose("at", release.slots.start)),
+    chart(title, releases, charted, (release) => choose("at", release.slots.start)),
     h(
       "ul",
       { class: "legend" },
@@ -190,6 +191,21 @@ function canAnswer({ can_answer: share }) {
   if (share.low === 1) return "100.0% of phones can answer this job.";
   const [value, low, high] = [share.value, share.low, share.high].map((it) => `${(100 * it).toFixed(1)}%`);
   return `${value} of phones (${low} to ${high}) can answer this job.`;
+}
+
+/**
+ * What a release is from.
+ * @param {{question: string}} job
+ * @param {{coverage?: {check_ins: number, check_ins_before: number, phone_days: ?{value: number}}}} report
+ * @returns {string}
+ */
+function covered(job, { coverage }) {
+  if (parsed(job.question).whole_days) return "A day’s count is a lower bound for a week, while late phones still send it.";
+  if (!coverage) return "";
+  const { check_ins: now, check_ins_before: before, phone_days: days } = coverage;
+  const gap = Math.abs(now - before);
+  const change = before > 0 ? ` (${number(gap)} or ${percent(gap / before)} ${now < before ? "fewer" : "more"} than in the same hours before)` : "";
+  return `It is from ${count(now, "check-in")}${change}${days ? `, which cover ${count(Math.round(days.value), "phone-day")}` : ""}.`;
 }
 
 function inOneRelease(view, choose) {
@@ -224,7 +240,6 @@ function inOneRelease(view, choose) {
     Object.entries(TOO_LOW)
       .filter(([kind]) => release.report && caveats(release, kind).length > 0)
       .map(([, meaning]) => h("p", {}, markChip({ meaning }, "may be too low"), ` ${meaning}`)),
-    release.report && caveats(release, "time_of_day").length > 0 && h("p", {}, markChip(TIME_OF_DAY, TIME_OF_DAY.words), ` ${TIME_OF_DAY.meaning}`),
     release.report ? cohorts(view) : whyNot(view),
     view.heldBack && heldBack(view.job, view.heldBack),
   );
@@ -257,33 +272,34 @@ function cohorts({ job, release, metric, series, filter, by }) {
     // The result has a row for each cohort, so this adds something only if it sums or compares them.
     (!hasClauses(job) || job.dimensions.length > 1 || series.length > 1) && breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
-    aside(`${whatIsCounted(job, metric)} ${canAnswer(release.report)}`),
+    !isPaired(job) && aside(whatIsCounted(job, metric)),
     caveats(release, "older_apps").length > 0 &&
       aside("If the schema gained tables, columns or values that this job reads, phones whose app lacks them are left out, or count as having none of the new values, until it is updated."),
     caveats(release, "may_be_outgrown").length > 0 &&
       aside("If the schema has widened a column that this job sums, averages or takes a percentile of, the job cuts the newer values."),
     job.dimensions.length > 0 &&
+      !(release.report.coverage?.has_schema?.value >= 0.99) &&
       aside("A sum of cohorts has only the values that this job lists. It leaves out any that the schema has gained since, and phones whose app lacks a column that the job groups by."),
     aside(
+      `${covered(job, release.report)} ${canAnswer(release.report)} `,
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
-        "This estimates what the whole fleet saw in an hour, from the share of it that had uploaded. ",
+        "This estimates what 1,000 phones saw in an hour, from those that had uploaded. ",
       metric.measure
         ? "An interval covers both the noise and the chance of which phones had anything to report."
-        : series.length > 1 && "These are counts, not rates: a model that runs on more phones has more of everything.",
+        : series.length > 1 && "These are counts, not rates for each model: one that runs on more phones has more of everything.",
     ),
   ];
 }
 
 /** Which truth the intervals are about. */
 function whatIsCounted(job, metric) {
-  if (isPaired(job)) return "The intervals are for all the events of the phones that uploaded, unless a very few phones had very many.";
   const choice = isSampled(job)
     ? "A phone draws its cohort at random, and weights its counts."
     : "A phone keeps the cohorts in which most rows add to any of the job’s numbers.";
-  return `${bounds(job, metric)} ${choice} Phones that installed the app after the job began may be left out. So are phones that cannot reach the service, which is marked only if fewer upload than before.`;
+  return `${bounds(job, metric)} ${choice} Phones that installed the app after the job began may be left out. So are phones that cannot reach the service.`;
 }
 
 function bounds(job, { column, measure }) {

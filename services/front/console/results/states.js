@@ -7,7 +7,7 @@ const STATES = {
   released: ["released", "released", ""],
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
   unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
-  no_estimate: ["withheld", "no estimate", "The whole fleet’s count cannot be told from partial or uneven hours."],
+  no_estimate: ["withheld", "no estimate", "Nothing shows how many phones these counts are from."],
   open: ["pending", "pending", "Its window has not closed. It comes out about an hour after the window ends."],
   pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it, or it lacks endorsers that this front demands."],
   lost: [
@@ -16,7 +16,7 @@ const STATES = {
     "Some of its uploads were lost. It will never be released, rather than released short.",
   ],
   not_collected: ["absent", "not collected", "Phones were not offered the job in these hours."],
-  other_job: ["absent", "another job’s", "Another job had this name then, with another question, other bounds or another fleet. The CSV has it."],
+  other_job: ["absent", "another job’s", "Another job had this name then, with another question or other bounds. The CSV has it."],
   unaffordable: ["lost", "unaffordable", "Entries outside the job’s schedule have used up its share of the budget."],
   too_large: ["lost", "too large", "It had more uploads than a job with so many cohorts has room for."],
   unattested: ["lost", "refused", "Its budget was spent on numbers that no endorsed build produced, so they are not shown."],
@@ -31,10 +31,6 @@ const MARKS = {
   short: [
     ({ slots, length }) => length > slots.end - slots.start && slots.end - slots.start,
     "The job or its term ended, so this release covers fewer hours than the others.",
-  ],
-  uneven: [
-    ({ report }) => report.hours_uneven,
-    "Far more or fewer phones uploaded than usual, in its hours or on the day before, as happens around an outage. Counts then follow the uploads, not what the fleet saw.",
   ],
 };
 
@@ -60,15 +56,6 @@ export const TOO_LOW = {
     "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
   shared_limit:
     "Other jobs could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
-  skipped_days:
-    "The last hours of the day had far fewer uploads than their share. Phones that wait over midnight, by habit or through an outage that comes every day, skip a day, and that day’s counts lack them.",
-};
-
-/** The mark of a part of a day, if uploads are not even around the clock. That can hold for good, so it has no stripes either. */
-export const TIME_OF_DAY = {
-  words: "time of day",
-  meaning:
-    "The log does not show that phones upload evenly around the clock, so these counts and estimates may be too high or too low for their hours. Phones’ habits do that, and so does an outage that comes every day. Compare whole days.",
 };
 
 /** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */
@@ -107,9 +94,9 @@ export function figures({ value, low, high, margin, withheld, isRate, atLeast })
   if (margin !== undefined) return [`${atLeast ? "at least " : ""}${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
   const scale = isRate ? 100 : 1;
   // Enough decimals to give the interval's width two digits.
-  const decimals = Math.max(0, Math.min(3, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));
+  const decimals = Math.max(0, Math.min(isRate ? 3 : 6, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
-  return [words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})`];
+  return [(atLeast ? "at least " : "") + words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})`];
 }
 
 export function inWords(total) {

@@ -32,8 +32,9 @@ export function breakdown(dimension, series, rows) {
 
 export function byRelease(releases, series) {
   const cell = (total) => (total.state === "released" ? figures(total).join(" ") : chip(total.state));
+  const rate = (total) => total.state === "released" && h("span", { class: "aside" }, `, or ${figures(total).join(" ")} per 1,000`);
   const name = ({ slots }, at) => [span(slots), series[0].totals[at].marks.map((mark) => [" ", markChip(mark, mark.words)])];
-  const row = (release, at) => [name(release, at), ...series.map(({ totals }) => cell(totals[at]))];
+  const row = (release, at) => [name(release, at), ...series.map(({ totals, rates }) => [cell(totals[at]), rates && rate(rates[at])])];
   return table(["Release (UTC)", ...series.map(({ name }) => name)], releases.map(row));
 }
 

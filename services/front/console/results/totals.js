@@ -1,13 +1,13 @@
 // Adds up released cohorts. It never turns what is unknown into zero.
 
-import { label, parsed } from "../words.js";
+import { label, parsed, spaced } from "../words.js";
 import { Z_95, estimate, isRate } from "./measures.js";
 import { OUTGROWN, beyondBounds, marksOf } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
-/** The share of an estimate for each hour that its interval adds for hours that are slightly uneven. See `hourly.rs`. */
-const UNEVENNESS = 0.05 / 0.95;
+/** The share of an estimate for each hour that its interval adds for phones that do not quite keep their schedule. See `hourly.rs`. */
+const OFF_SCHEDULE = 0.05 / 0.95;
 
 /** How many values the job's dimension number `at` has. `ROLLUP` adds one that stands for all the others. */
 export function size(job, at) {
@@ -16,8 +16,8 @@ export function size(job, at) {
   return (domain.names?.length ?? (domain.range ?? domain.listed).count) - (parsed(job.question).rollup ? 1 : 0);
 }
 
-/** Whether phones draw their cohort and weight it. Only the front can then add cohorts up: see `sums.rs`. */
-export const isSampled = (job) => Boolean(parsed(job.question).sample);
+/** Whether phones draw their cohort and weight it, or send whole days. Only the front can then add cohorts up: see `sums.rs`. */
+export const isSampled = (job) => Boolean(parsed(job.question).sample || parsed(job.question).whole_days);
 
 /** The query for a release whose rows are added up as `wanted` needs. Empty if the release's own rows will do. */
 export function summedBy(job, wanted) {
@@ -25,17 +25,22 @@ export function summedBy(job, wanted) {
   return (isSampled(job) || parsed(job.notes).derived) && kept.length < wanted.length ? `?by=${kept.join(",")}` : "";
 }
 
-/** What can be charted: the job's rates, averages and percentiles, its counts, and last its uploads. */
-export function metrics(job) {
+/** What can be charted: the job's rates, averages and percentiles, its counts, its uploads, and its counts for each 1,000. */
+export function metrics(job, releases = []) {
   const { measures: written = [], derived = [], parts = [] } = parsed(job.notes);
   // As in `notes.rs`, a job that was logged with more than SQL can ask for has no measures.
   const measures = written.length > 48 || written.some(({ percentile }) => percentile?.buckets.length > 16) ? [] : written;
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 }));
+  const units = new Set(releases.map(({ report }) => report?.coverage?.denominator).filter(Boolean));
+  const unit = [...units].map((it) => it.replace("_", "-")).join(" or ");
+  const selected = counts.length > 0 ? counts.filter(({ name }) => !parts.includes(name)) : [{ name: "uploads", column: 0 }];
+  const perThousand = ({ name, column }, rate) => ({ name: `${name}_per_1000`, words: `${spaced(name)} per 1,000 ${unit}`, unit, column, rate });
   return [
     ...derived.map(([name, arithmetic]) => ({ name, measure: { name, arithmetic } })),
-    ...measures.filter(({ name }) => !parts.includes(name)).map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) })),
+    ...measures.filter(({ name }) => !parts.includes(name)).map((measure) => ({ name: measure.name + (measure.hourly ? "_per_1000" : ""), measure, isRate: isRate(measure) })),
     ...counts.filter(({ name }) => !parts.includes(name)),
     { name: "uploads", column: 0 },
+    ...(unit ? selected.map(perThousand) : []),
   ];
 }
 
@@ -45,10 +50,10 @@ export const isOfLength = ({ slots: life, releases }, { slots: { start, end } },
   (start - life.start) % length === 0 &&
   end === Math.min(start + length, life.end);
 
-/** Whether two jobs of one name ask the same question of the same fleet with the same bounds, so that they can share a chart. */
+/** Whether two jobs of one name ask the same question with the same bounds, so that they can share a chart. */
 export function isComparable(first, second) {
   const asked = (job) =>
-    JSON.stringify([job.question, job.dimensions, job.counters, job.max_cohorts, metrics(job), parsed(job.notes).fleet_since]);
+    JSON.stringify([job.question, job.dimensions, job.counters, job.max_cohorts, metrics(job)]);
   return asked(first) === asked(second);
 }
 
@@ -87,7 +92,7 @@ const subtotalIn = ({ totals }, wanted) =>
 
 function inReport(job, release, metric, wanted) {
   const { report, sums } = release;
-  if (metric.measure?.hourly && report.hours_missed + report.hours_uneven > 0) return { state: "no_estimate" };
+  if (metric.measure?.hourly && report.hours_missed > 0) return { state: "no_estimate" };
   const subtotal = subtotalIn(report, wanted);
   const rows = subtotal ? [subtotal] : report.rows.filter((row) => matches(row.labels.map(label), wanted));
   if (rows.length === 0) return { state: "withheld" };
@@ -95,13 +100,21 @@ function inReport(job, release, metric, wanted) {
   const column = metric.column ?? metric.measure.hourly?.column;
   const atLeast = column !== undefined && rows.some(({ estimates }) => estimates[column].at_least);
   const found = { state: "released", withheld: cohorts - rows.length, atLeast };
-  if (metric.measure?.hourly) return perHour(report, rows, metric.measure, found);
+  if (metric.measure?.hourly) return perHour(report, rows, metric, found);
   const isArithmetic = Boolean(metric.measure?.arithmetic);
   const added = isArithmetic ? null : addedUp(job, release, metric, wanted, rows, Boolean(subtotal));
+  if (metric.rate !== undefined && !isSampled(job)) {
+    const [value, low, high] = [added.value, added.low, added.high].map((it) => (1000 * it) / rows[0].base?.value);
+    return rows[0].base ? { ...found, value, low, high, sizes: new Map() } : { state: "no_estimate" };
+  }
   if (!isSampled(job) && !isArithmetic) return added ? { ...found, ...added } : { state: "unknown" };
 
   const kept = wanted.filter((value) => value !== null);
   const row = subtotal ?? (sums?.[summedBy(job, wanted)] ?? report).rows.find(({ labels }) => matches(labels.map(label), kept));
+  if (metric.rate !== undefined) {
+    const rate = row.per_1000[metric.rate];
+    return rate ? { ...found, ...rate, atLeast: rate.at_least, beyondBounds: row.beyond_bounds, sizes: new Map() } : { state: "no_estimate" };
+  }
   const estimated = metric.measure ? row.measures[report.measures.findIndex(({ name }) => name === metric.name)] : row.estimates[column];
   if (!estimated) return { state: "unknown" };
   const { value, low, high } = estimated;
@@ -156,16 +169,16 @@ function addedUp(job, { slots, report }, metric, wanted, rows, isSubtotal) {
 }
 
 /** The front's estimates for these rows: added up over cohorts, and averaged over the hours that they are about. */
-function perHour(report, rows, { name, hourly: { dimension } }, found) {
+function perHour(report, rows, { name, measure: { hourly: { dimension } } }, found) {
   const at = report.measures.findIndex((measure) => measure.name === name);
   const estimates = rows.map((row) => row.measures[at]);
   if (estimates.includes(null)) return { state: "unknown" };
   const hours = new Set(rows.map(({ labels }) => labels[dimension]?.integer)).size;
   const value = d3.sum(estimates, (it) => it.value) / hours;
-  // Noise and chance differ from row to row, but unevenness moves all rows alike.
-  const byChance = Math.sqrt(d3.sum(estimates, (it) => (it.high - (1 + UNEVENNESS) * it.value) ** 2)) / hours;
-  const margin = Math.ceil(byChance + UNEVENNESS * value);
-  return { ...found, value: Math.round(value), margin, low: value - margin, high: value + margin };
+  // Noise and chance differ from row to row, but the schedule moves all rows alike.
+  const byChance = Math.sqrt(d3.sum(estimates, (it) => (it.high - (1 + OFF_SCHEDULE) * it.value) ** 2)) / hours;
+  const margin = byChance + OFF_SCHEDULE * value;
+  return { ...found, value, low: Math.max(0, value - margin), high: value + margin, sizes: new Map() };
 }
 
 /**
@@ -176,7 +189,7 @@ export function difference(first, second) {
   if ([first, second].some(({ state }) => state !== "released")) return null;
   if (first.margin === undefined) {
     const compared = first.withheld + second.withheld > 0 ? onEqualTerms(first, second) : { first, second };
-    return compared && { ...less(compared.second, compared.first), isRate: first.isRate, shared: compared.shared };
+    return compared && { ...less(compared.second, compared.first), isRate: first.isRate, shared: compared.shared, isOfLowerBounds: first.atLeast || second.atLeast };
   }
   const value = second.value - first.value;
   const margin = Math.ceil(Math.hypot(first.margin, second.margin));

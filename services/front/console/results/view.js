@@ -2,6 +2,7 @@
 
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
+import { asDay, isByDay, pathOfDay, withoutDate } from "./days.js";
 import { outgrown } from "./outgrown.js";
 import { withEveryRow } from "./result.js";
 import { isComparable, isOfLength, isSampled, metrics, releasedValues, summedBy, total, valuesOf } from "./totals.js";
@@ -10,12 +11,13 @@ const RELEASES_ON_A_PAGE = 48;
 const COLOURS = ["var(--newer)", "var(--older)"];
 
 /** `series` is a name or an id, as in a path. Jobs and releases never change, so `fetched` keeps them. */
-export async function load(series, { summary, job }, query, fetched) {
+export async function load(series, { summary, job: logged }, query, fetched) {
+  const job = withoutDate(logged);
   const once = async (path) => fetched.get(path) ?? fetched.set(path, await get(path)).get(path);
   const paths = ["time", `jobs/${series}/releases`, "schema"];
   const [{ witnessed_time: now }, schedule, schema] = await Promise.all(paths.map((path) => get(path)));
   const lacks = outgrown(job, schema);
-  const jobs = new Map([[summary.id, job]]);
+  const jobs = new Map([[summary.id, logged]]);
   for (const id of new Set(schedule.map((release) => release.job))) {
     if (!jobs.has(id)) jobs.set(id, (await once(`jobs/${id}`)).job);
   }
@@ -23,15 +25,20 @@ export async function load(series, { summary, job }, query, fetched) {
   const length = lengths.find((length) => String(length) === query.get("every")) ?? lengths[0];
   const begun = schedule
     .filter((release) => isOfLength(jobs.get(release.job), release, length))
-    .filter(({ slots }, at) => at === 0 || slots.start * HOUR <= now);
+    .filter(({ slots }, at) => at === 0 || slots.start * HOUR <= now)
+    .map((release) => (isByDay(job) ? asDay(release) : release));
   const pages = Math.ceil(begun.length / RELEASES_ON_A_PAGE);
   const back = Math.max(0, Math.min(pages - 1, Number.parseInt(query.get("back")) || 0));
   const end = begun.length - back * RELEASES_ON_A_PAGE;
+  const out = schedule.filter(({ standing }) => standing === "released").length;
+  // A day changes with each later release, and the fragment keeps its versions apart.
+  const read = ({ job: id, slots }, by = "") =>
+    once(isByDay(job) ? `${pathOfDay(series, job, slots, by)}#${out}` : `jobs/${id}/releases/${slots.start}/${slots.end}${by}`);
   const withReport = async (release) => {
     if (release.standing !== "released") return release;
-    if (!isComparable(jobs.get(release.job), job)) return { ...release, standing: "other_job" };
+    if (!isComparable(jobs.get(release.job), logged)) return { ...release, standing: "other_job" };
     const { start, end } = release.slots;
-    const report = withEveryRow(await once(`jobs/${release.job}/releases/${start}/${end}`));
+    const report = withEveryRow(await read(release));
     // It has no rows because nobody was asked, and not because too few answered.
     const isEmpty = report.hours_missed >= end - start && report.rows.length + report.totals.length === 0;
     return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length, outgrown: lacks };
@@ -39,9 +46,9 @@ export async function load(series, { summary, job }, query, fetched) {
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   const chosen = choices(job, releases, query);
   const fetchSums = async (release, wanted) => {
-    const [query, { start, end }] = [summedBy(job, wanted), release.slots];
+    const query = summedBy(job, wanted);
     if (!release.report || !query) return;
-    const sum = await once(`jobs/${release.job}/releases/${start}/${end}${query}`);
+    const sum = await read(release, query);
     release.sums = { ...release.sums, [query]: sum };
   };
   // The series differ only in their model, so they are added up by the same dimensions.
@@ -49,15 +56,18 @@ export async function load(series, { summary, job }, query, fetched) {
   await Promise.all(releases.map((release) => fetchSums(release, wanted)));
   if (chosen.by) await fetchSums(chosen.release, wanted.with(chosen.by.at, ""));
   for (const line of chosen.series) line.totals = releases.map((release) => total(job, release, chosen.metric, line.wanted));
+  // Over time a count follows the uploads, so its rate is charted unless the count itself is asked for.
+  const rate = !query.has("count") && chosen.metrics.find((it) => it.rate !== undefined && it.column === chosen.metric.column);
+  for (const line of chosen.series) line.rates = rate && releases.map((release) => total(job, release, rate, line.wanted));
   // The numbers are worth showing even if this fails, but a front must not hide a warning by making it fail.
   const { job: id, slots, report } = chosen.release;
   const heldBack = report && !isSampled(job) && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
-  return { job, now, length, back, pages, releases, heldBack, ...chosen };
+  return { job, now, length, back, pages, releases, heldBack, rate, ...chosen };
 }
 
 function choices(job, releases, query) {
   // A rate comes first if the job has one, since a model that runs on more phones has more of every count.
-  const offered = metrics(job);
+  const offered = metrics(job, releases);
   const metric = offered.find(({ name }) => name === query.get("count")) ?? offered[0];
   const all = job.dimensions.map(({ column: name }, at) => ({ name, at, values: valuesOf(job, at, releases) }));
   const model = all.find(({ name }) => name === "model_version");

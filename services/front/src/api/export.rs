@@ -1,8 +1,9 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
 //! The columns depend on the job alone, and are the same in every format: `job_id`, `subtotal`, `release_start`, `release_end`,
-//! `hours_missed`, `hours_uneven` and `caveats`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
-//! and then each rate, average and percentile likewise; then `can_answer`, and `_at_least` for each selected count.
+//! `hours_missed` and `caveats`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
+//! and then each rate, average and percentile likewise; then `can_answer`, and `_at_least` for each selected count;
+//! then `check_ins`, `denominator` and `base`, and each selected count `_per_1000`.
 //! A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
@@ -17,12 +18,12 @@ use parquet::{
     file::writer::{SerializedColumnWriter, SerializedFileWriter},
     schema::types::Type,
 };
-use protocol::{Domain, Job};
-use query::Caveat;
+use protocol::{CheckedJob, Domain, Job};
+use query::{Caveat, days::ByDay};
 use question::{Notes, Value};
 
-use super::ReleaseReport;
-use crate::engineers::report::Columns;
+use super::{Rate, ReleaseReport, Selection, sum};
+use crate::engineers::{report::Columns, sums::asks_the_same};
 
 /// How a [`Table`] is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,10 +66,16 @@ enum Source {
     Start,
     End,
     HoursMissed,
-    HoursUneven,
     /// Their names, with spaces between.
     Caveats,
     CanAnswer,
+    CheckIns,
+    Denominator,
+    Base,
+    PerThousand {
+        name: String,
+        part: Part,
+    },
     Dimension {
         name: String,
         kind: Kind,
@@ -132,6 +139,43 @@ impl FromStr for Format {
     }
 }
 
+/// A [`Table`] of a name's releases, in the making.
+pub struct Export {
+    table: Table,
+    selection: Selection,
+    /// The releases of jobs that count by the day of the event. The table gets their days.
+    instalments: Vec<(CheckedJob, ReleaseReport)>,
+}
+
+impl Export {
+    /// With the columns of `jobs`.
+    pub fn new<'a>(jobs: impl Iterator<Item = &'a CheckedJob>, selection: Selection) -> Self {
+        let mut table = Table::default();
+        jobs.for_each(|job| table.add_columns(job));
+        Self { table, selection, instalments: Vec::new() }
+    }
+
+    /// Takes the next release. `None` if it does not fit its job.
+    pub fn add(&mut self, job: &CheckedJob, release: ReleaseReport) -> Option<()> {
+        if ByDay::of(job).is_none() {
+            return self.table.add_rows(job, &release);
+        }
+        self.instalments.push((job.clone(), release));
+        Some(())
+    }
+
+    /// The table. `None` if some release does not fit its job.
+    pub fn finish(mut self) -> Option<Table> {
+        for alike in self.instalments.chunk_by(|one, next| asks_the_same(&one.0, &next.0)) {
+            let releases: Vec<_> = alike.iter().map(|(job, release)| (job, release)).collect();
+            if let Ok(days) = sum(&releases, None, self.selection) {
+                self.table.add_rows(releases[0].0, &days)?;
+            }
+        }
+        Some(self.table)
+    }
+}
+
 impl Table {
     /// How many rows it has.
     pub fn rows(&self) -> usize {
@@ -146,12 +190,7 @@ impl Table {
     /// Adds the rows of a release of `job`. `None` if the release does not fit the job.
     pub fn add_rows(&mut self, job: &Job, release: &ReleaseReport) -> Option<()> {
         let places: Vec<_> = sources(job).into_iter().map(|source| self.place_of(source)).collect();
-        let when = [
-            release.slots.start.time(),
-            release.slots.end.time(),
-            release.hours_missed.into(),
-            release.hours_uneven.into(),
-        ];
+        let when = [release.slots.start.time(), release.slots.end.time(), release.hours_missed.into()];
         let caveats: Vec<_> = release.caveats.iter().map(Caveat::to_string).collect();
         let label = |value: &Value| match value {
             Value::Name(name) => Cell::Text(name.clone()),
@@ -178,6 +217,20 @@ impl Table {
             cells.push(release.can_answer.map(|share| Cell::Real(share.value)));
             let selected = row.estimates.iter().zip(&release.columns).filter(|(_, column)| !column.is_part);
             cells.extend(selected.map(|(count, _)| Some(Cell::Integer(count.at_least.into()))));
+            cells.push(Some(Cell::Integer(release.coverage.check_ins.try_into().unwrap_or(i64::MAX))));
+            cells.push(Some(Cell::Text(release.coverage.denominator.code().into())));
+            cells.push(row.base.map(|it| Cell::Real(it.value)));
+            for at in 0..release.counts().count() {
+                let rate = row.per_1000.get(at).map(|Rate { interval: it, at_least }| {
+                    [
+                        Cell::Real(it.value),
+                        Cell::Real(it.low),
+                        Cell::Real(it.high),
+                        Cell::Integer((*at_least).into()),
+                    ]
+                });
+                cells.extend(rate.map(|cells| cells.map(Some)).unwrap_or_default());
+            }
             if cells.len() != places.len() {
                 return None;
             }
@@ -287,14 +340,18 @@ fn sources(job: &Job) -> Vec<Source> {
         Source::Start,
         Source::End,
         Source::HoursMissed,
-        Source::HoursUneven,
         Source::Caveats,
     ];
-    sources.extend(job.dimensions.iter().map(|dimension| {
-        let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
+    let columns = Columns::of(job);
+    sources.extend(job.dimensions.iter().enumerate().map(|(at, dimension)| {
+        let is_date = columns.by_day.is_some_and(|it| it.dimension == at);
+        let kind = if matches!(dimension.domain, Domain::Range { .. }) && !is_date {
+            Kind::Integer
+        } else {
+            Kind::Text
+        };
         Source::Dimension { name: dimension.column.clone(), kind }
     }));
-    let columns = Columns::of(job);
     let count = |at: usize, part| Source::Count { name: columns.names[at].clone(), is_counter: at > 0, part };
     for at in 0..columns.names.len() {
         sources.extend([Part::Value, Part::Low, Part::High].map(|part| count(at, part)));
@@ -308,6 +365,11 @@ fn sources(job: &Job) -> Vec<Source> {
     sources.push(Source::CanAnswer);
     let selected = (0..columns.names.len()).filter(|at| !columns.is_part(*at));
     sources.extend(selected.map(|at| count(at, Part::AtLeast)));
+    sources.extend([Source::CheckIns, Source::Denominator, Source::Base]);
+    for at in (usize::from(columns.names.len() > 1)..columns.names.len()).filter(|at| !columns.is_part(*at)) {
+        let rate = |part| Source::PerThousand { name: columns.names[at].clone(), part };
+        sources.extend([Part::Value, Part::Low, Part::High, Part::AtLeast].map(rate));
+    }
     sources
 }
 
@@ -329,7 +391,12 @@ impl Source {
             Self::Start => "release_start".into(),
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
-            Self::HoursUneven => "hours_uneven".into(),
+            Self::CheckIns => "check_ins".into(),
+            Self::Denominator => "denominator".into(),
+            Self::Base => "base".into(),
+            Self::PerThousand { name, part } => {
+                Self::Measure { name: format!("{name}_per_1000"), part: *part }.name()
+            }
             Self::Caveats => "caveats".into(),
             Self::CanAnswer => "can_answer".into(),
             Self::Dimension { name, .. } => name.clone(),
@@ -344,12 +411,15 @@ impl Source {
 
     fn kind(&self) -> Kind {
         match self {
-            Self::JobId | Self::Caveats => Kind::Text,
+            Self::JobId | Self::Caveats | Self::Denominator => Kind::Text,
             Self::Subtotal => Kind::Integer,
             Self::Start | Self::End => Kind::Time,
-            Self::HoursMissed | Self::HoursUneven | Self::Count { .. } => Kind::Integer,
+            Self::HoursMissed
+            | Self::CheckIns
+            | Self::PerThousand { part: Part::AtLeast, .. }
+            | Self::Count { .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
-            Self::CanAnswer | Self::Measure { .. } => Kind::Real,
+            Self::CanAnswer | Self::Base | Self::PerThousand { .. } | Self::Measure { .. } => Kind::Real,
         }
     }
 }

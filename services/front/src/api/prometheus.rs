@@ -6,27 +6,32 @@ use std::{cmp::Reverse, collections::BTreeSet, fmt::Write};
 
 use question::Value;
 
-use super::{LabelledRow, ReleaseReport};
+use super::{LabelledRow, Rate, ReleaseReport};
 
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
 /// The labels that mean something already, here or to Prometheus and the shipped rules.
 const TAKEN_LABELS: [&str; 9] =
     ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
-/// Each metric's name and help. The first four are for each number, and the rest for the release as a whole.
-const METRICS: [(&str, &str); 11] = [
+/// Each metric's name and help. The first eight are for each number, and the rest for the release as a whole.
+const METRICS: [(&str, &str); 16] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
     ("result_at_least", "Is 1 for each count that is only a lower bound."),
+    ("result_per_1000", "A count for each 1,000 phone-days or check-ins."),
+    ("result_per_1000_low", "The lower end of its 95% interval."),
+    ("result_per_1000_high", "The upper end of its 95% interval."),
+    ("result_per_1000_at_least", "Is 1 for each that is only a lower bound."),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
-    (
-        "result_uneven_slots",
-        "Hours in which far more or fewer phones uploaded than usual, as around an outage.",
-    ),
+    ("result_check_ins", "All the uploads of the hours that the release covers."),
     ("result_cohorts_omitted", "Released cohorts that are left off this page, which has only the largest."),
+    (
+        "result_covered_seconds",
+        "The time that the uploads cover, if that is measured. A phone-day is 86,400.",
+    ),
     ("result_can_answer_ratio", "The share of phones whose SDK can answer the job, if that is known."),
     ("result_caveat", "Is 1 for each thing that the numbers may lack, and their intervals do not cover."),
 ];
@@ -58,15 +63,24 @@ impl Samples {
                 let column = unused(column.to_owned(), &mut taken);
                 samples.add(0, &format!("{cohort},column={}", quoted(&column)), &numbers);
             }
+            let mut taken = BTreeSet::new();
+            for (at, Rate { interval: it, at_least }) in report.counts().zip(&row.per_1000) {
+                let column = unused(report.columns[at].name.clone(), &mut taken);
+                let numbers: Vec<_> =
+                    [it.value, it.low, it.high].into_iter().chain(at_least.then_some(1.0)).collect();
+                samples.add(4, &format!("{cohort},column={}", quoted(&column)), &numbers);
+            }
         }
         let about_the_release = [
             report.slots.end.time(),
             report.threshold,
             report.hours_missed.into(),
-            report.hours_uneven.into(),
+            report.coverage.check_ins,
             (dropped + rows.len().saturating_sub(MAX_COHORTS)) as u64,
         ];
-        samples.add(4, &release, &about_the_release.map(|number| number as f64));
+        samples.add(8, &release, &about_the_release.map(|number| number as f64));
+        let covered = report.coverage.phone_days.map(|days| days.value * 86_400.0);
+        samples.add(METRICS.len() - 3, &release, covered.as_slice());
         samples.add(METRICS.len() - 2, &release, report.can_answer.map(|share| share.value).as_slice());
         for caveat in &report.caveats {
             samples.add(

@@ -1,12 +1,15 @@
 //! Which of a job's releases an export holds, and by which dimensions a release is read.
 
 use percent_encoding::percent_decode_str;
-use protocol::{CheckedJob, Job, Slots};
+use protocol::{CheckedJob, Job, Slot, Slots};
+use query::days::{ByDay, MAX_DAYS_AGO};
 use transport::Problem;
 
 use super::{ReleaseReport, sum};
 
 /// Releases of one length from each job. They never overlap, so an export's rows can be summed.
+///
+/// If a job counts by the day of the event, `from` and `to` choose those days, and so every release with an instalment of one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Selection {
     /// Their length. By default, each job's shortest.
@@ -19,16 +22,42 @@ pub struct Selection {
 
 /// The report that a release's query string asks for: with `by=a,b`, its cohorts are added up by those dimensions.
 pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result<ReleaseReport, Problem> {
-    let bad = |why: &dyn ToString| Problem::bad_request("bad_query", why.to_string());
-    if query.is_empty() {
-        return Ok(report);
+    match SumQuery::parse(query) {
+        _ if query.is_empty() => Ok(report),
+        Ok(query) if query.selection == Selection::default() => query.of([(job, &report)].into_iter()),
+        _ => Err(Problem::bad_request(
+            "bad_query",
+            "the only parameter is `by`, which lists dimensions with commas between",
+        )),
     }
-    let list = query.strip_prefix("by=").filter(|list| !list.contains('&'));
-    let list =
-        list.ok_or_else(|| bad(&"the only parameter is `by`, which lists dimensions with commas between"))?;
-    let names = list.split(',').filter(|name| !name.is_empty());
-    let by: Vec<_> = names.map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned()).collect();
-    sum(&[(job, &report)], Some(&by)).map_err(|why| bad(&why))
+}
+
+/// Which releases to add up, and which dimensions to keep.
+pub struct SumQuery {
+    /// The releases.
+    pub selection: Selection,
+    by: Option<Vec<String>>,
+}
+
+impl SumQuery {
+    /// From a query string, which has an export's parameters and `by`.
+    pub fn parse(query: &str) -> Result<Self, Problem> {
+        let mut pairs: Vec<_> = query.split('&').collect();
+        let by = pairs.iter().position(|it| it.starts_with("by=")).map(|at| {
+            let names = pairs.remove(at)["by=".len()..].split(',').filter(|name| !name.is_empty());
+            names.map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned()).collect()
+        });
+        Ok(Self { selection: Selection::parse(&pairs.join("&"))?, by })
+    }
+
+    /// The sum of the selected `releases`.
+    pub fn of<'a>(
+        &self,
+        releases: impl Iterator<Item = (&'a CheckedJob, &'a ReleaseReport)>,
+    ) -> Result<ReleaseReport, Problem> {
+        sum(&releases.collect::<Vec<_>>(), self.by.as_deref(), self.selection)
+            .map_err(|why| Problem::bad_request("bad_query", why))
+    }
 }
 
 impl Selection {
@@ -39,7 +68,17 @@ impl Selection {
             slots.start.0.wrapping_sub(job.slots.start.0).is_multiple_of(kind.length)
                 && slots == Slots::starting(slots.start, kind.length).within(job.slots)
         });
-        is_of_kind && (self.from.unwrap_or(0)..self.to.unwrap_or(u32::MAX)).contains(&slots.start.0)
+        let has_day =
+            |days_ago: u32| self.starts().contains(Slot(slots.start.0.saturating_sub(24 * days_ago)));
+        is_of_kind
+            && match (has_day(0), (1..=MAX_DAYS_AGO).any(has_day)) {
+                (by_upload, by_event) if by_upload == by_event || ByDay::of(job).is_none() => by_upload,
+                (_, by_event) => by_event,
+            }
+    }
+
+    pub(crate) fn starts(self) -> Slots {
+        Slots { start: Slot(self.from.unwrap_or(0)), end: Slot(self.to.unwrap_or(u32::MAX)) }
     }
 
     /// Whether `job` has releases of the chosen length.

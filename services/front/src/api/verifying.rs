@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use admission::{Evenness, hours_missed, hours_uneven};
+use admission::hours_missed;
 use bytes::Bytes;
 use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
 use futures_util::{
@@ -18,16 +18,16 @@ use protocol::{
     Catalog, CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, ReleaseEntry, Slot, Slots, Trust,
     decode,
 };
-use query::{Caveat, HeldBack, Interval, Schema};
+use query::{Caveat, HeldBack, Schema};
 use question::{Notes, Question};
 use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, JobReport, JobSummary, Query, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
-    Table, VerifiedLog, label, logged_caveats, move_long_lists_out,
+    Client, Error, Export, JobReport, JobSummary, Logged, Query, ReleaseReport, ReleaseStanding,
+    ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
 };
-use crate::engineers::{coverage::Source, held_back};
+use crate::engineers::held_back;
 
 /// How many releases an export fetches at once.
 const PARALLEL_FETCHES: usize = 8;
@@ -52,7 +52,7 @@ pub struct VerifiedJob {
     /// The job.
     pub job: CheckedJob,
     domains: Vec<Domain>,
-    outgrown: Vec<Caveat>,
+    schema: Option<Schema>,
 }
 
 /// A release that an endorsed build produced.
@@ -115,12 +115,11 @@ impl VerifyingClient {
             });
         }
         // Beyond the reader's own copy, the schema is the operator's word, as is the app that ships it.
-        let outgrown = if Caveat::can_be_outgrown(&job) {
-            Caveat::outgrown(&job, &self.client.schema_or(self.own_schema.as_ref()).await?)
-        } else {
-            Vec::new()
+        let schema = match Caveat::depends_on_schema(&job) {
+            true => Some(self.client.schema_or(self.own_schema.as_ref()).await?),
+            false => None,
         };
-        Ok(VerifiedJob { job, domains, outgrown })
+        Ok(VerifiedJob { job, domains, schema })
     }
 
     /// The schedule of `series`. Each release is of a job of that series, and has the log's marks.
@@ -136,11 +135,19 @@ impl VerifyingClient {
 
     /// The release of `job` over `slots`.
     pub async fn release(&self, job: &VerifiedJob, slots: Slots) -> Result<VerifiedRelease, Error> {
-        let id = job.job.id();
-        let checked = self.checked(id, slots).await?;
-        let (can_answer, catalog) = (self.coverage(&job.job, slots).await, self.log.catalog().await);
-        let (missed, uneven) = (hours_missed(&catalog, &id, slots), hours_uneven(&catalog, &id, slots));
-        job.label(checked, missed, uneven, can_answer, catalog)
+        let VerifiedJob { job, domains, schema } = job;
+        let (checked, raw) = self.checked(job.id(), slots).await?;
+        let logged = Logged::of(&*self.log.catalog().await, job, slots, schema.as_ref());
+        let mut measured = Vec::new();
+        for entry in logged.wanted() {
+            // A front that keeps one back only has the counts marked.
+            measured
+                .extend(self.checked(entry.job, entry.slots).await.ok().map(|(it, _)| it.release().clone()));
+        }
+        let report = label(job, domains, checked.release(), checked.hash(), logged.with(&measured, job));
+        let report =
+            report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
+        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()), raw })
     }
 
     /// The selected releases of `series` that are out, and the last of those. One that fails its check fails the whole export.
@@ -150,13 +157,14 @@ impl VerifyingClient {
         selection: Selection,
     ) -> Result<(Table, Option<ReleaseSummary>), Error> {
         let Selected { jobs, releases } = self.select(series, selection).await?;
-        let mut table = Table::default();
-        jobs.iter().filter(|it| selection.suits(&it.job)).for_each(|it| table.add_columns(&it.job));
+        let mut export =
+            Export::new(jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it)), selection);
+        let unfit = || refused("it does not fit its job");
         let mut fetched = self.fetch(&jobs, &releases);
         while let Some((job, report)) = fetched.try_next().await? {
-            table.add_rows(job, &report).ok_or_else(|| refused("it does not fit its job"))?;
+            export.add(job, report).ok_or_else(unfit)?;
         }
-        Ok((table, releases.last().copied()))
+        Ok((export.finish().ok_or_else(unfit)?, releases.last().copied()))
     }
 
     /// The same releases, each with its job, for a [`sum`](super::sum).
@@ -199,11 +207,7 @@ impl VerifyingClient {
         releases: &[ReleaseSummary],
     ) -> BoxStream<'a, Result<(&'a CheckedJob, ReleaseReport), Error>> {
         let fetch = move |job: &'a VerifiedJob, it: ReleaseSummary| async move {
-            let (checked, can_answer) =
-                (self.checked(it.job, it.slots).await?, self.coverage(&job.job, it.slots).await);
-            let release =
-                job.label(checked, it.hours_missed, it.hours_uneven, can_answer, self.log.catalog().await)?;
-            Ok((&job.job, release.report))
+            Ok((&job.job, self.release(job, it.slots).await?.report))
         };
         let fetches: Vec<_> = releases.iter().filter_map(|it| Some(fetch(job_of(jobs, it)?, *it))).collect();
         stream::iter(fetches).buffered(PARALLEL_FETCHES).boxed()
@@ -234,13 +238,6 @@ impl VerifyingClient {
         schema.and_then(|schema| held_back::forecast(job, schema).ok()).ok_or(UnknownShare::NoSchema)
     }
 
-    /// The share of phones that can answer `job` in `slots`. A front that keeps it back only has the counts marked.
-    async fn coverage(&self, job: &Job, slots: Slots) -> Option<Interval> {
-        let source = Source::of(&*self.log.catalog().await, job, slots)?;
-        let (checked, _) = self.checked(source.entry.job, source.entry.slots).await.ok()?;
-        source.share(checked.release())
-    }
-
     /// A release that an endorsed build produced and the log charged, and its bytes.
     async fn checked(&self, job: Hash, slots: Slots) -> Result<(CheckedRelease, Bytes), Error> {
         let raw = self.client.raw_release(job, slots).await?;
@@ -267,10 +264,8 @@ impl VerifyingClient {
             _ => catalog.jobs().get(&it.job).is_some_and(|logged| logged.job.slots.covers(it.slots)),
         };
         let catalog = self.catalog_with(|catalog| releases.iter().all(|it| is_logged(catalog, it))).await?;
-        let evenness = Evenness::of(&catalog);
         for it in releases {
             it.hours_missed = hours_missed(&catalog, &it.job, it.slots);
-            it.hours_uneven = evenness.hours_uneven(&it.job, it.slots);
         }
         Ok(())
     }
@@ -299,27 +294,6 @@ impl VerifyingClient {
                 outcome => outcome?,
             }
         }
-    }
-}
-
-impl VerifiedJob {
-    fn label(
-        &self,
-        (checked, raw): (CheckedRelease, Bytes),
-        missed: u32,
-        uneven: u32,
-        can_answer: Option<Interval>,
-        catalog: MutexGuard<'_, Catalog>,
-    ) -> Result<VerifiedRelease, Error> {
-        let caveats = logged_caveats(&catalog, &self.job, checked.release().slots, uneven)
-            .into_iter()
-            .chain(self.outgrown.clone());
-        drop(catalog);
-        let report = label(&self.job, &self.domains, checked.release(), checked.hash(), missed, uneven);
-        let report =
-            report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
-        let report = report.raised_by(checked.raised_by()).with_caveats(caveats);
-        Ok(VerifiedRelease { report: report.with_coverage(&self.job, can_answer), raw })
     }
 }
 

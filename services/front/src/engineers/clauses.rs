@@ -63,7 +63,13 @@ impl ReleaseReport {
         let term = |Order { column, term, .. }: &Order| {
             let label = || self.dimensions.contains(column).then(|| Term::Label(Expr::column(column)));
             let count = || self.columns.iter().position(|it| it.name == *column).map(Term::Count);
-            let measure = || match &self.measures.iter().find(|it| it.name == *column)?.formula {
+            let measure = || match &self
+                .measures
+                .iter()
+                .chain(&notes.measures)
+                .find(|it| it.name == *column)?
+                .formula
+            {
                 Formula::Arithmetic(term) => Some(term.clone()),
                 _ => Some(Term::Measure(column.clone())),
             };
@@ -147,7 +153,8 @@ mod tests {
                         job.scheduled(slots).unwrap().calibration.release(&exact, &mut noise).unwrap();
                     let rows = vec![Row { cohort: 0.into(), values }];
                     let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-                    let report = crate::api::label(&job, &[], &release, Hash::default(), 0, 0).unwrap();
+                    let report =
+                        crate::api::label(&job, &[], &release, Hash::default(), Default::default()).unwrap();
                     held += u32::from(
                         report.rows[0].measures[0].is_some_and(|it| (it.low..=it.high).contains(&truth)),
                     );

@@ -7,6 +7,7 @@ use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
 use ledger_client::Visibility;
 use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, Slot, Trust, decode};
+use query::Schema;
 use question::{Notes, Question};
 use tokio::{
     sync::Semaphore,
@@ -47,6 +48,8 @@ pub(super) struct Neighbours {
     pub renewing: Vec<Arc<CheckedJob>>,
     /// The ids of the jobs that were withdrawn, among others.
     pub retired: BTreeSet<Hash>,
+    /// Gives the present schema, which few jobs need and which is slow to parse.
+    pub schema: Arc<dyn Fn() -> Option<Schema> + Send + Sync>,
     /// How many jobs the log held, of any kind.
     logged: usize,
 }
@@ -174,7 +177,8 @@ impl Shared {
         let counts =
             |job: &&Arc<CheckedJob>| job.slots.end > now.day().slots().start && !self.groups.is_retired(job);
         let jobs = jobs.filter(counts).cloned().collect();
-        let retired = self.groups.configuration().retired.clone();
+        let configuration = self.groups.configuration();
+        let retired = configuration.retired.clone();
         let renewing = admission::renewing(catalog, &retired).into_iter().cloned().collect();
         let earliest = admission::earliest_start(catalog.position().time());
         Neighbours {
@@ -184,6 +188,7 @@ impl Shared {
             jobs,
             renewing,
             retired,
+            schema: Arc::new(move || configuration.document.schema.parse().ok()),
             logged: catalog.job_entries() as usize,
         }
     }
@@ -220,10 +225,21 @@ impl Shared {
 
 impl Neighbours {
     /// Those in a real deployment that has logged nothing by this Unix `time`.
-    pub fn none(time: u64) -> Self {
+    pub fn none(time: u64, schema: &Schema) -> Self {
         let (jobs, renewing, retired) = Default::default();
         let (now, earliest) = (Slot::at(time), admission::earliest_start(time));
-        Self { trust: crate::keyless_trust().into(), now, earliest, jobs, renewing, retired, logged: 0 }
+        let schema = schema.clone();
+        let schema = Arc::new(move || Some(schema.clone()));
+        Self {
+            trust: crate::keyless_trust().into(),
+            schema,
+            now,
+            earliest,
+            jobs,
+            renewing,
+            retired,
+            logged: 0,
+        }
     }
 
     pub fn trust(&self) -> &Trust {

@@ -1,8 +1,9 @@
-//! Serving many releases, of one job or of all that share a name, as one file.
+//! Serving many releases, of one job or of all that share a name, as one file or as their sum.
 
 use std::{collections::HashMap, sync::Arc};
 
 use axum::{
+    Json,
     extract::{Path, RawQuery, State},
     response::{IntoResponse, Response},
 };
@@ -16,7 +17,7 @@ use super::{
     room::Room,
     series::{Listed, Series},
 };
-use crate::api::{Format, Selection, Table};
+use crate::api::{Export, Format, ReleaseReport, Selection, SumQuery};
 
 /// The file is made in memory. A single release may have more, if its [`Room`] allows.
 const MAX_ROWS: usize = 1_000_000;
@@ -27,36 +28,67 @@ pub(super) async fn export(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
-    let (selection, reader) = (Selection::parse(&query.unwrap_or_default())?, shared.clone());
-    let mut room = Room::wait().await?;
-    let (jobs, releases) =
-        compute(move || reader.read_series(&job, |_, series| select(series, selection))).await?;
-    let (mut table, mut domains_of) = (Table::default(), HashMap::new());
-    jobs.iter().for_each(|job| table.add_columns(job));
-    for release in releases {
-        let Ok(entry) = charged(release.standing.clone()) else { continue };
-        let Ok(blob) = shared.numbers(&entry).await? else { continue };
-        let domains = match domains_of.get(&entry.job) {
-            Some(domains) => Arc::clone(domains),
-            None => Arc::new(shared.domains(&release.job).await?),
-        };
-        domains_of = HashMap::from([(entry.job, domains.clone())]);
-        let marks = shared.marks(&release).await?;
-        (table, room) = compute(move || {
-            let report =
-                report(&release, &domains, &blob, marks, |rows| room.take(&release.job, &domains, rows))?;
-            if table.rows() > 0 && table.rows() + report.rows.len() > MAX_ROWS {
-                let detail =
-                    format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");
-                return Err(Problem::bad_request("too_many_rows", detail));
-            }
-            table.add_rows(&release.job, &report).ok_or_else(unfit)?;
-            Ok((table, room))
-        })
-        .await?;
-    }
-    let file = compute(move || Ok((table.write(format), room))).await?.0;
+    let selection = Selection::parse(&query.unwrap_or_default())?;
+    let begin = |jobs: &[Arc<CheckedJob>]| Export::new(jobs.iter().map(|it| &**it), selection);
+    let (export, room) =
+        shared.fold(job, selection, begin, |export, job, report| export.add(job, report)).await?;
+    let file = compute(move || Ok((export.finish().ok_or_else(unfit)?.write(format), room))).await?.0;
     Ok(([(CONTENT_TYPE, format.media_type())], file).into_response())
+}
+
+pub(super) async fn sum(
+    State(shared): State<Shared>,
+    Path(job): Path<String>,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Problem> {
+    let query = SumQuery::parse(&query.unwrap_or_default())?;
+    let keep = |all: &mut Vec<_>, job: &Arc<CheckedJob>, report| {
+        all.push((job.clone(), report));
+        Some(())
+    };
+    let (reports, _room) = shared.fold(job, query.selection, |_| Vec::new(), keep).await?;
+    compute(move || Ok(Json(query.of(reports.iter().map(|(job, it)| (&**job, it)))?).into_response())).await
+}
+
+impl Shared {
+    /// Adds each selected release of `series` that is out to what `begin` makes of its jobs.
+    async fn fold<T: Send + 'static>(
+        &self,
+        series: String,
+        selection: Selection,
+        begin: impl FnOnce(&[Arc<CheckedJob>]) -> T,
+        add: fn(&mut T, &Arc<CheckedJob>, ReleaseReport) -> Option<()>,
+    ) -> Result<(T, Room), Problem> {
+        let (mut room, reader) = (Room::wait().await?, self.clone());
+        let (jobs, releases) =
+            compute(move || reader.read_series(&series, |_, series| select(series, selection))).await?;
+        let (mut all, mut rows, mut domains_of) = (begin(&jobs), 0, HashMap::new());
+        for release in releases {
+            let Ok(entry) = charged(release.standing.clone()) else { continue };
+            let Ok(blob) = self.numbers(&entry).await? else { continue };
+            let domains = match domains_of.get(&entry.job) {
+                Some(domains) => Arc::clone(domains),
+                None => Arc::new(self.domains(&release.job).await?),
+            };
+            domains_of = HashMap::from([(entry.job, domains.clone())]);
+            let context = self.context(&release).await?;
+            (all, rows, room) = compute(move || {
+                let report = report(&release, &domains, &blob, context, |rows| {
+                    room.take(&release.job, &domains, rows)
+                })?;
+                if rows > 0 && rows + report.rows.len() > MAX_ROWS {
+                    let detail =
+                        format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");
+                    return Err(Problem::bad_request("too_many_rows", detail));
+                }
+                let rows = rows + report.rows.len() + report.totals.len();
+                add(&mut all, &release.job, report).ok_or_else(unfit)?;
+                Ok((all, rows, room))
+            })
+            .await?;
+        }
+        Ok((all, room))
+    }
 }
 
 /// The series' jobs that have releases of the chosen length, and the chosen releases.

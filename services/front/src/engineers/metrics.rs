@@ -12,19 +12,19 @@ use transport::Problem;
 
 use super::{
     Shared, compute,
-    releases::{Marks, charged, report},
+    releases::{charged, report},
     room::keep_largest,
     series::{Listed, Series},
 };
-use crate::api::Samples;
+use crate::api::{Context, Samples};
 
 /// A release stays on the page until a newer one of its length is out, or until that one is this many hours late.
 const KEPT_HOURS: u32 = 24;
 
 /// The releases of the last page, since a page is asked for every minute.
 pub(super) type Rendered = HashMap<Hash, Kept>;
-/// What is kept under the id of a release's entry. Nothing but the marks can change.
-type Kept = (Marks, Arc<Samples>);
+/// What is kept under the id of a release's entry. Nothing but the context can change.
+type Kept = (Context, Arc<Samples>);
 
 pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
     let reader = shared.clone();
@@ -64,8 +64,8 @@ impl Shared {
     /// `None` if the release is not out.
     async fn samples(&self, release: Listed, rendered: &Rendered) -> Result<Option<(Hash, Kept)>, Problem> {
         let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
-        let (id, marks) = (Entry::Release(entry).id(), self.marks(&release).await?);
-        if let Some(kept) = rendered.get(&id).filter(|(known, _)| *known == marks) {
+        let (id, context) = (Entry::Release(entry).id(), self.context(&release).await?);
+        if let Some(kept) = rendered.get(&id).filter(|(known, _)| *known == context) {
             return Ok(Some((id, kept.clone())));
         }
         let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
@@ -77,8 +77,9 @@ impl Shared {
                 dropped = keep_largest(&release.job, &domains, rows);
                 Ok(())
             };
-            let report = report(&release, &domains, &blob, marks.clone(), keep).ok();
-            Ok(report.map(|report| (id, (marks, Samples::of(&release.job.name, &report, dropped).into()))))
+            let report = report(&release, &domains, &blob, context.clone(), keep).ok();
+            let report = report.map(|it| it.of_yesterday(query::days::ByDay::of(&release.job)));
+            Ok(report.map(|report| (id, (context, Samples::of(&release.job.name, &report, dropped).into()))))
         };
         compute(render).await
     }

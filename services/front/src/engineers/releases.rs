@@ -19,17 +19,11 @@ use protocol::{
     AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, ReleaseStatus, Slot, Slots,
     coordinator, decode, encode,
 };
-use query::{Caveat, Interval};
 use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
-use super::{
-    Shared, compute, ledger_down,
-    report::{label_rows, logged_caveats},
-    room::Room,
-    series::Listed,
-};
-use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
+use super::{Shared, compute, ledger_down, report::label_rows, room::Room, series::Listed};
+use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -41,13 +35,6 @@ static LISTS: Semaphore = Semaphore::const_new(4);
 /// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
 
-/// What the log, the newest schema and other jobs' releases add to a release.
-#[derive(Clone, PartialEq)]
-pub(super) struct Marks {
-    caveats: Vec<Caveat>,
-    can_answer: Option<Interval>,
-}
-
 pub(super) async fn list(
     State(shared): State<Shared>,
     Path(job): Path<String>,
@@ -55,12 +42,12 @@ pub(super) async fn list(
     let reader = shared.clone();
     let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summarise = |Listed { job, slots, share, hours_missed, hours_uneven, standing }| async move {
+    let summarise = |Listed { job, slots, share, hours_missed, standing }| async move {
         let standing = match charged(standing) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
         };
-        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed, hours_uneven })
+        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed })
     };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
@@ -76,10 +63,10 @@ pub(super) async fn labelled(
 ) -> Result<Response, Problem> {
     let mut room = Room::wait().await?;
     let (release, blob) = shared.release(path).await?;
-    let (domains, marks) = (shared.domains(&release.job).await?, shared.marks(&release).await?);
+    let (domains, context) = (shared.domains(&release.job).await?, shared.context(&release).await?);
     compute(move || {
         let report =
-            report(&release, &domains, &blob, marks, |rows| room.take(&release.job, &domains, rows))?;
+            report(&release, &domains, &blob, context, |rows| room.take(&release.job, &domains, rows))?;
         Ok(Json(summed_by(&query.unwrap_or_default(), &release.job, report)?).into_response())
     })
     .await
@@ -90,29 +77,32 @@ pub(super) fn report(
     release: &Listed,
     domains: &[Domain],
     blob: &[u8],
-    marks: Marks,
+    context: Context,
     make_fit: impl FnOnce(&mut Vec<protocol::Row>) -> Result<(), Problem>,
 ) -> Result<ReleaseReport, Problem> {
     let AttestedRelease { release: numbers, attestation } = decode(blob).map_err(|_| unfit())?;
     if !numbers.rows.is_sorted_by(|a, b| a.cohort < b.cohort) {
         return Err(unfit());
     }
-    let (mut shown, hours) = (numbers.rows.clone(), [release.hours_missed, release.hours_uneven]);
+    let mut shown = numbers.rows.clone();
     make_fit(&mut shown)?;
-    let report = label_rows(&release.job, domains, &numbers, &shown, Hash::of(blob), hours);
+    let report = label_rows(&release.job, domains, &numbers, &shown, Hash::of(blob), context);
     let report = report.filter(|report| report.slots == release.slots).ok_or_else(unfit)?;
-    let report = report.raised_by(attestation.terms.raised_by).with_caveats(marks.caveats);
-    Ok(report.with_coverage(&release.job, marks.can_answer))
+    Ok(report.raised_by(attestation.terms.raised_by))
 }
 
 impl Shared {
-    pub(super) async fn marks(&self, release: &Listed) -> Result<Marks, Problem> {
-        let Listed { job, slots, hours_uneven, .. } = release;
-        let mut caveats = self.read(|catalog| Ok(logged_caveats(catalog, job, *slots, *hours_uneven)))?;
-        if Caveat::can_be_outgrown(job) {
-            caveats.extend(Caveat::outgrown(job, &self.schema().await?));
+    pub(super) async fn context(&self, Listed { job, slots, .. }: &Listed) -> Result<Context, Problem> {
+        let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await.ok());
+        let logged =
+            compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, schema.as_ref()))))
+                .await?;
+        let mut releases = Vec::new();
+        for entry in logged.wanted() {
+            let blob = self.numbers(&entry).await?.ok();
+            releases.extend(blob.and_then(|blob| decode(&blob).ok()).map(|it: AttestedRelease| it.release));
         }
-        Ok(Marks { caveats, can_answer: self.coverage(job, *slots).await? })
+        Ok(logged.with(&releases, job))
     }
 
     /// The job's domains, with any lists fetched.

@@ -1,10 +1,13 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Row, Scheduled, Slots};
-use query::{Caveat, Estimator, Interval, Total, coverage};
+use protocol::{CheckedJob, CohortKey, Day, Domain, Hash, Job, Release, Row, Scheduled};
+use query::{
+    Caveat, Estimator, Interval, Total, coverage,
+    days::{self, ByDay},
+};
 use question::{Formula, Measure, Notes, Question, Value, domain_name};
 
-use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
+use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
@@ -12,6 +15,9 @@ pub(crate) struct Columns {
     pub names: Vec<String>,
     /// How many cohorts an upload may name, subtotals aside.
     pub cohorts_of_an_upload: u32,
+    /// The dimension that holds the region.
+    pub region: Option<usize>,
+    pub by_day: Option<ByDay>,
     /// For each, the release's column that it comes from.
     sources: Vec<usize>,
     /// For each of the release's columns, whether it is only a lower bound.
@@ -27,10 +33,9 @@ pub fn label(
     domains: &[Domain],
     release: &Release,
     numbers: Hash,
-    hours_missed: u32,
-    hours_uneven: u32,
+    context: Context,
 ) -> Option<ReleaseReport> {
-    label_rows(job, domains, release, &release.rows, numbers, [hours_missed, hours_uneven])
+    label_rows(job, domains, release, &release.rows, numbers, context)
 }
 
 /// [`label`], for the rows that are to be `shown`. Their estimates rest on all the release's rows, and on no others.
@@ -40,7 +45,7 @@ pub fn label_rows(
     release: &Release,
     shown: &[Row],
     numbers: Hash,
-    [hours_missed, hours_uneven]: [u32; 2],
+    Context { hours_missed, caveats, can_answer, coverage }: Context,
 ) -> Option<ReleaseReport> {
     let (scheduled, columns) = (job.scheduled(release.slots)?, Columns::of(job));
     let fits = |rows: &[Row]| {
@@ -56,8 +61,8 @@ pub fn label_rows(
         job: release.job,
         slots: release.slots,
         hours_missed,
-        hours_uneven,
-        caveats: Caveat::of(job),
+        coverage,
+        caveats: [Caveat::of(job), caveats].concat(),
         can_answer: None,
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
@@ -70,12 +75,24 @@ pub fn label_rows(
         totals: Vec::new(),
         left_out: Vec::new(),
     };
+    report.set_shares(job, can_answer);
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
         let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
         let (level, totals) = level_and_totals(row);
         let cohort = row.cohort.number().filter(|_| !job.is_opaque());
-        let row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
+        let mut row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
+        let region = columns.region.and_then(|at| row.labels.get(at).cloned());
+        let mut base = report.base(region.as_ref());
+        if let Some(by_day) = columns.by_day {
+            let Value::Integer(days_ago @ 1..=7) = row.labels[by_day.dimension] else { continue };
+            row.labels[by_day.dimension] =
+                days::label(Day(release.slots.start.day().0.saturating_sub(days_ago as u32)));
+            base = base
+                .and(report.coverage.of_instalment(by_day, region.as_ref(), days_ago as u32))
+                .map(Total::interval);
+        }
+        report.divide(&mut row, base, columns.by_day.is_none());
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
@@ -111,6 +128,8 @@ impl Columns {
         }
         Self {
             names,
+            region: question.as_ref().and_then(|it| it.dimension_of(job, coverage::REGION)),
+            by_day: ByDay::of(job),
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
@@ -142,7 +161,11 @@ impl Columns {
             at_least: self.is_bounded[self.sources[at]]
                 || self.is_paired(at) && estimated.beyond_bounds.is_some(),
         };
-        let measure = |it: &Measure| estimated.measure(&it.formula, report.slots, &labels);
+        let phones = query::phones_behind(report.coverage.check_ins, report.slots);
+        let measure = |Measure { formula, .. }: &Measure| {
+            let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
+            Some(estimated.measure(formula, report.slots, &labels)?.scaled(scale))
+        };
         let mut row = LabelledRow {
             cohort: None,
             estimates: estimated
@@ -156,9 +179,10 @@ impl Columns {
             measures: self.notes.measures.iter().map(measure).collect(),
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
+            base: None,
+            per_1000: Vec::new(),
         };
-        // The fleet's count cannot be told from hours in which phones did not answer, or did not keep their schedule.
-        if report.hours_missed > 0 || report.hours_uneven > 0 {
+        if report.hours_missed > 0 || phones == 0.0 {
             self.drop_hourly(&mut row);
         }
         row
@@ -211,39 +235,39 @@ impl Columns {
     }
 }
 
-/// The caveats that the log adds to the release of `job` over `slots`. One that has uneven hours needs no second mark for
-/// when phones uploaded.
-pub fn logged_caveats(catalog: &Catalog, job: &CheckedJob, slots: Slots, hours_uneven: u32) -> Vec<Caveat> {
-    let shared_limit = Caveat::shared_limit(job, slots, catalog.jobs().values().map(|logged| &*logged.job));
-    let time_of_day = hours_uneven == 0 && admission::follows_time_of_day(catalog, &job.id(), slots);
-    let skipped_days = hours_uneven == 0 && admission::may_skip_days(catalog, &job.id(), slots);
-    let of_uploads = [time_of_day.then_some(Caveat::TimeOfDay), skipped_days.then_some(Caveat::SkippedDays)];
-    shared_limit.into_iter().chain(of_uploads.into_iter().flatten()).collect()
-}
-
 impl ReleaseReport {
     /// The report of a release whose quote says that its threshold was so much above its job's.
     pub fn raised_by(self, excess: u64) -> Self {
         Self { threshold: self.threshold.saturating_add(excess), ..self }
     }
 
-    /// With the share of phones that can answer its `job`, if that is `measured`. Unless it is nearly all, every count
-    /// becomes a lower bound.
-    pub fn with_coverage(mut self, job: &Job, measured: Option<Interval>) -> Self {
+    /// Sets the share of phones that can answer its `job`, from what is `measured`, and the caveats that go by shares.
+    pub(super) fn set_shares(&mut self, job: &Job, measured: Option<Interval>) {
         self.can_answer = if coverage::matters_to(job) { measured } else { Some(coverage::ALL) };
         if !self.can_answer.is_some_and(coverage::is_nearly_all) {
             self.caveats.push(Caveat::OlderSdks);
-            let rows = self.rows.iter_mut().chain(&mut self.totals).chain(&mut self.left_out);
-            let counts = rows.flat_map(|row| &mut row.estimates);
-            counts.for_each(|count| count.at_least = true);
         }
-        self
+        if self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
+            self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
+        }
     }
 
-    /// With the caveats that follow from the schema and the log, which [`label`] does not know.
-    pub fn with_caveats(mut self, caveats: impl IntoIterator<Item = Caveat>) -> Self {
-        self.caveats.extend(caveats);
-        self
+    /// Divides the counts of `row` by its `base`. They are then marked as lower bounds, unless the phones in that base are all.
+    pub(super) fn divide(&self, row: &mut LabelledRow, base: Option<Interval>, is_base_whole: bool) {
+        let lacks_old_phones = self.caveats.contains(&Caveat::OlderSdks);
+        let has_old_phones = lacks_old_phones && self.coverage.denominator == Denominator::CheckIns;
+        row.base = base.filter(|it| it.low > 0.0);
+        let rate = |count: Estimate| {
+            let interval = coverage::per_thousand(count.interval(), row.base?)?;
+            Some(Rate { interval, at_least: count.at_least || has_old_phones })
+        };
+        row.per_1000 = self.counts().filter_map(|at| rate(row.estimates[at])).collect();
+        row.estimates.iter_mut().for_each(|count| count.at_least |= lacks_old_phones || !is_base_whole);
+    }
+
+    /// The base of a row that counts by the time of the upload.
+    pub(super) fn base(&self, region: Option<&Value>) -> Option<Interval> {
+        self.coverage.base(region).filter(|_| self.hours_missed == 0)
     }
 }
 
@@ -271,7 +295,7 @@ fn value_at(domain: &Domain, position: u64) -> Option<Value> {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Slot};
+    use protocol::{ReleaseKind, Slot, Slots};
 
     use super::*;
 
@@ -298,7 +322,7 @@ mod tests {
         let fits = |rows| {
             let slots = Slots::starting(Slot(0), 6);
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-            label(&job, &[], &release, Hash::default(), 0, 0).is_some()
+            label(&job, &[], &release, Hash::default(), Context::default()).is_some()
         };
         let row = |cohort: u64, columns| Row { cohort: cohort.into(), values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));
@@ -306,7 +330,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_release_whose_hours_were_all_answered_and_even_estimates_the_fleet() {
+    fn an_estimate_for_each_hour_goes_by_the_phones_that_checked_in() {
         let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1, releases = '1h') \
                    hours_ago, COUNT(*) AS reports FROM scam_reports GROUP BY ALL";
         let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(48)).unwrap();
@@ -314,13 +338,16 @@ mod tests {
         let rows = [3, 4].map(|age: u64| Row { cohort: age.into(), values: vec![40, 40] }).into();
         let release =
             Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(48), 1), rows };
-        let estimates = |missed, uneven| {
-            let rows = label(&job, &domains, &release, Hash::default(), missed, uneven).unwrap().rows;
+        let estimates = |hours_missed, check_ins| {
+            let coverage = crate::api::Coverage { check_ins, ..Default::default() };
+            let context = Context { hours_missed, coverage, ..Context::default() };
+            let rows = label(&job, &domains, &release, Hash::default(), context).unwrap().rows;
             rows.iter().map(|row| row.measures[0].map(|it| it.value.round())).collect::<Vec<_>>()
         };
-        // The hour's uploads are a 24th of the fleet, less the phones that uploaded those events before midnight.
-        assert_eq!(estimates(0, 0), [Some(1072.0), Some(1124.0)]);
-        assert_eq!([estimates(1, 0), estimates(0, 1)], [[None, None], [None, None]]);
+        // Some of the hour's phones had uploaded those events before midnight.
+        assert_eq!(estimates(0, 100), [Some(447.0), Some(468.0)]);
+        assert_eq!(estimates(0, 1000), [Some(45.0), Some(47.0)]);
+        assert_eq!([estimates(1, 100), estimates(0, 0)], [[None, None], [None, None]]);
     }
 
     #[test]
@@ -348,7 +375,7 @@ mod tests {
             let rows = vec![Row { cohort: 0.into(), values: vec![1000] }];
             let release =
                 Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 6), rows };
-            let report = label(&job, &[], &release, Hash::default(), 0, 0).unwrap();
+            let report = label(&job, &[], &release, Hash::default(), Context::default()).unwrap();
             assert_eq!(report.rows[0].measures.len(), if fits { count } else { 0 });
         }
     }
@@ -373,7 +400,7 @@ mod tests {
                 let rows =
                     vec![Row { cohort: 0.into(), values: calibration.release(&exact, &mut noise).unwrap() }];
                 let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-                let report = label(&job, &[], &release, Hash::default(), 0, 0).unwrap();
+                let report = label(&job, &[], &release, Hash::default(), Context::default()).unwrap();
                 report.rows[0].measures[0].is_some_and(|it| it.low <= 0.5 && 0.5 <= it.high)
             };
             let covered = (0..1000).filter(covers).count();
@@ -439,7 +466,8 @@ mod tests {
                 let values = job.scheduled(slots).unwrap().calibration.release(&exact, &mut noise).unwrap();
                 let rows = vec![Row { cohort: 0.into(), values }];
                 let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-                let row = label(&job, &[], &release, Hash::default(), 0, 0).unwrap().rows.remove(0);
+                let row =
+                    label(&job, &[], &release, Hash::default(), Context::default()).unwrap().rows.remove(0);
                 let totals = [sum(&|at| KINDS[at].0.min(3)), sum(&|at| (KINDS[at].0 * KINDS[at].2).min(27))];
                 let counts = row.estimates[1..]
                     .iter()

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use admission::{Evenness, hours_missed};
+use admission::hours_missed;
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, ReleaseStatus, Scheduled, Slot, Slots};
 
 /// One job or more, oldest first.
@@ -11,7 +11,6 @@ pub(super) struct Series<'a> {
     catalog: &'a Catalog,
     pub jobs: Vec<&'a LoggedJob>,
     retired: BTreeSet<Hash>,
-    evenness: Evenness<'a>,
 }
 
 /// One release of a series.
@@ -20,7 +19,6 @@ pub(super) struct Listed {
     pub slots: Slots,
     pub share: privacy::Fraction,
     pub hours_missed: u32,
-    pub hours_uneven: u32,
     pub standing: ReleaseStatus,
 }
 
@@ -38,7 +36,7 @@ impl<'a> Series<'a> {
             }
         };
         let retired = jobs.iter().filter(|it| is_retired(&it.job)).map(|it| it.job.id()).collect();
-        (!jobs.is_empty()).then_some(Self { catalog, jobs, retired, evenness: Evenness::of(catalog) })
+        (!jobs.is_empty()).then_some(Self { catalog, jobs, retired })
     }
 
     /// The job that stands for the series: the one that runs now, or else the next to run, or else the newest.
@@ -81,7 +79,6 @@ impl<'a> Series<'a> {
             slots: release.slots,
             share: release.share,
             hours_missed: hours_missed(self.catalog, &logged.job.id(), release.slots),
-            hours_uneven: self.evenness.hours_uneven(&logged.job.id(), release.slots),
             standing: self.catalog.standing(logged, release),
         }
     }

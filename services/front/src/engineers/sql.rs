@@ -55,7 +55,7 @@ fn admitted(prospect: Prospect) -> Result<Job, Problem> {
 
 /// Why a new deployment would refuse one of these `jobs`, if they were created in order at the Unix time `now`.
 pub fn why_refused_by_any(jobs: Vec<NamedSql>, schema: &Schema, now: u64) -> Option<String> {
-    let mut neighbours = Neighbours::none(now);
+    let mut neighbours = Neighbours::none(now, schema);
     jobs.into_iter()
         .try_for_each(|job| neighbours.take(job, schema, "engineer"))
         .err()

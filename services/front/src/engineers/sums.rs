@@ -5,12 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{CheckedJob, Job, Slots};
-use query::{Caveat, Estimator, Interval, Total};
+use protocol::{CheckedJob, Day, Job, Slots};
+use query::{Caveat, Estimator, Interval, Total, days};
 use question::{Notes, Value};
 
-use super::report::{Columns, noisy};
-use crate::api::{LabelledRow, ReleaseReport};
+use super::{
+    coverage::least,
+    instalments::Instalments,
+    report::{Columns, noisy},
+};
+use crate::api::{Coverage, LabelledRow, ReleaseReport, Selection};
 
 /// Why some releases cannot be added up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,17 +33,20 @@ pub enum SumError {
 }
 
 /// The totals of the rows that have some labels.
-struct Sum {
+struct Sum<'a> {
     totals: Vec<Total>,
-    rows: u64,
+    /// Each with the first day of its release.
+    rows: Vec<(Day, &'a LabelledRow)>,
     /// The first row's, which keeps the sums in the job's order.
     cohort: Option<u64>,
 }
 
-/// The sum of `releases`, which do not overlap, by the dimensions named in `by`, or else by all of them.
+/// The sum of `releases`, which do not overlap, by the dimensions named in `by`, or else by all of them. If their job
+/// counts by the day of the event, it is of the days in `selection`.
 pub fn sum(
     releases: &[(&CheckedJob, &ReleaseReport)],
     by: Option<&[String]>,
+    selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
     let (&(job, first), &(_, last)) = releases.first().zip(releases.last()).ok_or(SumError::Nothing)?;
     if !releases.iter().all(|(other, _)| asks_the_same(job, other)) {
@@ -51,18 +58,26 @@ pub fn sum(
     let is_kept = |at: &usize| by.is_none_or(|names| names.contains(&first.dimensions[*at]));
     let (kept, summed): (Vec<_>, Vec<_>) = (0..first.dimensions.len()).partition(is_kept);
     let columns = Columns::of(job);
-    let sums = add_up(releases, &columns, &kept);
+    let reports = || releases.iter().map(|(_, report)| *report);
+    let days = columns.by_day.map(|it| Instalments::new(it, columns.region, reports(), selection.starts()));
+    let sums = add_up(releases, &columns, &kept, |row| days.as_ref().is_none_or(|it| it.wants(row)));
     let level = |labels: &[Value]| kept.len() - labels.len();
     let estimator = Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
 
-    let reports = || releases.iter().map(|(_, report)| *report);
-    let size = |dimensions: &[usize]| columns.cohorts(job, dimensions.iter().copied());
     let slots = Slots { start: first.slots.start, end: last.slots.end };
+    let period = days.as_ref().map_or(Some(slots), Instalments::slots).ok_or(SumError::Nothing)?;
+    let size = |dimensions: &[usize]| {
+        let (dates, others): (Vec<_>, Vec<_>) =
+            dimensions.iter().partition(|at| columns.by_day.is_some_and(|it| it.dimension == **at));
+        columns
+            .cohorts(job, others.into_iter())
+            .saturating_mul(period.days_touched().pow(dates.len() as u32).into())
+    };
     let mut report = ReleaseReport {
-        slots,
+        slots: period,
         hours_missed: slots.len()
             - reports().map(|it| it.slots.len() - it.hours_missed).sum::<u32>().min(slots.len()),
-        hours_uneven: reports().map(|it| it.hours_uneven).sum(),
+        coverage: Coverage::sum(reports().map(|it| &it.coverage)),
         caveats: Vec::new(),
         dimensions: kept.iter().map(|at| first.dimensions[*at].clone()).collect(),
         rows: Vec::new(),
@@ -74,50 +89,77 @@ pub fn sum(
         let variances = reports().map(|it| it.columns[at].standard_deviation.powi(2));
         column.standard_deviation = variances.sum::<f64>().sqrt();
     }
+    for caveat in reports().flat_map(|it| &it.caveats).filter(|it| **it != Caveat::OlderSdks) {
+        if !report.caveats.contains(caveat) {
+            report.caveats.push(caveat.clone());
+        }
+    }
+    if let Some(days) = &days {
+        report.coverage.phone_days = days.phone_days();
+    }
+    report.set_shares(job, least(reports().map(|it| it.can_answer)));
+    let lacks_values = summed
+        .iter()
+        .any(|at| report.caveats.contains(&Caveat::Unlisted { column: first.dimensions[*at].clone() }));
+    let region = kept.iter().position(|at| Some(*at) == columns.region);
+    let is_answered = reports().all(|it| it.hours_missed == 0);
     let mut sums: Vec<_> = sums.into_iter().collect();
-    sums.sort_by_key(|(_, sum)| sum.cohort);
+    let date = kept.iter().position(|at| columns.by_day.is_some_and(|it| it.dimension == *at));
+    sums.sort_by_cached_key(|(labels, sum)| (date.map(|at| labels[at].clone()), sum.cohort));
     for (labels, sum) in sums {
-        let (level, whole) = (level(&labels), size(&summed).saturating_mul(releases.len() as u64));
+        let (level, whole) = (
+            level(&labels),
+            size(&summed).saturating_mul(if days.is_some() { 1 } else { releases.len() as u64 }),
+        );
         let mut row = columns.row(&estimator, level, &sum.totals, labels, &report);
-        row.cohort = sum.cohort.filter(|_| summed.is_empty());
+        row.cohort = sum.cohort.filter(|_| summed.is_empty() && days.is_none());
         if !summed.is_empty() && columns.is_grouped_by_age() {
             columns.drop_hourly(&mut row);
         }
-        // A withheld cohort's count is unknown, and not zero.
-        row.estimates.iter_mut().for_each(|it| it.at_least |= sum.rows < whole);
+        let completion = days.as_ref().map(|it| it.complete(&sum.rows, &kept));
+        let cohorts = completion.as_ref().map_or(sum.rows.len() as u64, |it| it.cohorts);
+        for (at, count) in row.estimates.iter_mut().enumerate() {
+            // A withheld cohort's count is unknown, and not zero.
+            count.at_least |= cohorts < whole || lacks_values;
+            if let Some(withheld) =
+                completion.as_ref().and_then(|it| it.withheld).filter(|_| !columns.is_part(at))
+            {
+                let Interval { value, high, .. } = days::with_withheld(count.interval(), withheld);
+                (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
+            }
+        }
+        let by_upload =
+            || report.coverage.base(region.and_then(|at| row.labels.get(at))).filter(|_| is_answered);
+        let (base, is_whole) =
+            completion.map_or_else(|| (by_upload(), true), |it| (it.phone_days, it.is_final));
+        report.divide(&mut row, base, is_whole);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     report.withheld = first.withheld.map(|_| size(&kept) - report.rows.len() as u64);
     // `HAVING` and `LIMIT` are about the job's own cohorts, and not about sums of several.
     let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
     report.apply(&if summed.is_empty() { notes } else { Notes { having, limit, offset, ..notes } });
-    for caveat in reports().flat_map(|it| &it.caveats).filter(|it| **it != Caveat::OlderSdks) {
-        if !report.caveats.contains(caveat) {
-            report.caveats.push(caveat.clone());
-        }
-    }
-    let shares: Option<Vec<Interval>> = reports().map(|it| it.can_answer).collect();
-    let least = shares.and_then(|it| it.into_iter().min_by(|a, b| a.value.total_cmp(&b.value)));
-    Ok(report.with_coverage(job, least))
+    Ok(report)
 }
 
 /// By the labels in the `kept` dimensions. Subtotals are of use only if those are all of them.
-fn add_up(
-    releases: &[(&CheckedJob, &ReleaseReport)],
+fn add_up<'a>(
+    releases: &[(&CheckedJob, &'a ReleaseReport)],
     columns: &Columns,
     kept: &[usize],
-) -> BTreeMap<Vec<Value>, Sum> {
-    let mut sums = BTreeMap::<Vec<Value>, Sum>::new();
+    is_wanted: impl Fn(&LabelledRow) -> bool,
+) -> BTreeMap<Vec<Value>, Sum<'a>> {
+    let mut sums = BTreeMap::<Vec<Value>, Sum<'a>>::new();
     for (job, report) in releases {
         let Some(scheduled) = job.scheduled(report.slots) else { continue };
         let is_of_use =
             |row: &&LabelledRow| [kept.len(), row.labels.len()].contains(&report.dimensions.len());
-        for row in report.every_row().filter(is_of_use) {
+        for row in report.every_row().filter(is_of_use).filter(|row| is_wanted(row)) {
             let labels = kept.iter().filter_map(|at| row.labels.get(*at).cloned()).collect();
             let totals = noisy(job, &scheduled, &columns.as_released(row));
             let none = || Sum {
                 totals: vec![Total::sum([].into_iter()); totals.len()],
-                rows: 0,
+                rows: Vec::new(),
                 cohort: row.cohort,
             };
             let sum = sums.entry(labels).or_insert_with(none);
@@ -125,7 +167,7 @@ fn add_up(
                 .iter_mut()
                 .zip(&totals)
                 .for_each(|(sum, more)| *sum = Total::sum([*sum, *more].into_iter()));
-            sum.rows += 1;
+            sum.rows.push((report.slots.start.day(), row));
         }
     }
     // A phone adds to only so many of a release's cohorts, however many are added up.
@@ -143,10 +185,10 @@ fn add_up(
 }
 
 /// As the terms of a job that renews itself do.
-fn asks_the_same(one: &Job, other: &Job) -> bool {
+pub(crate) fn asks_the_same(one: &Job, other: &Job) -> bool {
     let notes = |job| {
-        let Notes { measures, derived, parts, pairs, fleet_since, .. } = Notes::of(job);
-        (measures, derived, parts, pairs, fleet_since)
+        let Notes { measures, derived, parts, pairs, .. } = Notes::of(job);
+        (measures, derived, parts, pairs)
     };
     (&one.question, &one.dimensions, &one.counters, one.max_cohorts)
         == (&other.question, &other.dimensions, &other.counters, other.max_cohorts)

@@ -1,7 +1,7 @@
 //! Which of a file's columns holds what.
 
 use anyhow::{Context, Result, bail, ensure};
-use phone::{Action, Column, HOURS_AGO};
+use phone::{Action, Column, HOURS_AGO, coverage::EVENT_DATE};
 
 use super::{
     Options,
@@ -70,6 +70,7 @@ impl Layout {
             let name = &column.name;
             let ever = Action::EVER.iter().find(|(ever, _)| ever == name && column.is_built_in());
             match (find(name), ever.filter(|_| find(Action::COLUMN).is_some())) {
+                _ if name == EVENT_DATE && column.is_built_in() => {}
                 (Some(name), _) => columns.push((name, None)),
                 (None, Some((_, action))) => columns.push((name.clone(), Some(*action))),
                 (None, None) if name == HOURS_AGO && time.is_some() => {}

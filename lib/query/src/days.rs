@@ -1,0 +1,111 @@
+//! Jobs that count by the day of the event. See journal/measuring-coverage.md.
+//!
+//! A phone sends each day whole, at its first check-in after the day has ended. So a day arrives in up to seven
+//! *instalments*, one in each later release, and [coverage](crate::coverage) says how many phone-days each stands for.
+
+use jiff::{Timestamp, tz::TimeZone};
+use phone::{Action, HOURS_AGO, HOURS_TO_ACT, coverage::EVENT_DATE};
+use protocol::{Day, Job};
+use question::{Expr, Question, Value};
+
+pub use phone::coverage::MAX_DAYS_AGO;
+
+use crate::{Interval, Schema, narrowing::passing};
+
+/// Phones whose instalment was withheld are taken to have had from none to so many times the others' events.
+const LATE_PHONES_AT_MOST: f64 = 3.0;
+
+/// How a job counts by the day of the event.
+#[derive(Clone, Copy)]
+pub struct ByDay {
+    /// The dimension that holds the day.
+    pub dimension: usize,
+    /// Whether phones keep a day until its last warning has had time for an action.
+    pub awaits_actions: bool,
+}
+
+impl ByDay {
+    /// `None` if `job` counts by the time of the upload.
+    pub fn of(job: &Job) -> Option<Self> {
+        let question = job
+            .question
+            .parse::<Question>()
+            .ok()
+            .filter(|it| it.whole_days && !it.rollup && is_daily(job))?;
+        let columns = question.columns(job);
+        let awaits_actions = Action::COLUMNS.iter().any(|it| columns.contains(it));
+        Some(Self { dimension: question.dimension_of(job, EVENT_DATE)?, awaits_actions })
+    }
+}
+
+/// The label of `day`, as in `2030-01-31`.
+pub fn label(day: Day) -> Value {
+    let time = Timestamp::from_second(day.slots().start.time() as i64).unwrap_or(Timestamp::MAX);
+    Value::Name(time.to_zoned(TimeZone::UTC).date().to_string())
+}
+
+/// A day's total, from the `released` instalments and the phone-days in `withheld` ones, as a multiple of theirs.
+pub fn with_withheld(released: Interval, withheld: Interval) -> Interval {
+    let more = |count: f64, share: f64| count + count.max(0.0) * share;
+    Interval {
+        value: more(released.value, withheld.value),
+        high: more(released.high, LATE_PHONES_AT_MOST * withheld.high),
+        ..released
+    }
+}
+
+/// Whether the phones must send whole days to `job`. If what it asks about time would get a wrong answer, this gives why, and
+/// a hint.
+pub(crate) fn needs_whole_days(
+    job: &Job,
+    question: &Question,
+    schema: &Schema,
+) -> Result<bool, (&'static str, &'static str)> {
+    let columns = question.columns(job);
+    let reads = |name: &str| columns.contains(name) && schema.fills_in(name);
+    if !reads(EVENT_DATE) {
+        let ages = schema.columns(&question.from).find(|it| it.name == HOURS_AGO);
+        let least_age =
+            question.filter.as_ref().zip(ages).and_then(|(filter, ages)| passing(filter, ages).ends());
+        let waits = least_age.is_some_and(|(least, _)| least > HOURS_TO_ACT.into());
+        if reads(HOURS_AGO) && Action::COLUMNS.into_iter().any(reads) && !waits {
+            return Err((
+                "a job that reads hours_ago sees each warning at once, and so would miss what people do about it later",
+                "add hours_ago > 3 to WHERE, count actions in a job of their own, or group by event_date instead",
+            ));
+        }
+        return Ok(false);
+    }
+    let dimension = question.dimension_of(job, EVENT_DATE).map(|at| &job.dimensions[at].column);
+    let others = question.select.iter().filter(|(name, _)| Some(*name) != dimension).map(|(_, it)| it);
+    if dimension.is_none()
+        || others.chain(&question.filter).flat_map(Expr::columns).any(|it| it == EVENT_DATE)
+    {
+        Err((
+            "a job can only group by event_date, and not test it or work with it",
+            "choose days with --from and --to when you read the results",
+        ))
+    } else if question.rollup {
+        Err((
+            "a job that groups by event_date cannot roll up",
+            "`tally release sum --by` adds up its days and cohorts",
+        ))
+    } else if reads(HOURS_AGO) {
+        Err((
+            "a job cannot read both event_date and hours_ago",
+            "use hours_ago for the present, and event_date for whole days",
+        ))
+    } else if !is_daily(job) {
+        Err((
+            "a job that groups by event_date has one release a day, from midnight UTC",
+            "leave out `releases`, and give `start` as a date",
+        ))
+    } else {
+        Ok(true)
+    }
+}
+
+fn is_daily(job: &Job) -> bool {
+    job.slots.start == job.slots.start.day().slots().start
+        && job.releases.iter().all(|kind| kind.length == 24)
+}

@@ -1,0 +1,15 @@
+// Sixteen days of eight regions, whose warnings double on 9 January. `ops/cli/tests/commands/coverage.rs` plays them.
+
+import { browse, inspect, link, origin, see } from "./browser.js";
+
+browse("a job by event_date is shown by the day of the event, and others for each 1,000 phone-days", async (page) => {
+  await page.goto(link);
+  await see(page, "in each release, per 1,000 phone-days");
+  await page.goto(`${origin}/#/results/drawn?where.region=IN`);
+  await see(page, "on each day, per 1,000 phone-days");
+  await page.getByText("As a table").click();
+  await see(page.getByRole("row", { name: /^8 Jan/ }), /400 ± \d+, or 4000 /);
+  await see(page.getByRole("row", { name: /^9 Jan/ }), /800 ± \d+, or 8000 /);
+  await see(page.getByRole("row", { name: /^10 Jan/ }), /at least 400 ± \d+, or 4000 /);
+  await inspect(page, "by-day");
+});
