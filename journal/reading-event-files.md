@@ -28,6 +28,8 @@ A release builds `tally` apart from `tally-lab`, so none of this is in the produ
   Numbers under another name could be anything, so there the report only says that all rows were one day's.
 - **`NA`** is Namibia if the schema lists it, and otherwise NULL.
 - **A stray date.** Starting the job so that its life covers the fullest day would still let a stray date split a week in two. So each day with events is tried as the start, and the earliest that gives the fullest release wins.
+- **A domain of over 48 characters** does not fit in a cohort's key, so phones abbreviate it. Compressing names would fit some, but no code fits every label of 63 characters in 256 bits, and a scammer chooses the name.
+  A trial has the file, so it shows the whole name, which can be looked up there, and says how a real release would spell it.
 - **`Ann` and `ann`** stay two phones, since identifiers in base 64 differ by case.
 
 ## Time and memory
