@@ -1,18 +1,18 @@
 //! The phones' side of a trial: from one phone's rows to the record that it would seal, with the truth kept beside it.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    iter::once,
-    slice,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, iter::once, slice, sync::Arc};
 
 use anyhow::{Context, Result};
+use foldhash::{HashMap, HashMapExt};
 use front::api::move_long_lists_out;
 use phone::{Admitted, Limits, Meter, Tariff};
 use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Hash, Job, Layout, Slot, Slots};
 use question::{Expr, Formula, Lists, Notes, Question, Row, Sample, Touched};
 use rand::{RngExt, rngs::SmallRng};
+
+/// Uploads with more rows than this are seldom alike.
+const MAX_ALIKE_ROWS: usize = 2;
+const MAX_KINDS: usize = 1 << 16;
 
 /// A job, as phones hold it.
 pub struct TrialJob {
@@ -25,6 +25,8 @@ pub struct TrialJob {
     pub hours: u32,
     /// What each of the job's percentiles is of, by its place among the measures.
     percentiles: Vec<(usize, Expr)>,
+    /// Whether each counter counts the rows that pass a test. A phone's own counts are then the true ones, until it caps them.
+    only_counts: bool,
     lists: LongLists,
     /// What the meter charges in each hour of the job.
     tariffs: Vec<Tariff>,
@@ -49,6 +51,8 @@ pub struct Uploads {
     /// The part of that which the meters let through.
     pub sent: Vec<f64>,
     coins: SmallRng,
+    /// First uploads that wait to be sent together, by all that decides what they send, with how many there are.
+    alike: HashMap<Vec<u64>, (Slot, Vec<Touched>, u32)>,
 }
 
 impl TrialJob {
@@ -69,9 +73,16 @@ impl TrialJob {
         });
         let lists = LongLists(lists.collect());
         let job = Arc::new(job.check_for(false)?);
-        let question = job.question.parse()?;
+        let question: Question = job.question.parse()?;
+        let percentiles = percentiles(&job, &question);
+        let mut adds = job.counters.iter().filter_map(|counter| question.select.get(&counter.name));
+        let is_test = |it: &Expr| {
+            matches!(it, Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_))
+        };
+        let only_counts = percentiles.is_empty() && adds.all(is_test);
         Ok(Self {
-            percentiles: percentiles(&job, &question),
+            percentiles,
+            only_counts,
             question,
             layout: Layout::new(vec![job.clone()]).context("the job's uploads would be too large")?,
             tariffs: job.slots.iter().filter_map(|slot| Tariff::of(&job, slot)).collect(),
@@ -120,6 +131,7 @@ impl Uploads {
             within_bounds: zeros.clone(),
             sent: zeros,
             coins: rand::make_rng(),
+            alike: HashMap::new(),
         }
     }
 
@@ -128,27 +140,87 @@ impl Uploads {
     where
         for<'a> &'a R: Row,
     {
-        let TrialJob { job, question, lists, .. } = trial;
-        let touched = question.touched(job, rows.iter(), lists);
-        let chosen = question.choose(job, touched.clone(), || self.coins.random());
-        let (tariff, mut paid) = (&trial.tariffs[(slot.0 - job.slots.start.0) as usize], chosen.clone());
-        let admitted = meter.admit(tariff, &mut paid, &Limits::default());
-        if !self.release.contains(slot) {
-            return;
+        let touched = self.touched(trial, slot, rows);
+        self.send(trial, meter, slot, touched, 1);
+    }
+
+    /// As [`Self::add`], for a phone that makes no other upload. Call [`Self::flush`] after the last.
+    pub fn add_only<R>(&mut self, trial: &TrialJob, slot: Slot, rows: &[R])
+    where
+        for<'a> &'a R: Row,
+    {
+        let touched = self.touched(trial, slot, rows);
+        let is_drawn = trial.question.sample.is_some() && touched.len() > 1;
+        if is_drawn || rows.len() > MAX_ALIKE_ROWS {
+            return self.send(trial, &mut Meter::default(), slot, touched, 1);
         }
-        self.add_truth(trial, rows);
-        if let Some(sample) = &question.sample {
-            for (cohort, chance) in query::chances(&touched) {
-                self.add_bounded(trial, cohort.cell.cohort, trial.mean(sample, cohort, chance), admitted);
-            }
-        } else {
-            for Cell { cohort, counts } in &chosen {
-                let capped = counts.iter().zip(&job.counters).map(|(count, counter)| counter.cap.min(*count));
-                self.add_bounded(trial, *cohort, once(1).chain(capped).map(f64::from).collect(), admitted);
+        let mut kind = Vec::with_capacity(1 + touched.len() * (4 + trial.job.columns()));
+        kind.push(slot.0.into());
+        for Touched { cell, counted_rows, .. } in &touched {
+            kind.extend(cell.cohort.0);
+            kind.extend(cell.counts.iter().chain([counted_rows]).map(|it| u64::from(*it)));
+        }
+        self.alike.entry(kind).or_insert((slot, touched, 0)).2 += 1;
+        if self.alike.len() == MAX_KINDS {
+            self.flush(trial);
+        }
+    }
+
+    pub fn flush(&mut self, trial: &TrialJob) {
+        for (slot, touched, phones) in std::mem::take(&mut self.alike).into_values() {
+            self.send(trial, &mut Meter::default(), slot, touched, phones);
+        }
+    }
+
+    /// The cohorts that `rows` fall in. If `slot` is in the release, they are added to the truth.
+    fn touched<R>(&mut self, trial: &TrialJob, slot: Slot, rows: &[R]) -> Vec<Touched>
+    where
+        for<'a> &'a R: Row,
+    {
+        let touched = trial.question.touched(&trial.job, rows.iter(), &trial.lists);
+        match (self.release.contains(slot), trial.only_counts) {
+            (false, _) => {}
+            (true, false) => self.add_truth(trial, rows),
+            (true, true) => {
+                for Touched { cell, .. } in &touched {
+                    let sums =
+                        self.truth.entry(cell.cohort).or_insert_with(|| vec![0.0; trial.job.columns()]);
+                    sums.iter_mut()
+                        .zip(once(&1).chain(&cell.counts))
+                        .for_each(|(sum, count)| *sum += f64::from(*count));
+                }
             }
         }
-        if !paid.is_empty() {
-            self.records.extend_from_slice(&trial.layout.pack(|_| std::mem::take(&mut paid)));
+        touched
+    }
+
+    /// For so many `phones`, which have equal meters and need no coins to differ.
+    fn send(&mut self, trial: &TrialJob, meter: &mut Meter, slot: Slot, touched: Vec<Touched>, phones: u32) {
+        let TrialJob { job, question, .. } = trial;
+        let is_counted = self.release.contains(slot);
+        let mut bounded: Vec<(_, Vec<f64>)> = Vec::new();
+        if let Some(sample) = question.sample.as_ref().filter(|_| is_counted) {
+            bounded.extend(
+                query::chances(&touched).map(|(it, chance)| (it.cell.cohort, trial.mean(sample, it, chance))),
+            );
+        }
+        let mut cells = question.choose(job, touched, || self.coins.random());
+        for Cell { cohort, counts } in cells.iter().filter(|_| is_counted && question.sample.is_none()) {
+            let capped = counts.iter().zip(&job.counters).map(|(count, counter)| counter.cap.min(*count));
+            bounded.push((*cohort, once(1).chain(capped).map(f64::from).collect()));
+        }
+        let admitted = meter.admit(
+            &trial.tariffs[(slot.0 - job.slots.start.0) as usize],
+            &mut cells,
+            &Limits::default(),
+        );
+        for (cohort, mut columns) in bounded {
+            columns.iter_mut().for_each(|it| *it *= f64::from(phones));
+            self.add_bounded(trial, cohort, columns, admitted);
+        }
+        if is_counted && !cells.is_empty() {
+            let record = trial.layout.pack(|_| std::mem::take(&mut cells));
+            (0..phones).for_each(|_| self.records.extend_from_slice(&record));
         }
     }
 

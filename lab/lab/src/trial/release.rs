@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use counting::{Block, Pending, Scratch, Summation, Table, Totals, copy_cells};
 use privacy::{Calibration, Noise};
 use protocol::{CohortKey, Hash, Release, Row, Scheduled};
+use rayon::prelude::*;
 
 use super::phones::{TrialJob, Uploads};
 
@@ -61,10 +62,15 @@ fn count(
 ) -> io::Result<Totals> {
     let (size, section) = (layout.bytes(), 0..job.section_bits());
     if job.is_small() {
+        let tables = records.par_chunks(Block::RECORDS * size).fold(
+            || Table::new(job),
+            |mut table, block| {
+                Block::new(block, size).count(job, section.clone(), &mut table);
+                table
+            },
+        );
         let mut table = Table::new(job);
-        for block in records.chunks(Block::RECORDS * size) {
-            Block::new(block, size).count(job, section.clone(), &mut table);
-        }
+        tables.collect::<Vec<_>>().iter().for_each(|part| table.add(part));
         return Ok(Totals::of_table(job, &table));
     }
     let (mut cells, mut scratch) = (Vec::new(), InMemory);

@@ -48,9 +48,8 @@ pub fn upload(
     scale: f64,
     bar: &ProgressBar,
 ) -> Result<(Uploads, Source)> {
-    let Events { mut list, columns, account } = events;
+    let Events { list, columns, account } = events;
     bar.set_length(list.len() as u64);
-    list.par_sort_unstable();
     let job = Placed::at_its_fullest(trial, &list).context("no upload falls within the job")?;
     // A phone that straddles two parts goes to the later.
     let size = list.len().div_ceil(4 * rayon::current_num_threads());
@@ -126,13 +125,17 @@ impl<'a> Placed<'a> {
                     event,
                     hours_ago: hours_ago(event),
                 }));
-                part.uploads.add(self.trial, &mut meter, self.in_job(now), &rows);
+                match day.len() == phone.len() {
+                    true => part.uploads.add_only(self.trial, self.in_job(now), &rows),
+                    false => part.uploads.add(self.trial, &mut meter, self.in_job(now), &rows),
+                }
                 if self.release.contains(now) {
                     part.rows_in_release += rows.len() as u64;
                     part.rows_superseded += superseded as u64;
                 }
             }
         }
+        part.uploads.flush(self.trial);
         bar.inc(events.len() as u64);
         part
     }

@@ -10,6 +10,7 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexSet;
 use phone::{Action, Column, Values};
 use question::{Value, domain_name};
+use rayon::prelude::*;
 use unicode_normalization::UnicodeNormalization;
 
 use super::file::bare;
@@ -66,6 +67,11 @@ impl<'a> Cells<'a> {
 
     pub fn get(&self, event: u32) -> Option<&Value> {
         self.values[self.places[event as usize] as usize].as_ref()
+    }
+
+    /// Puts the events in this `order` of their numbers.
+    pub fn reorder(&mut self, order: impl IndexedParallelIterator<Item = u32>) {
+        self.places = order.map(|event| self.places[event as usize]).collect();
     }
 
     pub fn push(&mut self, cell: &[u8]) -> Result<()> {

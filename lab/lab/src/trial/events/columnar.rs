@@ -67,6 +67,7 @@ impl Table for Columnar {
             let mut readers = places.iter().map(|at| self.column(group, *at)).collect::<Result<Vec<_>>>()?;
             while done < end {
                 let rows = (end - done).min(BATCH_ROWS as u64);
+                // The readers share the file's position, so they must take turns.
                 let columns = readers.iter_mut().map(|(reader, about)| {
                     cells(reader, about, rows as usize)
                         .with_context(|| format!("in the column {}", about.name()))

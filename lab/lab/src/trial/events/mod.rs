@@ -20,6 +20,7 @@ use phone::{Action, Column};
 use protocol::Slot;
 use query::Schema;
 use question::Value;
+use rayon::prelude::*;
 
 pub use self::account::Account;
 use self::{
@@ -57,7 +58,7 @@ pub struct Options {
     encoding: Option<&'static Encoding>,
 }
 
-/// The events of the job's table.
+/// The events of the job's table, in their order.
 pub struct Events<'a> {
     pub list: Vec<Event>,
     pub columns: Columns<'a>,
@@ -134,7 +135,7 @@ impl<'a> Reading<'a, '_> {
                 read.with_context(|| format!("in {}", shard.name.display()))
             }?;
         }
-        let Events { mut list, columns, mut account } = self.events;
+        let Events { mut list, mut columns, mut account } = self.events;
         let layout = self.layout.context("it is empty")?;
         let others: Vec<_> =
             account.rows_of_other_tables.keys().map(|name| format!(", but has some of {name:?}")).collect();
@@ -146,6 +147,10 @@ impl<'a> Reading<'a, '_> {
         );
         let hour = self.times.finish()?;
         list.iter_mut().for_each(|event| event.hour = hour(event.hour));
+        list.par_sort_unstable();
+        // Counting would otherwise wait for memory at each cell. Here many cells are fetched at once.
+        columns.0.iter_mut().for_each(|(_, cells)| cells.reorder(list.par_iter().map(|event| event.number)));
+        list.par_iter_mut().enumerate().for_each(|(at, event)| event.number = at as u32);
         (account.files, account.rows) = (shards.len(), list.len() as u64);
         (account.names_phones, account.time_column) = (layout.phone.is_some(), layout.time);
         account.from_action =
@@ -209,7 +214,13 @@ impl<'a> Reading<'a, '_> {
         check_rows(self.rows)?;
         let mut columns = batch.columns.iter();
         let [phones, times, tables] = has.map(|has| if has { columns.next() } else { None });
-        for (row, number) in batch.numbers.iter().enumerate() {
+        // What needs no other row is done on all cores. Whatever fails there is done again below, in order.
+        let alone = |row: usize| {
+            let hour = times.and_then(|times| self.times.plain(cells::text(&times[row], "time").ok()?));
+            (phones.and_then(|phones| cells::phone(&phones[row]).ok()), hour)
+        };
+        let alone: Vec<_> = (0..batch.numbers.len()).into_par_iter().with_min_len(512).map(alone).collect();
+        for (row, (number, (phone, hour))) in batch.numbers.iter().zip(alone).enumerate() {
             let mut add = || {
                 if !tables.map_or(Ok(true), |tables| self.is_of_the_table(&tables[row]))? {
                     return anyhow::Ok(());
@@ -219,12 +230,15 @@ impl<'a> Reading<'a, '_> {
                     cells.push(&column[row])?;
                 }
                 let place = || format!("in row {number} of {}", shard.path.display());
-                let hour = times.map(|times| self.times.read(cells::text(&times[row], "time")?, place));
-                list.push(Event {
-                    hour: hour.unwrap_or(Ok(Slot(0)))?,
-                    phone: phones.map_or(Ok(list.len() as u64), |phones| cells::phone(&phones[row]))?,
-                    number: list.len() as u32,
-                });
+                let hour = match (hour, times) {
+                    (None, Some(times)) => self.times.read(cells::text(&times[row], "time")?, place)?,
+                    _ => hour.unwrap_or(Slot(0)),
+                };
+                let phone = match (phone, phones) {
+                    (None, Some(phones)) => cells::phone(&phones[row])?,
+                    _ => phone.unwrap_or(list.len() as u64),
+                };
+                list.push(Event { hour, phone, number: list.len() as u32 });
                 Ok(())
             };
             add().with_context(|| format!("in row {number}"))?;

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexSet;
 use jiff::{
     Timestamp,
-    civil::Time,
+    civil::{DateTime, Time},
     fmt::{rfc2822, strtime::BrokenDownTime},
     tz::Offset,
 };
@@ -51,14 +51,21 @@ impl Times {
         Self { format, ..Self::default() }
     }
 
+    /// The hour, if no other row can bear on it.
+    pub fn plain(&self, text: &str) -> Option<Slot> {
+        match &self.format {
+            Some(format) => BrokenDownTime::parse(format, text).ok().and_then(in_its_zone),
+            None => unix(text).or_else(|| standard(text)),
+        }
+    }
+
     /// The hour, which means nothing until it has been through [`Self::finish`].
     pub fn read(&mut self, text: &str, place: impl Fn() -> String) -> Result<Slot> {
-        if let Some(format) = &self.format {
-            let hour = BrokenDownTime::parse(format, text).ok().and_then(in_its_zone);
-            return hour.with_context(|| format!("time is {text:?}, which is no date in the form {format}"));
-        }
-        if let Some(hour) = unix(text).or_else(|| standard(text)) {
+        if let Some(hour) = self.plain(text) {
             return Ok(hour);
+        }
+        if let Some(format) = &self.format {
+            bail!("time is {text:?}, which is no date in the form {format}");
         }
         let example = || format!("{text:?} {}", place());
         match [MONTH_FIRST, DAY_FIRST].map(|dates| written(text, dates)) {
@@ -113,6 +120,14 @@ fn unix(text: &str) -> Option<Slot> {
 
 /// A time that has only one reading.
 fn standard(text: &str) -> Option<Slot> {
+    // The commonest form has a parser of its own, which is quicker than a format. It would pass over an offset.
+    let civil = text.strip_suffix(" UTC").unwrap_or(text);
+    if let [_, _, _, _, b'-', _, _, _, _, _, _, clock @ ..] = civil.as_bytes()
+        && clock.iter().all(|it| matches!(it, b'0'..=b'9' | b':' | b'.'))
+        && let Ok(time) = civil.parse::<DateTime>()
+    {
+        return hour(Offset::UTC.to_timestamp(time).ok()?);
+    }
     let stamp = || text.parse().ok().and_then(hour);
     // A failed attempt is slow, so the likelier goes first.
     if text.ends_with('Z') {
