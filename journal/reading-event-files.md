@@ -38,7 +38,7 @@ An event is 16 bytes: a 64-bit hash of its phone, its hour and its number. Each 
 and the chance that any two of 36 million phones share a hash is 1 in 28,000. Events are sorted by phone and counted on every core, and a phone that has no upload in the release is passed over.
 
 The file had 5 million rows of one day, with seven columns and phones drawn from 3.3 million. The job had four bounded counts by `sender`. DuckDB 2.0.1, started from Python, grouped by phone, day and sender, capped each count at 3, and summed.
-All ran on the same four cores of an AMD EPYC, on a machine whose load was 75 to 160 on 32 cores, so the times are rough. **Tally was the `dev` build**, with its own code at `opt-level = 1` and `parquet` at 0. No release build was timed.
+All ran on the same four cores of an AMD EPYC, on a machine whose load was 75 to 160 on 32 cores, so the times are rough. **Tally was the `dev` build**, with its own code at `opt-level = 1` and `parquet` at 0.
 
 | | CSV: time | processor | memory | Parquet: time | processor | memory |
 |---|---|---|---|---|---|---|
@@ -48,16 +48,39 @@ All ran on the same four cores of an AMD EPYC, on a machine whose load was 75 to
 
 36 million rows of 30 days, 1.9 GB of CSV, took 45.6 s and 1,138 MB, with the address space limited to 4 GiB.
 
-**The aim of twice DuckDB's time is missed**: it is 7 times for CSV, and 14 for Parquet. The changes were not timed one by one, but most of the gain is from using four cores, since processor time fell by only a quarter for CSV.
-What is left to try:
+That was 7 times DuckDB's time for CSV, and 14 for Parquet, against an aim of 2. `Row::get` took 19% of it, since events in the order of their hashes read their columns at random.
 
-- `Row::get` is 19% of the processor time, and nothing else is over 5%. The likely cause is that events in the order of their hashes read their columns at random. Gather the columns after the sort.
-- Each row is evaluated twice, for the upload and for the truth, and each phone allocates. Most phones of a day have the same few rows, and could be counted together.
-- One thread turns all text into events, and Parquet's times go through text on the way.
+### A second pass
+
+`taskset -c 0-3 tools/time-trial target/release/tally-lab` makes such a file, and checks each run's true counts, and the share that the bounds cut, against DuckDB's. These are release builds reading CSV, on four cores of an idle AMD EPYC.
+Each change was timed by taking it out of the final code.
+
+| | Three runs, in seconds | Gain of the change, by medians |
+|---|---|---|
+| DuckDB | 1.29, 1.47, 1.50 | |
+| Before | 6.86, 7.10, 6.37 | |
+| **After** | 2.97, 3.01, 3.09 | |
+| Without gathering the columns after the sort | 4.02, 4.04, 4.36 | 1.0 s |
+| Without taking a plain count's truth from the phone's own counts, which spares a second evaluation | 3.94, 3.90, 3.98 | 0.9 s |
+| Without using every core for phones' hashes, times and the aggregator's scan | 3.20, 3.71, 3.63 | 0.6 s |
+| Without metering and packing equal uploads once | 3.20, 3.29, 2.96 | 0.3 s, which is within the runs' spread |
+
+A parser of its own for the commonest form of time, a quicker hash for cohorts and two clones fewer were not timed apart.
+
+**The aim is just missed for CSV, at 2.05 times by medians. Parquet has no such figure.** The build that was timed also decoded Parquet's columns in parallel, and failed on a sound file: the library's readers share the file's position.
+That change was taken out. Parquet's cells still go through text on one thread, so expect it to miss the aim by more.
+
+By estimate, memory is no limit: the file is about 270 MB, or 0.03 s at 10 GB/s. At 4 cycles a byte to parse, and 200 a row to hash, sort and count, four cores at 3 GHz would need 0.2 s. So the trial is 15 times from that,
+and DuckDB 7. What is left to try: each Parquet column with a file position and a type of its own, and evaluating each distinct row once, since the phones' code looks up every column and counter by name.
+
+36 million rows of one day, all in one release, took 1.3 GB and 77 s as Parquet, in the `dev` build on three busy cores, with the address space limited to 4 GiB.
 
 ## The check
 
 Mechanical variants of three samples, 166 in all, gave the same result or an error that named the row, except where the variant had changed a phone's name or a value.
+
+Of 23 variants of a job, 21 gave the same plan, and an empty file and one with colour codes were refused. Of 30 of a schema and 26 of a topology, 13 and 12 gave the same result. The rest were refused, for invalid TOML,
+or a name or value that was changed or missing.
 
 Of 1,500 Parquet files with one byte changed, one made the library panic. A release build aborts on a panic, so it cannot be caught, and a hook gives the error. The same 1,500 then gave 660 errors and 840 answers.
 Those answers were not compared with the clean file's: these files have no checksums, so a changed value is just another value.

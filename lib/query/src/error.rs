@@ -48,6 +48,8 @@ impl SqlError {
         let Self { message, hint, line, column, length } = self;
         let sql = crate::parse::plain_lines(sql);
         let text = sql.lines().nth(line.saturating_sub(1) as usize).unwrap_or_default();
+        // A file that is no job at all may be one huge line.
+        let text: String = text.chars().take((*column as usize).saturating_add(200)).collect();
         let before = text.chars().take(column.saturating_sub(1) as usize);
         let indent: String = before.map(|character| if character == '\t' { '\t' } else { ' ' }).collect();
         let marks = "^".repeat(text.len().clamp(1, (*length).max(1) as usize));

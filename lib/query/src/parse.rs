@@ -220,7 +220,13 @@ pub(crate) fn unsupported(expression: &Expr, hint: &str) -> SqlError {
 
 impl Reader {
     fn new(sql: &str) -> Result<Self> {
-        let too_long = |at| SqlError::new(at, "the job is too long", "ask several smaller questions");
+        let too_long = |at| {
+            let message = format!(
+                "the job is too long: the limits are {} KiB and {MAX_WORDS} words and signs",
+                MAX_BYTES >> 10
+            );
+            SqlError::new(at, message, "ask several smaller questions")
+        };
         if sql.len() > MAX_BYTES {
             return Err(too_long(Span::empty()));
         }

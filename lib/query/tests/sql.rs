@@ -430,6 +430,13 @@ fn a_comment_ends_with_its_line_however_lines_end() {
 }
 
 #[test]
+fn a_huge_file_gets_a_short_error_that_gives_the_limit() {
+    let sql = "a".repeat(1 << 20);
+    let said = job(&sql).unwrap_err().render("a.sql", &sql);
+    assert!(said.len() < 1000 && said.contains("32 KiB"));
+}
+
+#[test]
 fn an_error_underlines_its_place() {
     let sql = select("", "\n\tregoin from warnings");
     let expected = "the table has no column regoin\n  --> a.sql:2:2\n   | \tregoin from warnings;\n   | \t^^^^^^\n\
