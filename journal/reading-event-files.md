@@ -67,8 +67,8 @@ Each change was timed by taking it out of the final code.
 
 A parser of its own for the commonest form of time, a quicker hash for cohorts and two clones fewer were not timed apart.
 
-**The aim is just missed for CSV, at 2.05 times by medians. Parquet has no such figure.** The build that was timed also decoded Parquet's columns in parallel, and failed on a sound file: the library's readers share the file's position.
-That change was taken out. Parquet's cells still go through text on one thread, so expect it to miss the aim by more.
+**The aim is just missed for CSV, at 2.05 times by medians, and well missed for Parquet, at 4.8.** The build that was timed also decoded Parquet's columns in parallel, and failed on a sound file: the library's readers share the file's position.
+That change was taken out. The final code was then timed on three cores of a busy machine: CSV again took 2.05 times DuckDB's time, and Parquet took 9.38, 5.01 and 5.46 s against 1.13, 1.74 and 0.92. Its cells still go through text on one thread.
 
 By estimate, memory is no limit: the file is about 270 MB, or 0.03 s at 10 GB/s. At 4 cycles a byte to parse, and 200 a row to hash, sort and count, four cores at 3 GHz would need 0.2 s. So the trial is 15 times from that,
 and DuckDB 7. What is left to try: each Parquet column with a file position and a type of its own, and evaluating each distinct row once, since the phones' code looks up every column and counter by name.
