@@ -46,7 +46,7 @@ pub struct Open {
 /// One entry in the ledger: the records that a proposer logs together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
-    /// The slot by the proposer's clock, read after it had received the records.
+    /// When the proposer had received the records, no upload was for any slot beyond the one after this.
     pub present: Slot,
     /// In the order in which they take effect.
     pub records: Vec<Record>,

@@ -21,6 +21,8 @@ use crate::{
 
 /// A rise of the floor makes every node send records at once. They have this long to join one entry.
 const LINGER: Duration = Duration::from_millis(20);
+/// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
+const TIME_SLACK_SECONDS: u64 = 600;
 const MAX_WAITING: usize = 4096;
 const MAX_RECORD_BYTES: usize = 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -107,7 +109,7 @@ async fn keep_logging(node: &Node) -> Infallible {
 }
 
 async fn log(node: &Node, records: Vec<Record>) -> Result<(), Problem> {
-    let clock = Slot::at(node.clock.read().time);
+    let clock = node.clock.read().time;
     let present = node.read(|state| present(state, clock)).map_err(unavailable)?;
     if !node.propose(Command::Record(Round { present, records })).await.map_err(unavailable)? {
         return Err(not_witnessed());
@@ -116,10 +118,15 @@ async fn log(node: &Node, records: Vec<Record>) -> Result<(), Problem> {
     node.wait_for(|state| (state.published_size() >= size).then_some(())).await.map_err(unavailable)
 }
 
-/// A lost segment loses every slot up to this one. Witnessed time may be from a backup, and a clock may be years ahead.
-fn present(state: &State, clock: Slot) -> Slot {
+/// A lost segment loses every slot up to the one after this. Witnessed time may be from a backup, and a clock may be years ahead.
+fn present(state: &State, clock: u64) -> Slot {
     let last_with_a_key = state.catalog.keys().map(|key| key.slots.end).max().unwrap_or(Slot(0));
-    clock.min(last_with_a_key).max(state.slot().unwrap_or(Slot(0)))
+    before_the_last_in_use(clock.min(last_with_a_key.time()).max(state.catalog.position().time()))
+}
+
+/// No phone has sealed an upload for any slot beyond the next, so a loss need not take the uploads of a later hour with it.
+fn before_the_last_in_use(time: u64) -> Slot {
+    Slot(Slot::at(time.saturating_add(TIME_SLACK_SECONDS)).0.saturating_sub(1))
 }
 
 async fn keep_raising_the_floor(node: &Node) -> Infallible {
@@ -156,6 +163,19 @@ mod tests {
             copies: 2,
             keepers: vec![Some(ProcessId(2)); 4],
         })
+    }
+
+    #[test]
+    fn a_lost_segment_costs_the_next_hour_only_in_the_last_ten_minutes_of_this_one() {
+        for (minute, end) in [(0, 10), (49, 10), (50, 11)] {
+            let (mut segments, present) =
+                (Segments::default(), before_the_last_in_use(Slot(9).time() + 60 * minute));
+            let id = SegmentId { first_slot: Slot(8), nonce: [1; 16] };
+            let records = [Record::Floor(Slot(8)), open(8), Record::Seal(id, None)];
+            assert!(records.iter().all(|record| segments.apply(record, present)));
+            let lost = protocol::Slots { start: Slot(8), end: Slot(end) };
+            assert_eq!(segments.get(id).unwrap().seal(), Some(segment::Seal::Lost(lost)));
+        }
     }
 
     #[test]

@@ -39,7 +39,7 @@ use enclave_host::ShardState;
 use protocol::{GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 use tokio::{
     sync::{Semaphore, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::{
@@ -78,6 +78,8 @@ pub(crate) struct Counter {
     drafts: Semaphore,
     sorts: Semaphore,
     publications: Semaphore,
+    /// When it first and last found something missing from every node, in the latest run of such finds.
+    misses: Mutex<Option<(Instant, Instant)>>,
     is_refilled: AtomicBool,
     refill_failure: Mutex<Option<String>>,
     copies: AtomicU64,
@@ -99,6 +101,7 @@ impl Default for Counter {
             drafts: Semaphore::new(4),
             sorts: Semaphore::new(1),
             publications: Semaphore::new(8),
+            misses: Mutex::default(),
             is_refilled: AtomicBool::default(),
             refill_failure: Mutex::default(),
             copies: AtomicU64::default(),

@@ -38,7 +38,7 @@ impl Health for Node {
         metrics.log(position.size(), position.time());
         self.keys.chip.measure(metrics);
         self.intake.measure(metrics);
-        self.counter.measure(metrics);
+        self.counter.measure(metrics, self.config.reserve_bytes);
     }
 }
 

@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use aggregator::api::PartialId;
 use anyhow::ensure;
-use deployment::{Process, Role};
+use deployment::{Core, Options, Process, Role, Shape, Topology};
 use enclave_host::peers::{Pass, Peer, Wanted};
 use phone::Verdict;
-use protocol::{Catalog, Close, Closing, Domain, Entry, GroupId, Hash, Job, decode};
+use protocol::{Catalog, Close, Closing, Domain, Entry, GroupId, Hash, Job, coordinator, decode};
 
 use crate::{
     stage::{Stage, Upload, cut_power, eventually, hours, job, slot},
@@ -274,4 +274,55 @@ async fn no_partial_is_given_until_the_nodes_own_log_has_every_close_of_its_rang
     };
     eventually("the closed hour's state", async || ask(hours(2, 1)).await).await;
     assert!(ask(hours(2, 2)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_and_sorted_releases_sum_a_raft_group_and_two_shards_whichever_coordinates() {
+    let mixed = |plain: Topology| {
+        let mut topology =
+            Topology::local(Shape { groups: 3, ..Shape::default() }, &plain.machines[0].address);
+        let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
+        aggregators.skip(3).for_each(|aggregator| aggregator.core = Core::Segments);
+        topology
+    };
+    let stage = Stage::shaped(Options::default(), false, mixed).await;
+    let on_offer =
+        |log: Catalog| Some(log.current_offer(slot(2))?.keys().to_vec()).filter(|it| it.len() == 3);
+    let keys =
+        eventually("three keys", async || stage.log().await.ok().and_then(on_offer).ok_or("not yet")).await;
+    let mut jobs = Vec::new();
+    for (kind, key) in
+        [job(2, 2, 2), small_job(2, 2)].iter().flat_map(|it| keys.iter().map(move |key| (it, key)))
+    {
+        let is_its = |job: &Job| coordinator(Entry::Job(job.clone()).id(), job.slots, &keys) == Some(key);
+        let named = |number| Job { name: format!("{}-{number}", kind.name), ..kind.clone() };
+        jobs.push(stage.publish(&(0..1000).map(named).find(is_its).unwrap()).await);
+    }
+    for hour in [2, 3] {
+        stage.go_to(hour).await;
+        let mut used = BTreeSet::new();
+        while used.len() < keys.len() {
+            used.extend(stage.save_some().await.iter().map(|upload| upload.header.key));
+        }
+    }
+    stage.go_to(5).await;
+    for job in &jobs {
+        assert_eq!(stage.counted(*job, hours(2, 2)).await, stage.acknowledged(hours(2, 2)));
+    }
+    let log = stage.log().await.unwrap();
+    let drafter = |job| log.drafter(&log.jobs()[job].releases[&hours(2, 2)]).unwrap().group.0;
+    assert_eq!(BTreeSet::from_iter(jobs.iter().map(drafter)), [0, 1, 2].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_give_back_a_release_that_the_ledger_and_the_fronts_have_lost() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    let numbers = stage.release(stage.hourly, hours(1, 1)).await.unwrap();
+    let forgetful = [stage.all(Role::Ledger), stage.all(Role::Front)].concat();
+    cut_power(forgetful.clone());
+    forgetful.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
+    stage.cluster.start_all().unwrap();
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Ok(numbers));
 }

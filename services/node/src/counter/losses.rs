@@ -2,12 +2,16 @@
 //!
 //! A silent node may have the only copy. Releases wait for it, or for `tally machine lost`.
 
+use std::time::Duration;
+
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
+use tokio::time::Instant;
 
 use super::{
     agenda::{Check, Needs, closes, root_at},
     build_of, checkpoints,
     files::RootName,
+    lock,
     turns::Turn,
 };
 use crate::{
@@ -15,6 +19,11 @@ use crate::{
     keys::{Found, secure},
     node::Setback,
 };
+
+/// Nodes answer at slightly different moments, and a loss cannot be taken back. So the first of a run is asked about again
+/// after this long. By then, nodes that have just come back have also sealed what they had open, which fixes how far it reaches.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const RUN_ENDS_AFTER: Duration = Duration::from_secs(60);
 
 /// The version of the configuration before the nodes were asked.
 #[derive(Clone, Copy)]
@@ -37,6 +46,9 @@ pub(super) async fn log(
     // An old configuration may lack the very node that has it.
     if turn.node.ledger.configuration().await?.version != asked.0 {
         return Err("its configuration has changed".into());
+    }
+    if missing_for(&turn.node) < ASK_AGAIN_AFTER {
+        return Err(format!("no node has {what}").into());
     }
     for close in &lost {
         tracing::warn!("no node has {what} for slots {} of shard {shard}", close.slots);
@@ -88,6 +100,13 @@ async fn is_whole(turn: &Turn, name: RootName, needs: Needs, key: &PublicKey) ->
     }
     let build = build_of(&turn.node, key).await?;
     Ok(matches!(secure(&turn.node, &build, root.manifest.key).await?, Found::Held))
+}
+
+/// Notes that something is missing, and says for how long things have been.
+fn missing_for(node: &Node) -> Duration {
+    let (mut misses, now) = (lock(&node.counter.misses), Instant::now());
+    let run = misses.filter(|(_, last)| now - *last < RUN_ENDS_AFTER);
+    now - misses.insert((run.map_or(now, |(first, _)| first), now)).0
 }
 
 fn slots_naming(node: &Node, root: RootName) -> Vec<(PublicKey, Slot)> {

@@ -12,7 +12,7 @@ use super::{
     files::{Label, decode_draft, encode_draft, numbers_of},
     lock, losses,
     partials::Errands,
-    retention::standing,
+    retention::{is_kept, standing},
     turns::Turn,
 };
 use crate::{
@@ -56,6 +56,10 @@ pub(super) async fn publish(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -
     };
     // So that the task outlasts our draft.
     lock(&node.counter.unstored).insert(entry.numbers, *entry);
+    // After an outage of a month, stores may delete the numbers as soon as they have replaced the draft.
+    if !is_kept(&node.log.borrow().catalog, entry.slots.end) {
+        node.ledger.put_blob(Visibility::Private, numbers.clone()).await?;
+    }
     turn.put(shard, Label::Numbers { end: entry.slots.end }, numbers.clone()).await;
     node.ledger.put_blob(Visibility::Private, numbers).await?;
     tracing::info!(job = %entry.job.short(), slots = %entry.slots, "released");

@@ -56,13 +56,15 @@ impl Counter {
         problems
     }
 
-    pub fn measure(&self, metrics: &mut Metrics) {
+    pub fn measure(&self, metrics: &mut Metrics, reserve_bytes: u64) {
         let agenda = self.agenda();
         let uncounted = agenda.finished_below.0 - agenda.all_counted_below().0;
         metrics.gauge("uncounted_slots", "Finished slots that some shard has not closed.", uncounted.into());
         let failing = self.turns.troubles(Duration::ZERO).len() as u64;
         metrics.gauge("failing_tasks", "Counts and releases whose last try on this node failed.", failing);
-        metrics.gauge("store_free_bytes", "Free space on the store's disk.", self.free_bytes.load(Relaxed));
+        let free = self.free_bytes.load(Relaxed);
+        metrics.gauge("store_free_bytes", "Free space on the store's disk.", free);
+        metrics.gauge("disk_full", "1 while its store takes no new batches.", (free < reserve_bytes).into());
         metrics.describe("repairs_total", "counter", "Batches and files that it copied from its triple.");
         metrics.sample("repairs_total", self.copies.load(Relaxed));
     }

@@ -99,7 +99,7 @@ pub(super) fn charged(catalog: &Catalog, numbers: &BTreeSet<Hash>) -> BTreeMap<H
 }
 
 /// Whether the numbers of a release that ended before `end` are still kept.
-fn is_kept(catalog: &Catalog, end: Slot) -> bool {
+pub(super) fn is_kept(catalog: &Catalog, end: Slot) -> bool {
     Slot::at(catalog.position().time()) <= end.plus(NUMBERS_KEPT_FOR_SLOTS)
 }
 

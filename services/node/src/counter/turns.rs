@@ -27,7 +27,7 @@ const TURN: Duration = Duration::from_millis(400);
 /// No node waits for more turns than this, however many there are.
 const MAX_TURNS: u32 = 12;
 /// Most checkpoints are used before anyone has to ask whether they exist.
-const TURNS_BEFORE_CHECK: u32 = 5;
+const TURNS_BEFORE_CHECK: u32 = 3;
 /// A node that says it is at work is given this many silences. A large sort takes minutes.
 const SILENCES_AT_WORK: u32 = 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
