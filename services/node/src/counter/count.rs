@@ -6,7 +6,7 @@ use aggregator::api::SealingKeyId;
 use enclave_host::ShardState;
 use protocol::{Close, Closing, Hash, PublicKey};
 use segment::{Contents, Digest, Section};
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{
     agenda::{Count, NO_CHECKPOINT, closes},
@@ -43,7 +43,7 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     let (node, &Count { shard, slot, ref keys, previous }) = (&turn.node, count);
     let build = build_of(node, &keys[0]).await?;
     let _room = node.counter.counts.acquire().await?;
-    let asked = losses::Asked::now(node);
+    let (asked, began) = (losses::Asked::now(node), Instant::now());
     let chains = match node.log.borrow().segments.contents(slot) {
         Some(Contents::Chains(chains)) => chains,
         // It was forgotten once every key on offer had closed it. So these were offered only after it had finished.
@@ -101,6 +101,8 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
         };
         closes([(*key, slot)], closing)
     };
+    let (uploads, ms) = (first_uses.values().sum::<u64>(), began.elapsed().as_millis());
+    tracing::info!(%shard, slot = slot.0, uploads, ms, "counted");
     // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
     turn.close(shard, keys.iter().flat_map(close).collect()).await;
     Ok(())
