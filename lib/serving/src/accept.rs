@@ -7,6 +7,7 @@ use std::{
     io,
     os::fd::OwnedFd,
     sync::{Arc, Mutex},
+    time::Instant,
 };
 
 use rustix::{
@@ -24,6 +25,8 @@ use transport::{ACCEPT_PAUSE, Activity, Connections, Limits, SWEEP_EVERY};
 use crate::Threads;
 
 const HANDFUL: usize = 32;
+/// For each thread. It is more than a thread can serve within the wait at which it begins to refuse.
+const HANDFULS_PER_ROUND: usize = 8;
 
 /// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
 /// It does not ask the kernel for a caller's address.
@@ -42,8 +45,9 @@ pub(crate) async fn accept(
     let listener = TcpStream::from_std(OwnedFd::from(listener.into_std()?).into())?;
     let mut sweeps = interval(SWEEP_EVERY);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut in_a_row = 0;
     loop {
-        // Unconstrained, so that callers queue in this process, where we can see them wait, and not in the kernel.
+        let pause = threads.pacing.pause(Instant::now());
         tokio::select! {
             _ = sweeps.tick() => {
                 connections().sweep();
@@ -55,7 +59,9 @@ pub(crate) async fn accept(
                 yield_now().await;
                 continue;
             }
-            ready = unconstrained(listener.readable()) => ready?,
+            () = sleep(pause), if !pause.is_zero() => continue,
+            // Unconstrained, so that callers queue in this process, where we can see them wait, and not in the kernel.
+            ready = unconstrained(listener.readable()), if pause.is_zero() => ready?,
         }
         let mut sockets = Vec::with_capacity(HANDFUL);
         let taken = listener.try_io(Interest::READABLE, || {
@@ -67,6 +73,7 @@ pub(crate) async fn accept(
             }
             Ok(())
         });
+        in_a_row = if sockets.len() == HANDFUL { in_a_row + 1 } else { 0 };
         if !sockets.is_empty() {
             let shared = shared.clone();
             threads.hand_over(sockets.len(), move || {
@@ -76,6 +83,11 @@ pub(crate) async fn accept(
                     connections.admit(activity.clone(), start(socket, activity));
                 }
             });
+        }
+        // Those must be looked at before more are taken, or a full queue would be emptied before any was charged for.
+        if in_a_row >= HANDFULS_PER_ROUND * threads.count() {
+            in_a_row = 0;
+            yield_now().await;
         }
         // Out of descriptors or memory.
         if taken.is_err_and(|why| why.kind() != io::ErrorKind::WouldBlock) {

@@ -15,6 +15,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::lag::STALL;
+
 /// This many may wait however slow the next servers are, so that they never run out of work.
 const MIN_QUEUE: usize = 2048;
 /// How much longer than the quickest an answer may take, before it has plainly stood in a queue.
@@ -69,7 +71,11 @@ impl Backlog {
         let mut counts = self.counts();
         counts.queued_since = counts.has_queue(now).then(|| counts.queued_since.unwrap_or(now));
         let is_relapse = counts.refused.is_some_and(|refused| now < refused + RELAPSE);
-        let refuses = counts.queued_since.is_some_and(|since| is_relapse || now >= since + PATIENCE);
+        // Servers that are overloaded go on answering.
+        let may_be_stalled =
+            |since| counts.last_answer.is_some_and(|last| last <= since && now < last + STALL.end);
+        let stands = |since| now >= since + PATIENCE && !may_be_stalled(since);
+        let refuses = counts.queued_since.is_some_and(|since| is_relapse || stands(since));
         if refuses {
             counts.refused = Some(now);
         }
@@ -157,6 +163,7 @@ mod tests {
         for rate in [3, 15, 200] {
             let twice = |ms| (1000..1200).contains(&ms) || (3000..3200).contains(&ms);
             assert_eq!(offer(rate, 2 * rate, twice).0, 0.0);
+            assert_eq!(offer(rate, 2 * rate, |ms| (1000..2000).contains(&ms)).0, 0.0);
         }
     }
 

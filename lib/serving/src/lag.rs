@@ -28,7 +28,7 @@ const SETTLING: Duration = Duration::from_millis(200);
 const WAIT_PER_WORK: u32 = 3;
 /// A thread that was given no work for so long, or was not run, has a burst coming that says nothing of its capacity.
 /// After a longer gap, the callers are better off told to come back.
-const STALL: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(500);
+pub(crate) const STALL: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(1500);
 /// It then refuses nothing for this many times the gap. At half the capacity, once would just do.
 const CATCH_UP: u32 = 2;
 /// A shorter silence of the next servers may be only the time that they take over a large batch.
@@ -225,16 +225,16 @@ mod tests {
     #[tokio::test]
     async fn the_work_that_piled_up_in_a_stall_is_not_refused() {
         // A busy machine may stretch the stall, or the work, too far. It cannot make this hold by accident.
-        let is_patient = |_| {
+        let is_patient = |stall_ms| {
             LAG.take();
             refuses();
-            std::thread::sleep(Duration::from_millis(200));
+            std::thread::sleep(Duration::from_millis(stall_ms));
             (0..100).all(|_| {
                 work(TICK);
                 !refuses()
             })
         };
-        assert!((0..50).any(is_patient));
+        assert!([200, 1000].into_iter().all(|stall_ms| (0..50).any(|_| is_patient(stall_ms))));
     }
 
     fn work(amount: Duration) {

@@ -17,6 +17,7 @@ mod hmac_sha256;
 mod lag;
 mod multiplexed;
 mod outcomes;
+mod pacing;
 mod permits;
 mod server;
 mod site;

@@ -1,9 +1,16 @@
 //! From an accepted socket to a conversation, on the thread that suits it.
 
-use std::{cell::Cell, convert::Infallible, future::poll_fn, sync::Arc, task::Poll, time::Duration};
+use std::{
+    cell::Cell,
+    convert::Infallible,
+    future::poll_fn,
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
 
 use futures_util::FutureExt;
-use http::{Request, header::CONNECTION};
+use http::{Request, StatusCode, header::CONNECTION};
 use http_body_util::Full;
 use hyper::service::service_fn;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
@@ -13,7 +20,8 @@ use crate::{
     RequestBody, Site, Threads, Tls,
     accept::accept,
     charges::{outgoing, request_bytes},
-    multiplexed,
+    is_read, multiplexed,
+    pacing::AFTER_HANDSHAKE,
     permits::Permits,
     socket::{Ending, Socket},
 };
@@ -46,7 +54,7 @@ pub async fn serve(
                     multiplexed::converse(stream, activity, site, permits, limits.idle_timeout);
                 follow_the_load(Box::pin(conversation), threads.clone()).await;
             } else {
-                let service = service(site, activity.clone(), ending);
+                let service = service(site, activity.clone(), ending, threads.clone());
                 Box::pin(converse(stream, activity, None, service)).await;
             }
         })
@@ -56,15 +64,25 @@ pub async fn serve(
 }
 
 /// `site`, for one HTTP/1.1 connection.
-fn service(site: Arc<impl Site>, activity: Arc<Activity>, ending: Ending) -> impl Handler {
+fn service(
+    site: Arc<impl Site>,
+    activity: Arc<Activity>,
+    ending: Ending,
+    threads: Arc<Threads>,
+) -> impl Handler {
     let is_first = Cell::new(true);
     service_fn(move |request: Request<transport::RequestBody>| {
         let claim = activity.claim(request_bytes(&request));
+        let payer = (is_first.get() && is_read(request.method())).then(|| threads.clone());
         let request = request.map(|body| RequestBody::http1(body, is_first.take(), claim));
         let (site, activity, ending) = (site.clone(), activity.clone(), ending.clone());
         async move {
             let _claim = request.body().claim();
             let answer = site.answer(request).await;
+            // It wasted its handshake. Not so for a refused upload, whose group may be the only one that is down.
+            if let Some(threads) = payer.filter(|_| answer.status() == StatusCode::SERVICE_UNAVAILABLE) {
+                threads.pacing.charge(AFTER_HANDSHAKE, Instant::now());
+            }
             if answer.headers().get(CONNECTION).is_some_and(|value| value == "close") {
                 ending.announce();
             }

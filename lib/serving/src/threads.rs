@@ -19,7 +19,10 @@ use tokio::{
     runtime::{Builder, Handle},
 };
 
-use crate::{exchanges, lag};
+use crate::{
+    exchanges, lag,
+    pacing::{BEFORE_HANDSHAKE, Pacing},
+};
 
 /// The usual length of a round. A thread that runs out of work sooner naps for the rest.
 const ROUND: Duration = Duration::from_millis(3);
@@ -35,6 +38,7 @@ pub struct Threads {
     seats: AtomicUsize,
     shed: AtomicUsize,
     demand: Mutex<Demand>,
+    pub(crate) pacing: Pacing,
 }
 
 /// How many threads connections are spread over, and the reading that said so.
@@ -67,10 +71,12 @@ impl Threads {
     /// For a server whose callers are too few to share a round of the usual length. Each step of a request may wait
     /// for a `round`.
     pub fn with_rounds_of(round: Duration) -> io::Result<Self> {
-        let workers = (0..thread::available_parallelism()?.get()).map(|_| Worker::start(round));
+        let count = thread::available_parallelism()?.get();
+        let pacing = Pacing::new(count, Instant::now());
+        let workers = (0..count).map(|_| Worker::start(round));
         let demand = Mutex::new(Demand { threads: 1, worked: Duration::ZERO, measured: Instant::now() });
         let (seats, shed) = Default::default();
-        Ok(Self { workers: workers.collect::<io::Result<_>>()?, seats, shed, demand })
+        Ok(Self { workers: workers.collect::<io::Result<_>>()?, seats, shed, demand, pacing })
     }
 
     /// How many new connections they have closed unanswered, because they were swamped.
@@ -83,8 +89,13 @@ impl Threads {
         let sheds = is_swamped();
         if sheds {
             self.shed.fetch_add(1, Relaxed);
+            self.pacing.charge(BEFORE_HANDSHAKE, Instant::now());
         }
         sheds
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.workers.len()
     }
 
     /// The one that is awake whenever any is.
