@@ -26,7 +26,7 @@ pub enum Tls {
 impl Tls {
     /// Opens such connections to the servers of `deployment`, and checks their certificates.
     pub(crate) fn verifying_dialer(self, deployment: &Deployment) -> Result<Dialer> {
-        Ok(Dialer::new(&self.config(deployment)?))
+        Ok(Dialer::new(&self.config(deployment)?).using_most_files())
     }
 
     /// The same without that check, which costs the servers nothing and the load generator much.
@@ -34,7 +34,7 @@ impl Tls {
         let mut config = self.config(deployment)?;
         let schemes = config.crypto_provider().signature_verification_algorithms.supported_schemes();
         config.dangerous().set_certificate_verifier(Arc::new(Unchecked(schemes)));
-        Ok(Dialer::new(&config))
+        Ok(Dialer::new(&config).using_most_files())
     }
 
     fn config(self, deployment: &Deployment) -> Result<ClientConfig> {

@@ -38,17 +38,16 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// A slow body leaves in this many pieces.
 const SLOW_PIECES: u32 = 10;
 
-/// An overloaded front makes phones pile up. They wait for one of these, within their timeout, so that the
-/// simulator still has files with which to restart a node.
-static SOCKETS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 28);
-    Semaphore::new((files - files / 8) as usize)
-});
+/// An overloaded front makes phones pile up. They wait for one of these, within their timeout, so that they fit in one
+/// relay, which gives half its files to connections, and the simulator still has files for its proxies and restarts.
+static SOCKETS: LazyLock<Semaphore> = LazyLock::new(|| sixteenths_of_files(7));
+static MOST_SOCKETS: LazyLock<Semaphore> = LazyLock::new(|| sixteenths_of_files(14));
 
 /// Opens connections, and counts their bytes.
 #[derive(Clone)]
 pub struct Dialer {
     tls: TlsConnector,
+    sockets: &'static LazyLock<Semaphore>,
     bytes: Arc<AtomicU64>,
 }
 
@@ -71,7 +70,12 @@ impl Dialer {
     pub fn new(tls: &ClientConfig) -> Self {
         let mut tls = tls.clone();
         tls.resumption = Resumption::disabled();
-        Self { tls: Arc::new(tls).into(), bytes: Arc::default() }
+        Self { tls: Arc::new(tls).into(), sockets: &SOCKETS, bytes: Arc::default() }
+    }
+
+    /// For a process that runs no proxies, and calls as many relays as its connections need.
+    pub fn using_most_files(self) -> Self {
+        Self { sockets: &MOST_SOCKETS, ..self }
     }
 
     /// Bytes sent and received so far, TLS included and TCP not.
@@ -88,7 +92,7 @@ impl Dialer {
     }
 
     async fn shake_hands(&self, address: &str) -> io::Result<TlsStream<Counted>> {
-        let _permit = SOCKETS.acquire().await.map_err(io::Error::other)?;
+        let _permit = self.sockets.acquire().await.map_err(io::Error::other)?;
         let socket = ports::connect(address).await?;
         let (local, peer) = (socket.local_addr()?, socket.peer_addr()?);
         // A closed local port, dialled often enough, ends up connected to itself and cannot be listened on.
@@ -127,7 +131,7 @@ impl Dialer {
     pub(super) fn multiplexing(&self) -> Self {
         let mut tls = ClientConfig::clone(self.tls.config());
         tls.alpn_protocols = vec![b"h2".to_vec()];
-        Self { tls: Arc::new(tls).into(), bytes: self.bytes.clone() }
+        Self { tls: Arc::new(tls).into(), ..self.clone() }
     }
 }
 
@@ -193,6 +197,11 @@ impl Drop for Driver {
     fn drop(&mut self) {
         self.0.abort();
     }
+}
+
+fn sixteenths_of_files(count: u64) -> Semaphore {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 28);
+    Semaphore::new((files * count / 16) as usize)
 }
 
 fn paced(body: Bytes, spread: Duration) -> UnsyncBoxBody<Bytes, Infallible> {
