@@ -24,7 +24,7 @@ use tokio_util::io::InspectReader;
 use crate::{
     Certificates,
     exchanges::{HybridTogether, Together, announce, guess_share},
-    hmac_sha256::HmacSha256,
+    sha256::{HashSha256, HmacSha256},
 };
 
 /// How far into a hello its key share is looked for.
@@ -33,7 +33,7 @@ const SEARCHED_BYTES: usize = 4096;
 static AES_128_GCM_SHA256: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().expect("its name says so");
     Tls13CipherSuite {
-        common: CipherSuiteCommon { ..stock.common },
+        common: CipherSuiteCommon { hash_provider: &HashSha256, ..stock.common },
         hkdf_provider: &HkdfUsingHmac(&HmacSha256),
         ..*stock
     }
