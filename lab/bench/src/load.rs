@@ -111,6 +111,8 @@ enum Retries {
     Backoff,
     /// It backs off, and nothing limits how many phones are doing so.
     Storm,
+    /// Likewise, but it stops soon after the load does, so that a collapse ends with a report.
+    Surge,
 }
 
 enum Fate {
@@ -140,7 +142,7 @@ impl Load {
         fronts[1..].shuffle(&mut rand::rng());
         let retries = match scenario.fault {
             Some(Fault::Outage) => Retries::Storm,
-            _ if scenario.retrying => Retries::Storm,
+            _ if scenario.retrying => Retries::Surge,
             _ if scenario.whole_day => Retries::UntilSaved,
             _ => Retries::Few,
         };
@@ -210,6 +212,7 @@ impl Ready {
     pub async fn offer(self: Rc<Self>, start: Instant, phases: &[Phase], share: f64) -> Results {
         never_wait_to_be_woken();
         let cpu_at_start = thread_cpu_us();
+        let end = start + Duration::from_secs_f64(phases.iter().map(|phase| phase.seconds).sum());
         let (mut check_ins, mut from, mut busiest) = (JoinSet::new(), start, 0.0);
         let fetches_each = if self.fetcher.is_some() { FETCHES_PER_CHECK_IN } else { 0.0 };
         let is_bounded = matches!(self.retries, Retries::UntilSaved | Retries::Backoff);
@@ -223,7 +226,7 @@ impl Ready {
                 if rand::random_bool(fetches_each / (1.0 + fetches_each)) {
                     check_ins.spawn_local(self.clone().fetch_token(due));
                 } else {
-                    check_ins.spawn_local(self.clone().check_in(start, due));
+                    check_ins.spawn_local(self.clone().check_in(start, due, end));
                 }
                 if rand::random_bool(WHOLE_PHONES) && !self.pause.is_zero() {
                     check_ins.spawn_local(self.clone().whole_phone());
@@ -237,11 +240,11 @@ impl Ready {
         Results { busiest, phones_us: thread_cpu_us() - cpu_at_start, ..self.results.take() }
     }
 
-    async fn check_in(self: Rc<Self>, start: Instant, due: Instant) {
+    async fn check_in(self: Rc<Self>, start: Instant, due: Instant, end: Instant) {
         let mut upload = None;
         let gives_up = self.retries == Retries::Few;
         let attempts = async {
-            if matches!(self.retries, Retries::Backoff | Retries::Storm) {
+            if matches!(self.retries, Retries::Backoff | Retries::Storm | Retries::Surge) {
                 return self.persevere(start, due, &mut upload).await;
             }
             let _turn = self.turns.acquire().await;
@@ -255,7 +258,11 @@ impl Ready {
                 }
             }
         };
-        let deadline = if gives_up { due + self.pause + GIVE_UP_AFTER } else { Instant::now() + PATIENCE };
+        let deadline = match self.retries {
+            Retries::Few => due + self.pause + GIVE_UP_AFTER,
+            Retries::Surge => end + GIVE_UP_AFTER,
+            _ => Instant::now() + PATIENCE,
+        };
         let fate = timeout_at(deadline.into(), attempts).await.unwrap_or(Fate::Unknown);
         self.record(start, due, &fate, upload.as_ref());
         if let (Fate::Saved, Some(upload)) = (fate, upload.filter(|_| rand::random_bool(LOST_RECEIPTS))) {
