@@ -12,7 +12,7 @@ use std::{
 
 use rustix::{
     io::Errno,
-    net::{SocketFlags, accept_with, sockopt::set_tcp_quickack},
+    net::{SocketFlags, accept_with, listen, sockopt::set_tcp_quickack},
 };
 use tokio::{
     io::Interest,
@@ -27,6 +27,9 @@ use crate::Threads;
 const HANDFUL: usize = 32;
 /// For each thread. It is more than a thread can serve within the wait at which it begins to refuse.
 const HANDFULS_PER_ROUND: usize = 8;
+/// The kernel's queue, for each thread, while refusals hold up accepting. In a longer one, callers would give up before
+/// their turn. At other times it is as long as the system allows, so that it holds all who come during a stall.
+const QUEUE_WHILE_PACED: i32 = 128;
 
 /// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
 /// It does not ask the kernel for a caller's address.
@@ -45,9 +48,15 @@ pub(crate) async fn accept(
     let listener = TcpStream::from_std(OwnedFd::from(listener.into_std()?).into())?;
     let mut sweeps = interval(SWEEP_EVERY);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut in_a_row = 0;
+    let (mut in_a_row, mut is_paced) = (0, false);
     loop {
-        let pause = threads.pacing.pause(Instant::now());
+        let now = Instant::now();
+        let pause = threads.pacing.pause(now);
+        let stays_paced = is_paced && !threads.pacing.is_settled(now);
+        if is_paced != (stays_paced || !pause.is_zero()) {
+            is_paced = !is_paced;
+            listen(&listener, if is_paced { QUEUE_WHILE_PACED * threads.count() as i32 } else { i32::MAX })?;
+        }
         tokio::select! {
             _ = sweeps.tick() => {
                 connections().sweep();

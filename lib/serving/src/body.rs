@@ -72,6 +72,11 @@ impl RequestBody {
         self.claim.clone()
     }
 
+    /// Whether it is its connection's first.
+    pub fn is_first(&self) -> bool {
+        self.is_first
+    }
+
     /// Whether the calling thread is so far behind that this request should be refused, if it begins new work. Ask once.
     /// Never for a connection's first: the time to refuse that was before the handshake, which is most of its cost.
     pub fn is_unwelcome(&self) -> bool {

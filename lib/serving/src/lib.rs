@@ -34,6 +34,7 @@ pub use cork::{Cork, Corked};
 pub use drain::{Drain, InHand};
 pub use lag::expect_burst;
 pub use outcomes::Outcomes;
+pub use pacing::Shed;
 pub use server::serve;
 pub use site::{Site, is_read, refusal};
 pub use threads::Threads;

@@ -18,6 +18,10 @@ const BURST: Duration = Duration::from_millis(100);
 /// However many were refused at once, the threads are not left without new work for longer than this.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
+/// In the extensions of an answer that refuses new work for want of capacity.
+#[derive(Clone, Copy)]
+pub struct Shed;
+
 /// A token bucket, which a server's threads share.
 pub(crate) struct Pacing {
     threads: u32,
@@ -33,6 +37,11 @@ impl Pacing {
     pub fn charge(&self, price: Duration, now: Instant) {
         let mut paid_at = self.paid_at.lock().expect("no holder panics");
         *paid_at = (now.max(*paid_at) + price / self.threads).min(now + BURST + LONGEST_PAUSE);
+    }
+
+    /// Whether every refusal has been paid for.
+    pub fn is_settled(&self, now: Instant) -> bool {
+        *self.paid_at.lock().expect("no holder panics") <= now
     }
 
     /// How long to wait before accepting more connections.

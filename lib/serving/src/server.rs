@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use http::{Request, StatusCode, header::CONNECTION};
+use http::{Request, header::CONNECTION};
 use http_body_util::Full;
 use hyper::service::service_fn;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
@@ -20,8 +20,8 @@ use crate::{
     RequestBody, Site, Threads, Tls,
     accept::accept,
     charges::{outgoing, request_bytes},
-    is_read, multiplexed,
-    pacing::AFTER_HANDSHAKE,
+    multiplexed,
+    pacing::{AFTER_HANDSHAKE, Shed},
     permits::Permits,
     socket::{Ending, Socket},
 };
@@ -73,14 +73,13 @@ fn service(
     let is_first = Cell::new(true);
     service_fn(move |request: Request<transport::RequestBody>| {
         let claim = activity.claim(request_bytes(&request));
-        let payer = (is_first.get() && is_read(request.method())).then(|| threads.clone());
+        let payer = is_first.get().then(|| threads.clone());
         let request = request.map(|body| RequestBody::http1(body, is_first.take(), claim));
         let (site, activity, ending) = (site.clone(), activity.clone(), ending.clone());
         async move {
             let _claim = request.body().claim();
             let answer = site.answer(request).await;
-            // It wasted its handshake. Not so for a refused upload, whose group may be the only one that is down.
-            if let Some(threads) = payer.filter(|_| answer.status() == StatusCode::SERVICE_UNAVAILABLE) {
+            if let Some(threads) = payer.filter(|_| answer.extensions().get::<Shed>().is_some()) {
                 threads.pacing.charge(AFTER_HANDSHAKE, Instant::now());
             }
             if answer.headers().get(CONNECTION).is_some_and(|value| value == "close") {

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, StatusCode, Version, header::CONNECTION};
 use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
-use serving::{Backlog, Drain, Outcomes, RequestBody, Site, is_read, refusal};
+use serving::{Backlog, Drain, Outcomes, RequestBody, Shed, Site, is_read, refusal};
 use transport::{Health, Metrics, Problem, read_body};
 
 use crate::{
@@ -62,6 +62,14 @@ impl Site for Phones {
     }
 
     fn answer_at_once(&self, request: &Request<RequestBody>) -> Option<Response> {
+        if !self.drain.has_begun() && begins_an_attempt(request) && self.is_backed_up() {
+            if !is_read(request.method()) {
+                self.forwarded.count("overloaded");
+            }
+            let mut answer = refusal(overloaded());
+            answer.extensions_mut().insert(Shed);
+            return Some(answer);
+        }
         is_read(request.method()).then(|| self.read(request).unwrap_or_else(refusal))
     }
 }
@@ -87,7 +95,6 @@ impl Phones {
         let (_in_hand, path) = (self.drain.admit().ok_or_else(stopping)?, request.uri().path());
         match path.strip_prefix("/v1/view/") {
             _ if request.body().is_unwelcome() => Err(overloaded()),
-            Some(_) if self.is_backed_up() => Err(overloaded()),
             Some(since) => reads::view(&self.mirror.shown(), since),
             None => reads::other(&self.mirror.shown(), path),
         }
@@ -153,6 +160,14 @@ impl Health for Phones {
         for (front, links) in self.fronts.links() {
             metrics.sample(&format!("relay_links{{front={front:?}}}"), links);
         }
+    }
+}
+
+/// A view does, and so does a retry. Retries that were never shed would keep the queue longer than phones wait.
+fn begins_an_attempt(request: &Request<RequestBody>) -> bool {
+    match request.uri().path() {
+        "/v1/upload" => request.method() == Method::POST && request.body().is_first(),
+        path => is_read(request.method()) && path.starts_with("/v1/view/"),
     }
 }
 
