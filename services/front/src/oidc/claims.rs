@@ -119,8 +119,12 @@ mod tests {
 
     /// Who has `claims`, under the guide's settings for the provider at `host`.
     fn by_the_guide(host: &str, claims: Value) -> Result<(String, Role), String> {
-        let blocks =
-            include_str!("../../../../docs/company.md").split("```").filter_map(|it| it.strip_prefix("toml"));
+        let blocks = concat!(
+            include_str!("../../../../docs/company.md"),
+            include_str!("../../../../docs/providers.md")
+        )
+        .split("```")
+        .filter_map(|it| it.strip_prefix("toml"));
         let settings: Value =
             toml::from_str(blocks.into_iter().find(|it| it.contains(host)).unwrap()).unwrap();
         let config = serde_json::from_value(settings["fronts"]["oidc"].clone()).unwrap();
