@@ -133,10 +133,6 @@ impl Node {
         let records = Records { header, readers, storage_secret: [0; 32].into(), bytes };
         self.enclave.secret_of_section(&header).unwrap().seal_value(Purpose::Section, &records)
     }
-
-    pub fn remembered_ids(&self, state: u64) -> usize {
-        self.enclave.read(state, |state| state.ids.len()).unwrap()
-    }
 }
 
 impl Counter {

@@ -4,6 +4,7 @@ use std::{fs, path::Path, sync::LazyLock};
 
 use bytes::Bytes;
 use keeper::EntryStore;
+use log_copy::{TilePath, decode_bundle, encode_bundle};
 use protocol::encode;
 use tlog::*;
 use witness::Judge;

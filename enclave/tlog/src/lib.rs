@@ -43,5 +43,5 @@ pub use policy::{Policy, PolicyError, Witnessed};
 pub use proof::{ProofError, proven_old_root, verify_consistency, verify_inclusion};
 pub use signature::{Ed25519, SignatureCheck};
 pub use text::Malformed;
-pub use tile::{EntryTooLong, MAX_ENTRY_BYTES, TILE_WIDTH, TileId, TilePath, decode_bundle, encode_bundle};
+pub use tile::{MAX_ENTRY_BYTES, TILE_WIDTH, TileId};
 pub use tree::Tree;

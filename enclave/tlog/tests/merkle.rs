@@ -145,36 +145,3 @@ fn tiles_hold_the_roots_that_another_implementation_computes() {
     }
     assert_eq!(TileId::all(size).count(), 274 + 2 + 1);
 }
-
-#[test]
-fn tile_paths_have_one_spelling() {
-    let paths: Vec<_> = TileId::all(700).map(|id| TilePath::Hashes(id).to_string()).collect();
-    assert_eq!(paths, ["tile/0/000", "tile/0/001", "tile/0/002.p/188", "tile/1/000.p/2"]);
-    assert_eq!(TilePath::Entries(TileId::holding(699, 700).unwrap()).to_string(), "tile/entries/002.p/188");
-    assert_eq!(TileId::holding(700, 700), None);
-
-    for (path, index) in [("005", 5), ("x001/000", 1_000), ("x001/x234/067", 1_234_067)] {
-        assert_eq!(
-            format!("tile/3/{path}").parse(),
-            Ok(TilePath::Hashes(TileId { level: 3, index, width: 256 }))
-        );
-    }
-    let last = TilePath::Entries(TileId { level: 0, index: u64::MAX, width: 1 });
-    assert_eq!(last.to_string().parse(), Ok(last));
-    let bad = "0/5 0/x000/005 0/001/171 00/000 64/000 0/000.p/0 0/000.p/256 0/000.p/01 0/+00 0/000/ ../000 0";
-    for path in bad.split(' ') {
-        assert!(format!("tile/{path}").parse::<TilePath>().is_err(), "{path}");
-    }
-}
-
-#[test]
-fn bundles_are_whole_or_refused() {
-    assert_eq!(encode_bundle(["ab", ""]).unwrap(), b"\0\x02ab\0\0");
-    assert_eq!(decode_bundle(b"\0\x02ab\0\0").unwrap(), [&b"ab"[..], b""]);
-    assert!(encode_bundle([vec![0; MAX_ENTRY_BYTES]]).is_ok());
-    assert_eq!(encode_bundle([vec![0; 65_536]]), Err(EntryTooLong(65_536)));
-    assert_eq!(decode_bundle(&[0; 512]).unwrap().len(), 256);
-    for bad in [&b"\0"[..], b"\0\x02a", &[0; 514]] {
-        assert!(decode_bundle(bad).is_err());
-    }
-}

@@ -1,7 +1,8 @@
 //! Reading the log's entries. The tree is rebuilt from the entries alone, and the checkpoint's root and every
 //! served tile of hashes are then compared with it.
 
-use tlog::{Checkpoint, Hash, TILE_WIDTH, TileId, TilePath, Tree, decode_bundle};
+use log_copy::{TilePath, decode_bundle};
+use tlog::{Checkpoint, Hash, TILE_WIDTH, TileId, Tree};
 use transport::Bytes;
 
 use crate::{Error, Fault, Source};

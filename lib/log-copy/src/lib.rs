@@ -2,6 +2,7 @@
 //!
 //! Fronts and relays each keep one, so both give a phone the same bytes.
 
+mod files;
 mod memo;
 mod views;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use protocol::{Advance, Catalog, CheckedOffer, Hash, ProvenEntry, Slot, Trust};
 use tlog::{Tree, Witnessed};
 
+pub use files::{EntryTooLong, TilePath, decode_bundle, encode_bundle};
 pub use views::Views;
 
 /// The log as of one witnessed checkpoint.

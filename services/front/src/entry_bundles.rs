@@ -4,7 +4,8 @@
 //! bundle is a prefix of the widest.
 
 use bytes::Bytes;
-use tlog::{TILE_WIDTH, TileId, encode_bundle};
+use log_copy::encode_bundle;
+use tlog::{TILE_WIDTH, TileId};
 
 const WIDTH: usize = TILE_WIDTH as usize;
 

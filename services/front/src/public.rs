@@ -12,9 +12,9 @@ use axum::{
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use ledger_client::Visibility;
+use log_copy::TilePath;
 use protocol::{Hash, encode, service::RELAY_CHECKPOINT_PATH};
 use serving::Kept;
-use tlog::TilePath;
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Problem, StatusCode};
 

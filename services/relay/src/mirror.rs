@@ -8,9 +8,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use log_copy::{TilePath, decode_bundle};
 use platform::Clock;
 use protocol::{Hash, LogUpdate, Trust, service::RELAY_CHECKPOINT_PATH};
-use tlog::{Ed25519, TileId, TilePath, decode_bundle};
+use tlog::{Ed25519, TileId};
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{fronts::Fronts, shown::Shown};

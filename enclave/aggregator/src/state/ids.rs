@@ -23,9 +23,6 @@ use crate::{
     snapshot::{NextPart, Part},
 };
 
-/// A table with more fingerprints than this takes milliseconds to free.
-const MAX_FREED_IN_LINE: usize = 1 << 20;
-
 #[derive(Default)]
 pub(crate) struct Ids {
     /// Earlier days have been forgotten, so they take no more uploads, even under a key made since.
@@ -56,11 +53,6 @@ impl Ids {
         self.days.keys().next_back().copied()
     }
 
-    /// How many uploads it remembers.
-    pub fn len(&self) -> usize {
-        self.days.values().map(|day| day.count).sum()
-    }
-
     /// The table of `day`, which must not have been forgotten. A new one derives its key from `storage_secret`.
     pub fn on(&mut self, day: Day, storage_secret: &Secret) -> Result<&mut DayIds, Refusal> {
         self.require_every_chunk()?;
@@ -77,21 +69,6 @@ impl Ids {
         let is_whole = self.unindexed.lock().expect("no holder panics").is_empty();
         let lacks_some = || Refusal::because("this state has not been shown all its chunks of ids");
         is_whole.then_some(()).ok_or_else(lacks_some)
-    }
-
-    /// Forgets the days before `day`, and returns whether there were any. It is called whenever a slot has ended.
-    pub fn forget_before(&mut self, day: Day) -> bool {
-        self.first_day = self.first_day.max(Some(day));
-        let kept = self.days.split_off(&day);
-        let forgotten = std::mem::replace(&mut self.days, kept);
-        // Until they are in a chunk, the newest fingerprints are written again by every snapshot.
-        self.days.values_mut().for_each(|day| day.log.end_chunk());
-        let were_any = !forgotten.is_empty();
-        if forgotten.values().any(|day| day.count > MAX_FREED_IN_LINE) {
-            // On a thread of its own, if one can be had, so that counting does not wait.
-            _ = std::thread::Builder::new().spawn(move || drop(forgotten));
-        }
-        were_any
     }
 
     pub fn capture(&self, parts: &mut Vec<Part>) {

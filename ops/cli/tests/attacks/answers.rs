@@ -798,7 +798,7 @@ fn a_reader_fetches_the_old_part_of_the_log_once_and_checks_it_every_time() {
     let (liar, first_bundle) = (LyingFront::start(&operator), "/log/tile/entries/000");
     let (get, kept) =
         (|| liar.run(&["release", "get", "census"]), liar.engineers_folder.path().join("log-cache/0"));
-    let (honest, forged) = (get(), tlog::encode_bundle(nonces.iter().map(encode)).unwrap());
+    let (honest, forged) = (get(), log_copy::encode_bundle(nonces.iter().map(encode)).unwrap());
     assert!(honest.0, "{honest:?}");
 
     fs::write(&kept, &forged).unwrap();

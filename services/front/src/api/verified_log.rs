@@ -4,8 +4,9 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use log_copy::{TilePath, decode_bundle};
 use protocol::{Advance, Catalog, LogUpdate, Trust};
-use tlog::{Ed25519, TILE_WIDTH, TileId, TilePath, decode_bundle};
+use tlog::{Ed25519, TILE_WIDTH, TileId};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::{Client, Error, verifying::refused};

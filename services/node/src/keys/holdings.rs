@@ -89,3 +89,48 @@ fn is_usable_in(keyring: &KeyringSummary, key: &PublicKey) -> bool {
 pub(super) fn has_same_keys(one: &KeyringSummary, other: &KeyringSummary) -> bool {
     one.upload_keys == other.upload_keys && one.sealing_keys == other.sealing_keys
 }
+
+#[cfg(test)]
+mod tests {
+    use aggregator::api::SealingKeyId;
+    use protocol::{Day, Hash};
+
+    use super::*;
+
+    const KEY: PublicKey = PublicKey([1; 32]);
+    const DAY: Day = Day(9);
+
+    /// A node that needs [`KEY`] and has nothing, and a keyring that has it with its secret.
+    fn wanting() -> (Holdings, KeyringSummary) {
+        let (mut holdings, secret) = (Holdings::default(), SealingKeyId::of_batches(&KEY, DAY));
+        holdings.triple = [1, 2, 3].map(NodeId).into();
+        holdings.needs.names = vec![KeyName::Upload(KEY, DAY.slots().end), KeyName::Sealing(secret)];
+        holdings.needs.open.insert(KEY, holdings.needs.names.clone());
+        let (upload_keys, sealing_keys) = ([KEY].into(), [secret].into());
+        (holdings, KeyringSummary { upload_keys, sealing_keys, is_fresh: true, ..Default::default() })
+    }
+
+    #[test]
+    fn a_key_is_used_only_once_two_disks_of_this_very_triple_have_it_with_its_secret() {
+        let (mut holdings, whole) = wanting();
+        holdings.held = whole.clone();
+        let without_secret = KeyringSummary { sealing_keys: [].into(), ..whole.clone() };
+        for (node, disk, may_open) in
+            [(1, &whole, false), (4, &whole, false), (2, &without_secret, false), (3, &whole, true)]
+        {
+            holdings.synced.insert(NodeId(node), disk.clone());
+            assert_eq!(holdings.may_open(&KEY), may_open, "after node {node}");
+        }
+    }
+
+    #[test]
+    fn a_key_from_a_disk_is_taken_again_only_from_a_peer_that_can_vouch_for_it() {
+        let (mut holdings, whole) = wanting();
+        let stale = KeyringSummary { stale: [(KEY, Hash::default())].into(), ..whole.clone() };
+        assert!(holdings.would_gain_from(&stale));
+        holdings.held = stale.clone();
+        assert!(
+            holdings.is_waiting() && !holdings.would_gain_from(&stale) && holdings.would_gain_from(&whole)
+        );
+    }
+}

@@ -6,7 +6,30 @@ use protocol::{Day, Nullifier, UploadId};
 use super::{DayIds, Ids};
 use crate::api::Refusal;
 
+/// A table with more fingerprints than this takes milliseconds to free.
+const MAX_FREED_IN_LINE: usize = 1 << 20;
+
 impl Ids {
+    /// How many uploads it remembers.
+    pub fn len(&self) -> usize {
+        self.days.values().map(|day| day.count).sum()
+    }
+
+    /// Forgets the days before `day`, and returns whether there were any. It is called whenever a slot has ended.
+    pub fn forget_before(&mut self, day: Day) -> bool {
+        self.first_day = self.first_day.max(Some(day));
+        let kept = self.days.split_off(&day);
+        let forgotten = std::mem::replace(&mut self.days, kept);
+        // Until they are in a chunk, the newest fingerprints are written again by every snapshot.
+        self.days.values_mut().for_each(|day| day.log.end_chunk());
+        let were_any = !forgotten.is_empty();
+        if forgotten.values().any(|day| day.count > MAX_FREED_IN_LINE) {
+            // On a thread of its own, if one can be had, so that counting does not wait.
+            _ = std::thread::Builder::new().spawn(move || drop(forgotten));
+        }
+        were_any
+    }
+
     /// Whether that very upload was counted on `day`, unless the day has been forgotten.
     pub fn holds(
         &self,

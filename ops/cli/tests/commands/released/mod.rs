@@ -195,7 +195,7 @@ fn uploads_closed(old: &Fixture) -> u64 {
         let partial = if size - first < 256 { format!(".p/{}", size - first) } else { String::new() };
         let path = format!("/log/tile/entries/{:03}{partial}", first / 256);
         let bundle = runtime.block_on(persist(async || fetch(&old.site, &path).await));
-        for entry in tlog::decode_bundle(&bundle).unwrap() {
+        for entry in log_copy::decode_bundle(&bundle).unwrap() {
             let Ok(Entry::Close(close)) = protocol::decode(entry) else { continue };
             assert_ne!(close.closing, Closing::Lost, "{close:?}");
             if let Closing::Frozen { uploads: each, .. } = close.closing {
