@@ -25,6 +25,18 @@ Instead both halves now come from the token, and a name whose first 64 bits are 
 **A mistake.** The first guard on partials looked only at the closes that the enclave had seen. A slot with no close passed, so a node whose log was behind the coordinator's would have given a short partial.
 Reading found it before any run did. `no_partial_comes_from_a_checkpoint_that_skipped_a_slot_or_from_a_log_that_lacks_a_close` covers it.
 
+## Size
+These are the lines that `tools/measured` counts. The second column comes from deleting, in a scratch copy, all that only groups need.
+
+| | With groups | Without |
+|---|---|---|
+| Before | 11,843 | |
+| With the node's requests | 12,347 | 11,741 |
+| And with tiles' paths and bundles, which no request reaches, moved to `log-copy` | 12,270 | 11,664 |
+
+So reusing the state and its counting was not enough for the limit of 11,700. Of the 606 lines that go, 481 are whole files: `src/groups/` and both `replica.rs`. The rest are the old requests' variants,
+the keyring's group and identity, forgotten days, `IdTable::contains` and `Advance::pages`. A host must go on running the previous build, so the requests that stay must keep their numbers. That is not counted above.
+
 ## Keys
 Raft ordered keys in its log. Nodes have only the ledger, so what a keyring needs is a function of the catalog, and each node *pulls* what it lacks. Only a new key is pushed, since it is not logged yet.
 Two nodes that are asked at once may each draw one. That is harmless, since a shard's keys share the day's ids, and all nodes then settle on the last to be logged.
@@ -44,3 +56,6 @@ A day's last secret may seal a draft that was charged a moment ago, and a propos
 Restarting each node with a second binary was dropped too. A replacement machine needs the *old* binary as well, so nodes had to fetch binaries from the ledger in any case, and then no restart is left to do.
 The price is that the configuration now starts programs on nodes, so a node demands the endorsers' quorum first.
 A build draws keys only after most nodes run it, and an enclave with no keys may crash without taking its node down.
+
+`workloads/upgrade.toml` broke no promise on nodes at a fifth of its rate, once with tokens and once with two triples and none. In another run, release 0.1's own enclave served a Raft group that
+`tally upgrade --core segments` then replaced. The releases that spanned the change were exact.
