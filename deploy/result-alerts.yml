@@ -1,6 +1,6 @@
 # Rules on what phones report, for whoever watches for a wave of scams. They read /api/metrics, so they see only
 # released numbers. Copy them and change the factors to suit a job. See docs/company.md.
-# An outage piles uploads up, which looks like a wave. So a count must rise for each 1,000 phone-days too.
+# An outage piles uploads up, which looks like a wave. So a count must also rise by half for each 1,000 phone-days or check-ins.
 groups:
   - name: tally-results
     rules:
@@ -11,7 +11,7 @@ groups:
           max without (instance, node) (tally_result_low)
           > 3 * clamp_min(max without (instance, node) (avg_over_time(tally_result_high[7d])), 0)
           unless max without (instance, node) (tally_result_per_1000_low)
-          <= 3 * clamp_min(max without (instance, node) (avg_over_time(tally_result_per_1000_high[7d])), 0)
+          <= 1.5 * clamp_min(max without (instance, node) (avg_over_time(tally_result_per_1000_high[7d])), 0)
           unless on (name, hours, column) (
             tally_result_low{column="uploads"} and on (name, hours)
             tally_result_check_ins > 1.5 * avg_over_time(tally_result_check_ins[7d]))

@@ -87,7 +87,8 @@ fn configure(site: &Site) -> toml::Table {
     let manual = fs::read_to_string(repository("docs/company.md")).unwrap();
     let manual = manual.replace("/etc/tally", site.folder.path().to_str().unwrap());
     let manual = manual.replace("https://login.example.com", &issuer(site));
-    let examples = manual.split("```toml\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    // The later examples are alternatives to the second.
+    let examples = manual.split("```toml\n").skip(1).take(2).map(|rest| rest.split_once("```").unwrap().0);
     let examples: toml::Table = examples.collect::<String>().parse().unwrap();
     for node in SERVERS.map(|name| site.node(name)) {
         let path = site.deployment().machine(&node.machine).config(node.role);
