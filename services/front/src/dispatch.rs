@@ -52,7 +52,7 @@ const REACHABLE_FOR: Duration = Duration::from_secs(3);
 /// A replica that answers nothing at all for this long, while it has a batch, is passed over unless it is live. One that
 /// is only busy keeps answering earlier batches, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(100);
-/// The same for a node, live or not, beyond the time that answers usually take.
+/// The same for a node, live or not, beyond the time that the last answer took.
 const NODE_SILENCE: Duration = Duration::from_millis(60);
 /// A replica answers in about the order in which it was asked. A batch that was overtaken by one sent this much
 /// later is stuck on its connection, where one lost packet can cost a second.
@@ -61,8 +61,6 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
-/// No batch waits at more nodes than this. If all of them are silent, the fault is most likely the keepers'.
-const MAX_COPIES: usize = 6;
 /// About how much answers vary anyway.
 const LATENESS_STEP: Duration = Duration::from_millis(10);
 
@@ -170,7 +168,7 @@ impl Dispatcher {
     pub async fn send(&self, batch: Batch) -> Option<Vec<Outcome>> {
         let body = Bytes::from(encode(&batch));
         drop(batch);
-        for replica in self.replicas.iter().filter(|replica| replica.is_due_a_probe()) {
+        for replica in self.worth_probing().filter(|replica| replica.is_due_a_probe()) {
             let (replica, body) = (replica.clone(), body.clone());
             tokio::spawn(async move { replica.call_until(body, Instant::now() + PATIENCE).await });
         }
@@ -191,16 +189,17 @@ impl Dispatcher {
     async fn round(&self, body: &Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
         let mut calls = FuturesUnordered::new();
         for replica in self.in_order(Instant::now()) {
-            if Instant::now() >= deadline || self.are_nodes && calls.len() == MAX_COPIES {
+            if Instant::now() >= deadline {
                 break;
             }
+            let hedge_after = self.hedge_after(calls.len());
             calls.push(replica.call_until(body.clone(), deadline));
             tokio::select! {
                 answer = calls.next() => if let Some(Some(outcomes)) = answer {
                     return Some(self.with_second_opinion(replica, body, outcomes).await);
                 },
                 () = replica.fails_to_answer(), if !self.are_nodes => {}
-                () = replica.falls_silent(self.usual(Instant::now())), if self.are_nodes => {}
+                () = replica.falls_silent(hedge_after), if self.are_nodes => {}
             }
         }
         while let Some(answer) = calls.next().await {

@@ -54,6 +54,11 @@ impl Timings {
         self.quickest.map(|Answer { took, came }| took + (now - came) / AGES_IN)
     }
 
+    /// When the last answer came, and how long it had taken.
+    pub fn last(&self) -> Option<(Instant, Duration)> {
+        self.last.map(|Answer { took, came }| (came, took))
+    }
+
     /// How much longer than `usual` it would take.
     pub fn late_by(&self, usual: Duration, now: Instant) -> Duration {
         let last = self.last.map(|Answer { took, came }| took.saturating_sub((now - came) / CATCHES_UP_IN));

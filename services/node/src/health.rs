@@ -51,6 +51,7 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "builds": node.keys.measurements(),
         "log_size": position.size(),
         "witnessed_time": position.time(),
+        "uploads_lately": node.intake.uploads_lately(),
         "lacks": node.lacks(),
         "problems": node.problems(),
     });

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc, Weak,
+        Arc, Mutex, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread::available_parallelism,
@@ -20,7 +20,7 @@ use protocol::{
 use segment::{AppendError, BatchError, Digest, Fate, Section};
 use tokio::{
     sync::{RwLock, Semaphore},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use transport::{Metrics, Problem, read_body};
 
@@ -43,6 +43,8 @@ pub(crate) struct Intake {
     lookups: Arc<Semaphore>,
     /// Each request holds a share of it, and a node that stops takes it whole.
     serving: RwLock<()>,
+    /// A count of saved uploads that halves each second, and when it was so high.
+    lately: Mutex<(f64, Instant)>,
     saved_uploads: AtomicU64,
     saved_batches: AtomicU64,
     late_uploads: AtomicU64,
@@ -59,6 +61,7 @@ impl Intake {
             cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
             serving: RwLock::default(),
+            lately: Mutex::new((0.0, Instant::now())),
             saved_uploads: 0.into(),
             saved_batches: 0.into(),
             late_uploads: 0.into(),
@@ -68,6 +71,23 @@ impl Intake {
     /// Refuses uploads from now on, and waits a little for the receipts of those in hand.
     pub async fn stop(&self) {
         std::mem::forget(timeout(STOP_PATIENCE, self.serving.write()).await);
+    }
+
+    /// About how many it has saved in the last second or two. It shows which node the fronts prefer.
+    pub fn uploads_lately(&self) -> u64 {
+        self.add_to_lately(0).ceil() as u64
+    }
+
+    fn count_batch(&self, uploads: usize) {
+        self.saved_batches.fetch_add(1, Relaxed);
+        self.saved_uploads.fetch_add(uploads as u64, Relaxed);
+        self.add_to_lately(uploads);
+    }
+
+    fn add_to_lately(&self, uploads: usize) -> f64 {
+        let mut lately = self.lately.lock().expect("no holder panics");
+        *lately = (lately.0 / lately.1.elapsed().as_secs_f64().exp2() + uploads as f64, Instant::now());
+        lately.0
     }
 
     pub fn measure(&self, metrics: &mut Metrics) {
@@ -159,8 +179,7 @@ async fn save(
     }
     let saved = sections.iter().flat_map(|section| &section.uploads);
     let receipts = Vec::from_iter(saved.map(|(place, receipts)| (*place, receipts.saved)));
-    node.intake.saved_batches.fetch_add(1, Relaxed);
-    node.intake.saved_uploads.fetch_add(receipts.len() as u64, Relaxed);
+    node.intake.count_batch(receipts.len());
     Ok(receipts)
 }
 

@@ -53,6 +53,7 @@ async fn a_paused_writer_is_sealed_by_its_peers_and_saves_nothing_more_in_that_s
     let stage = Stage::on_nodes().await;
     let (saved, unsent) = (stage.save_some().await, stage.seal().await);
     let [writer, others @ ..] = stage.aggregators().await;
+    assert!(stage.cluster.status(writer).await.unwrap().uploads_lately > 0);
     writer.pause();
     stage.save_some().await;
     stage.go_to(3).await;

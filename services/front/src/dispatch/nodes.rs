@@ -1,6 +1,9 @@
 //! Where a dispatcher treats nodes otherwise than a group's replicas.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use protocol::{
@@ -9,9 +12,30 @@ use protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, OVERTAKEN_BY, Replica};
+use super::{Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, OVERTAKEN_BY, PATIENCE, Replica};
+
+/// More would multiply the work just when all are slow. The rest have their turn once these are back.
+const MAX_PROBED_NODES: usize = 3;
 
 impl Dispatcher {
+    /// Those that may be sent a spare copy of a batch, to see if they are back.
+    pub(super) fn worth_probing(&self) -> impl Iterator<Item = &Arc<Replica>> {
+        let is_worth_it =
+            |it: &&Arc<Replica>| !self.are_nodes || it.is_passed_over() && it.says_it_can_commit();
+        self.replicas.iter().filter(is_worth_it).take(if self.are_nodes {
+            MAX_PROBED_NODES
+        } else {
+            usize::MAX
+        })
+    }
+
+    /// How long a node may have a batch that so many `others` have already. It grows when all are slow, or else copies would swamp them.
+    pub(super) fn hedge_after(&self, others: usize) -> Duration {
+        let last = self.replicas.iter().filter_map(|node| node.timings().last()).max();
+        (last.map_or(Duration::ZERO, |(_, took)| took.min(PATIENCE / 4)) + NODE_SILENCE)
+            * (1 << others.min(8))
+    }
+
     /// The first that is neither late nor far away takes every batch, so load spreads only as far as it must.
     pub(super) fn nodes_in_order(&self, usual: Duration, now: Instant) -> Vec<&Replica> {
         let distance = |node: &Replica| node.round_trips().quickest(now);
@@ -20,10 +44,9 @@ impl Dispatcher {
         nodes.sort_by_cached_key(|node| {
             let further_by = distance(node).unwrap_or_default().saturating_sub(nearest);
             let late_by = node.timings().late_by(usual, now).max(further_by);
-            let is_passed_over = matches!(node.health(), Health::PassedOver { .. });
             (
                 !node.says_it_can_commit(),
-                is_passed_over,
+                node.is_passed_over(),
                 late_by.as_millis() / (2 * LATENESS_STEP).as_millis(),
             )
         });
@@ -59,14 +82,18 @@ impl Dispatcher {
 }
 
 impl Replica {
+    fn is_passed_over(&self) -> bool {
+        matches!(self.health(), Health::PassedOver { .. })
+    }
+
     fn says_it_can_commit(&self) -> bool {
         self.had_quorum.lock().expect("no holder panics").is_some()
     }
 
     /// Resolves when a batch that is sent to this node now should go to another as well.
-    pub(super) async fn falls_silent(&self, usual: Duration) {
+    pub(super) async fn falls_silent(&self, at_the_soonest: Duration) {
         let sent = Instant::now();
-        sleep(usual + NODE_SILENCE).await;
+        sleep(at_the_soonest).await;
         while let Health::Answering { asked, last, .. } = self.health()
             && asked <= sent + OVERTAKEN_BY
         {
@@ -114,6 +141,19 @@ mod tests {
                 "{nodes:?}"
             );
         }
+    }
+
+    #[tokio::test]
+    async fn a_batch_has_few_copies_however_many_nodes_are_silent() {
+        let fakes = Fake::group([Mood::Losing; 24]).await;
+        let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
+        for node in &dispatcher.replicas[12..] {
+            node.set(Health::PassedOver { probed: Instant::now() - PATIENCE });
+        }
+        dispatcher.replicas.iter().for_each(|node| *node.had_quorum.lock().unwrap() = Some(Instant::now()));
+        assert_eq!(dispatcher.send(vec![upload(0)]).await, None);
+        let copies: usize = fakes.iter().map(|fake| fake.batches.lock().unwrap().len()).sum();
+        assert!(copies <= 5 + MAX_PROBED_NODES, "{copies}");
     }
 
     #[tokio::test]
