@@ -118,7 +118,7 @@ async fn a_foreign_witness_cosigns_the_ledger() {
         let body = axum::body::to_bytes(body, usize::MAX).await.ok();
         let body = body.filter(|_| head.uri != "/add-checkpoint").ok_or(refused)?;
         let answer = client.send(&upstream, axum::http::Request::from_parts(head, body), PATIENCE).await;
-        answer.map(|answer| (answer.status, answer.body)).or(Err(refused))
+        answer.map(|answer| (answer.status, answer.headers, answer.body)).or(Err(refused))
     };
     let muted = transport::listen("127.0.0.1:0").await.unwrap();
     let muted_address = muted.local_addr().unwrap().to_string();
@@ -140,6 +140,13 @@ async fn a_foreign_witness_cosigns_the_ledger() {
     let log = &fourth.policy.log;
     run(foreign().args(["add-log", "--origin", log.name(), "--vkey", &log.to_string()]));
     let _foreign = Server::start(&site, foreign().arg("serve"), &fourth.listen);
+    // It is no keeper, and the operator's guide says to tell the others so.
+    for number in 1..=3 {
+        let path = deployment.machine(&format!("witness-{number}")).config(Role::Witness);
+        let mut config: witness::Config = read_toml(&path).unwrap();
+        config.peers.insert(fourth.name.clone(), "none".into());
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    }
 
     let cluster = Cluster::new(deployment, Binaries::beside(TALLY)).unwrap();
     let ours = cluster.processes().iter().filter(|process| process.node().name != fourth.name);
