@@ -1,4 +1,4 @@
-"""Plays the scenarios of retries.py, settings.py, placements.py and apps.py. They extend changes.py.
+"""Plays the scenarios of retries.py, settings.py, placements.py, nodes.py and apps.py. They extend changes.py.
 
 target/outside-venv/bin/python promises/topics.py SCENARIO      from the repository's root; with none, it lists them
 """
@@ -13,12 +13,14 @@ from typing import Any
 import apps
 import changes
 import check
+import nodes
 import placements
 import play
 import retries
 import settings
 
 SCENARIOS: dict[str, Any] = apps.SCENARIOS | placements.SCENARIOS | retries.SCENARIOS | settings.SCENARIOS
+SCENARIOS |= nodes.SCENARIOS
 
 
 def main(name: str) -> bool:

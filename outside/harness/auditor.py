@@ -33,7 +33,9 @@ class Auditor:
     def read_blobs(self):
         """Returns whether every blob that an entry names got an answer other than "later"."""
         statuses = set()
-        for digest in {digest for entry in self.entries for digest in blobs_named(*decode_entry(entry))}:
+        # The records of docs/segments.md have a format of their own, and name no blob.
+        entries = [entry for entry in self.entries if not entry.startswith(b"tally segments\n")]
+        for digest in {digest for entry in entries for digest in blobs_named(*decode_entry(entry))}:
             with self.site.connect(self.front, timeout_s=60) as connection:
                 status, blob = connection.ask(f"/v1/blobs/{digest.hex()}")
             self.site.record("blob", by=self.front, wanted=digest, status=status, got=sha256(blob))
