@@ -146,6 +146,24 @@ def retries_after_a_rollback(s: changes.Play) -> None:
             s.check_in(phone, 2)
 
 
+def retries_after_the_last_release(s: changes.Play) -> None:
+    """A group loses its disks on the day after some uploads, when no release needs their slot any more."""
+    group, counted = s.all("aggregator"), sealed_unsent(s, 12)
+    for machine in group:
+        machine.back_up()
+    are_told(s, counted, "saved", "verdicts-come", "in their hour")
+    for _ in range(2):
+        s.clock.jump(13)
+        s.releases("13 hours later")
+    s.kill(*group)
+    s.lose_majority(0)
+    for machine in group:
+        machine.old_disk()
+    s.start(*group)
+    s.well("after the rollback")
+    s.say(f"the retries hear {verdicts(s, counted)}")
+
+
 def unseen_outages(s: changes.Play) -> None:
     """Each outage begins just after phones have sealed, and lasts seven hours. They must still be saved after it."""
     fronts, relays, ledgers, group = (s.all(role) for role in ["front", "relay", "ledger", "aggregator"])
@@ -194,3 +212,4 @@ SCENARIOS = {
     for seed in range(1, 49)
     for script, groups in [(late_retries, 1 + seed % 2), (retries_after_a_rollback, 1), (unseen_outages, 1)]
 }
+SCENARIOS["retries-after-the-last-release"] = retries_after_the_last_release, {"start_hour": 2}
