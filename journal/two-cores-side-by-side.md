@@ -24,6 +24,7 @@ but no command makes that yet. Any node takes any shard's uploads, so a triple s
 A shard finds a token's second use only when it counts. The judge is told which groups are shards, and stays as strict as it was for the others. For a shard it demands that exactly one of the two
 uses is in the release: the first, or either if they share a slot, since segments are read in the ledger's order and not in the order of receipts.
 The loss of most of one triple's disks now excuses lost slots of every shard, since any node stores any shard's uploads. A release sums all groups, so no release is excused that was not before.
+A second reader saw that this also excused a token that counted twice, and a close that was undone, at shards that had lost nothing. The first now needs a slot that was logged as lost, and the second is never excused at a shard.
 
 ## Why nodes are not the default
 The switch waits for 10,000 simulated schedules, the tests of `accidents`, `attacks`, `promises/` and `outside/`, and the move from 0.1's real programs, all on nodes and at no loss of speed.

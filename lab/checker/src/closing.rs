@@ -45,8 +45,9 @@ pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
     for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {
         let told = first_told.get(&(upload.key, upload.slot));
         let Some(&(told_ms, asked_ms)) = told.filter(|told| told.0 < upload.first_sent_ms) else { continue };
-        // A rollback may undo a close that the ledger did not have yet.
-        let undone_by = losses.between(evidence.keys[&upload.key].group, asked_ms, upload.done_ms);
+        // A rollback may undo a close that the ledger did not have yet. A shard tells of none before that.
+        let group = evidence.keys[&upload.key].group.filter(|group| !evidence.shards.contains(group));
+        let undone_by = losses.between(group, asked_ms, upload.done_ms);
         if let Some(loss) = undone_by.filter(|_| upload.saved) {
             findings.excuse(format!("slot {} took uploads after it had closed, since {loss}", upload.slot));
         }

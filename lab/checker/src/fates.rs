@@ -116,7 +116,7 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
         });
         let rival_counts = tied_with(evidence, upload)
             .map(|rival| listed.binary_search_by_key(&rival.serial, |(serial, ..)| *serial).is_ok());
-        if upload.saved && first_use_at_its_shard(evidence, upload).is_none() {
+        if upload.saved && (rival_counts.is_some() || first_use_at_its_shard(evidence, upload).is_none()) {
             let holds = times > 0 || rival_counts == Some(true);
             findings.case_during(span, Check::AcknowledgedCounted, holds, || {
                 format!(

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crate::{
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
-    history::{BadToken, SLOTS_PER_DAY},
+    history::{BadToken, Entry, Logged, SLOTS_PER_DAY},
 };
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) {
@@ -49,7 +49,10 @@ pub fn barred_by(evidence: &Evidence, upload: &Upload) -> Option<BadToken> {
 pub fn tied_with<'a>(evidence: &'a Evidence, upload: &Upload) -> Option<&'a Upload> {
     let second = upload.reused_by.map(|place| &evidence.uploads[place]);
     let second = second.filter(|second| first_use_at_its_shard(evidence, second).is_some());
-    let other = first_use_at_its_shard(evidence, upload).or(second)?;
+    // Of three uses only two are tied, and the other must not count.
+    let is_its_first =
+        |first: &&Upload| first.reused_by.is_some_and(|it| evidence.uploads[it].serial == upload.serial);
+    let other = first_use_at_its_shard(evidence, upload).filter(is_its_first).or(second)?;
     let may_count = |it: &Upload| it.saved || it.may_have_arrived && it.refused_ms.is_none();
     (other.slot == upload.slot && may_count(upload) && may_count(other)).then_some(other)
 }
@@ -67,7 +70,18 @@ fn place(evidence: &Evidence, upload: &Upload) -> (Option<u32>, u32) {
 }
 
 /// A token is good with one group on one day. That group forgets it only by losing most of its disks between the two uses.
+/// A shard forgets it only with a slot, from the first use to before the second, that it has logged as lost.
 fn is_forgotten(evidence: &Evidence, first: &Upload, second: &Upload) -> bool {
+    if first_use_at_its_shard(evidence, second).is_some() {
+        let lost_it = |entry: &Entry| {
+            matches!(&entry.logged, Logged::Close { public, slots, closing } if closing == "lost"
+                && *public == evidence.keys[&first.key].public
+                && (first.slot..second.slot).any(|slot| slots.contains(slot)))
+        };
+        let lost_disks =
+            |(group, at_ms): &(u32, u64)| evidence.shards.contains(group) && first.at_ms <= *at_ms;
+        return evidence.groups_lost.iter().any(lost_disks) && evidence.entries.iter().any(lost_it);
+    }
     let place = |upload| place(evidence, upload);
     let forgot = |(group, at_ms): &(u32, u64)| {
         place(first).0 == Some(*group) && (first.at_ms..=second.done_ms).contains(at_ms)

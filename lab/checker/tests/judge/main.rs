@@ -127,6 +127,12 @@ fn a_shard_may_call_both_uses_of_a_token_saved_but_counts_exactly_one() {
         allowed(counting(&[STUFFED], change));
         caught(&["acknowledged-counted", "bad-tokens-refused"], counting(&[SECOND], change));
     }
+    let disks_lost_but_no_slot: fn(&mut Run) = |run| {
+        run.fault(12, "wipe-disk", true);
+        find!(run, Fault, |it| it.majority_of_disks_lost).groups_lost = vec![0];
+        find!(run, Sealed, |it| it.serial == SECOND).slot += 1;
+    };
+    caught(&["bad-tokens-refused", "exact-totals"], counting(&[STUFFED, SECOND], disks_lost_but_no_slot));
     let no_shard: fn(&mut Run) = |run| find!(run, Start, |_it| true).shards = vec![1];
     let forged: fn(&mut Run) = |run| find!(run, Cheated, |_it| true).token = BadToken::Forged;
     for change in [no_shard, forged] {
