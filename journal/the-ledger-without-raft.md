@@ -50,6 +50,8 @@ The keepers' old routes stay, because witnesses are other parties and upgrade wh
 
 ## What it costs
 
+- **Appends are slower behind distant keepers**, where a gain was expected. At 80 ms and 20 appends a second the median is 644 to 663 ms, against 406 to 411, and a lone append takes 344 to 358 ms (two runs, on a busy machine). Receipts do not wait for appends.
+  There are still three round trips: entries, cosigning and the head. The likely cause is that the holder makes one commit at a time, so entries, heads and fresh reads queue behind each other, and the next round waits for the head. Overlapping them has not been tried.
 - While two keepers are down nothing is committed or confirmed. Before, a revocation then took effect, though it was not acknowledged and could be undone.
 - A keeper has the log in memory, with no bound, where it had it on disk. It also no longer refuses to replace entries that its own witness has cosigned, if the log's key asks. The witness still refuses the fork.
 - Blobs are no longer encrypted under a secret that lay on the same disk.
