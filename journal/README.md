@@ -76,6 +76,7 @@ Where a later decision replaced part of a page, this index says so.
 
 ## Replication, recovery and loss
 - [How a store keeps batches](the-store.md)
+- [Counting afterwards, from an agenda](counting-afterwards.md)
 - [Writing and sealing segments](segments.md)
 - [Searching the writer's and sealer's own code](searching-segments.md)
 - [A node's enclave, its keys, and two builds](a-nodes-enclave.md)
