@@ -39,6 +39,9 @@ need the whole agenda. It checks instead that no close or charge has been logged
 - **A loss reached an hour too far.** With `--lose-majority`, seed 202 wiped every store just after every keeper had restarted. The lost seal took the whole next slot, and with it uploads that were saved after the nodes
   were back. It now reaches ten minutes ahead, as a Raft group's loss does. Nodes also wait 2 s before the first report of a loss, by when those seals are usually in. Seeds 202 to 221 then passed.
   The two changes were not tried apart. The judge takes a group to be back at its first report, so a seal that is much slower than that could still fail it.
+- **A refill that hung.** In the simulator's seeds 731 and 771, a store lost power during a copy, and was back at once. The call waited out a minute on the dead connection, and a watchdog that asked whether the store answered saw nothing wrong.
+  The watchdog is gone. The timeout now begins at 2 s, and doubles.
+- **`closed` for a lost list.** That was the plan, but phones are promised `closed` only for a slot that is logged as lost. A restore of most stores lost the digests of a slot that no release needed any more. Such a retry now gets no verdict, which can cost its phone a day.
 - **Reading everything hourly.** That was the first plan for finding damage. With 100 GB of a long job's cells, I reckoned 39 µs for each check-in, so it is daily.
 
 ## What it costs

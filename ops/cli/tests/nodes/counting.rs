@@ -207,11 +207,13 @@ async fn a_checkpoint_that_every_node_lacks_costs_its_slots_and_no_later_ones() 
     cut_power(nodes(&stage));
     nodes(&stage).into_iter().for_each(|node| delete(node, "files"));
     stage.recover().await;
-    assert_eq!(stage.deliver(&early[0]).await, Verdict::Closed, "a lost list must not say `not counted`");
+    stage.save_some().await;
+    assert_eq!(stage.send(&early[0]).await, None, "a lost list gives no verdict");
     stage.go_to(6).await;
     assert_eq!(stage.release(long, hours(2, 3)).await, Err("lost".into()));
     stage.assert_whole(4).await;
     stage.assert_whole(2).await;
+    assert_eq!(stage.deliver(&early[0]).await, Verdict::Closed);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,9 +22,9 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) enum Lookup {
     /// For each, whether the slot holds it. That never changes.
     Listed(Vec<bool>),
-    /// The slot or its list is lost, so nobody can tell.
+    /// The slot is lost, so nobody can tell.
     Lost,
-    /// The slot's close is not witnessed, or the stores do not answer.
+    /// The slot's close is not witnessed, or no store gives its list. Only the log can say that it is lost.
     NotYet,
 }
 
@@ -52,7 +52,7 @@ async fn search(
     slot: Slot,
     digests: &[Digest],
 ) -> Result<Lookup, Setback> {
-    let Some(root) = checkpoints::root(stores, name).await? else { return Ok(Lookup::Lost) };
+    let Some(root) = checkpoints::root(stores, name).await? else { return Ok(Lookup::NotYet) };
     let mut are_held = vec![false; digests.len()];
     // In order, so that each page is read once.
     let mut places = Vec::from_iter(0..digests.len());
@@ -60,7 +60,7 @@ async fn search(
     for place in places {
         // A slot with no uploads repeats an earlier slot's mark.
         let Some(part) = root.page_of(digests[place]).filter(|_| root.slot == slot) else { continue };
-        let Some(page) = page(stores, name.shard, part).await? else { return Ok(Lookup::Lost) };
+        let Some(page) = page(stores, name.shard, part).await? else { return Ok(Lookup::NotYet) };
         are_held[place] = page_holds(&page, digests[place]);
     }
     Ok(Lookup::Listed(are_held))

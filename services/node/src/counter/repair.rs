@@ -19,8 +19,9 @@ use super::{
 use crate::{AnyStore, Node, node::Setback};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
-/// A store reads a segment's files whole when it is first asked about it.
-const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A call on a connection that died with its machine fails only by its timeout. So that is short at first, and doubles up to
+/// this, for a store that is reading a large segment or sending a large file.
+const LONGEST_COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
 const BATCHES_AT_ONCE: usize = 16;
@@ -41,11 +42,12 @@ pub(super) async fn keep_sweeping(node: &Node) {
 }
 
 pub(super) async fn keep_refilling(node: &Node) {
+    let mut timeout = LIST_TIMEOUT;
     loop {
-        let outcome = refill(node).await;
+        let outcome = refill(node, &mut timeout).await;
         let is_refilled = node.counter.is_refilled.fetch_or(outcome.is_ok(), Relaxed) || outcome.is_ok();
         *lock(&node.counter.refill_failure) = outcome.err().map(|why| why.to_string());
-        sleep(if is_refilled { node.silence() / 2 } else { RETRY_PAUSE }).await;
+        sleep(if is_refilled && timeout == LIST_TIMEOUT { node.silence() / 2 } else { RETRY_PAUSE }).await;
     }
 }
 
@@ -96,7 +98,8 @@ async fn spent_among(node: &Node, files: Vec<FileName>) -> BTreeSet<FileName> {
 }
 
 /// Succeeds once this store has all that a majority of its triple has. One that is down must not keep it from being ready.
-async fn refill(node: &Node) -> Result<(), Setback> {
+async fn refill(node: &Node, next_timeout: &mut Duration) -> Result<(), Setback> {
+    let timeout = std::mem::replace(next_timeout, LIST_TIMEOUT);
     let (own, configuration) = (node.config.id, node.configuration.borrow().clone());
     let (triple, _) = configuration.document.triple_of(own.0).ok_or("it is in no triple")?;
     let mut mates = ranks::members(&configuration.document, triple);
@@ -107,8 +110,9 @@ async fn refill(node: &Node) -> Result<(), Setback> {
     let lists = join_all(Vec::from_iter(mates.iter().copied().map(list))).await;
     let all_answer = lists.iter().all(Result::is_ok);
     for (mate, segments) in mates.into_iter().zip(lists) {
+        let has_answered = segments.is_ok();
         let copy = async {
-            let (segments, store) = (segments?, Stores { node, timeout: COPY_TIMEOUT }.store(mate)?);
+            let (segments, store) = (segments?, Stores { node, timeout }.store(mate)?);
             copy_files(node, &store).await?;
             // The reserve is for a batch that may have no other copy. Checkpoints need it more than third copies do.
             let purpose = if all_answer { Purpose::Write } else { Purpose::Copy };
@@ -117,26 +121,17 @@ async fn refill(node: &Node) -> Result<(), Setback> {
             }
             Ok(())
         };
-        let outcome = tokio::select! {
-            outcome = copy => outcome,
-            why = falls_silent(stores, mate) => Err(why),
-        };
-        match outcome {
+        match copy.await {
             Ok(()) => needed = needed.saturating_sub(1),
+            // It is up, and may have the only copy of something. So it is tried again with more time, before it counts as down.
+            Err(why) if has_answered && timeout < LONGEST_COPY_TIMEOUT => {
+                *next_timeout = LONGEST_COPY_TIMEOUT.min(2 * timeout);
+                return Err(stores.blame(mate, why));
+            }
             Err(why) => failure = Some(stores.blame(mate, why)),
         }
     }
     failure.filter(|_| needed > 0).map_or(Ok(()), Err)
-}
-
-/// A large copy is given long, but only for as long as its store answers at all.
-async fn falls_silent(stores: Stores<'_>, mate: NodeId) -> Setback {
-    loop {
-        sleep(LIST_TIMEOUT).await;
-        if let Err(why) = async { Ok(stores.store(mate)?.list_segments().await?) }.await {
-            return why;
-        }
-    }
 }
 
 async fn copy_files(node: &Node, mate: &AnyStore) -> Result<(), Setback> {
