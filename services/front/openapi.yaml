@@ -853,6 +853,10 @@ components:
               required: [value, low, high, at_least]
               properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean } }
           beyond_bounds: { type: integer, description: "About how many uploads were over even the wide caps, if there surely were some" }
+          measures_at_least:
+            type: array
+            description: The places, from 0, of the measures that are only lower bounds. Absent if none is
+            items: { type: integer }
           measures:
             type: array
             description: One for each measure, with a 95% interval for noise and chance. Null if there is too little to go on

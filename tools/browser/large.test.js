@@ -306,3 +306,23 @@ browse("a difference of counts that are only lower bounds says so", async (page)
   await page.goto(link);
   await see(page.getByRole("row", { name: /ios/ }), /4,000 ± \d+, of lower bounds/);
 });
+
+browse("arithmetic on a lower bound says so", async (page) => {
+  const arithmetic = { apply: ["divide", [{ count: 1 }, { number: 10 }]] };
+  const row = (integer, value, low) => ({
+    labels: [{ integer }, { name: "ios" }],
+    estimates: [500, 10 * value].map((it) => ({ value: it, low: it - 100, high: it + 100 })),
+    measures: [{ value, low: value - 10, high: value + 10 }],
+    measures_at_least: low,
+  });
+  const [rows, measures] = [[row(3, 900, undefined), row(4, 700, [0])], [{ name: "tenth", arithmetic }]];
+  const [dimensions, notes] = [[job.dimensions[0], job.dimensions[2]], JSON.stringify({ derived: [["tenth", arithmetic]] })];
+  const names = dimensions.map(({ column }) => column);
+  const columns = ["uploads", "warnings"].map((name) => ({ name, standard_deviation: 50 }));
+  await serve(page, { ...job, dimensions, notes }, (start) => ({ ...report(start), dimensions: names, columns, rows, measures }));
+  await page.goto(link);
+  await see(page.locator(".result"), "at least 700");
+  await page.getByText("As a table").click();
+  await see(page.locator("details"), "at least 700");
+  assert.equal(await page.getByText("at least 900").count(), 0);
+});

@@ -103,7 +103,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         budget: Some(options.budget),
         releases: options.releases,
     };
-    question.whole_days = crate::days::needs_whole_days(&job, &question, schema)
+    question.whole_days = crate::days::needs_whole_days(&job, &question, &notes, schema)
         .map_err(|(why, hint)| SqlError::new(statement.options_at, why, hint))?;
     job.question = question.text();
     notes.schema_size = (is_sampled || question.whole_days).then(|| schema.size());

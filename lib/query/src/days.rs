@@ -6,7 +6,7 @@
 use jiff::{Timestamp, tz::TimeZone};
 use phone::{Action, HOURS_AGO, HOURS_TO_ACT, coverage::EVENT_DATE};
 use protocol::{Day, Job};
-use question::{Expr, Question, Value};
+use question::{Expr, Notes, Question, Term, Value};
 
 pub use phone::coverage::MAX_DAYS_AGO;
 
@@ -14,6 +14,8 @@ use crate::{Interval, Schema, narrowing::passing};
 
 /// Phones whose instalment was withheld are taken to have had from none to so many times the others' events.
 const LATE_PHONES_AT_MOST: f64 = 3.0;
+/// The hint for SQL that tests the date.
+pub(crate) const CHOOSE_DAYS: &str = "choose days with --from and --to when you read the results";
 
 /// How a job counts by the day of the event.
 #[derive(Clone, Copy)]
@@ -59,6 +61,7 @@ pub fn with_withheld(released: Interval, withheld: Interval) -> Interval {
 pub(crate) fn needs_whole_days(
     job: &Job,
     question: &Question,
+    notes: &Notes,
     schema: &Schema,
 ) -> Result<bool, (&'static str, &'static str)> {
     let columns = question.columns(job);
@@ -78,13 +81,16 @@ pub(crate) fn needs_whole_days(
     }
     let dimension = question.dimension_of(job, EVENT_DATE).map(|at| &job.dimensions[at].column);
     let others = question.select.iter().filter(|(name, _)| Some(*name) != dimension).map(|(_, it)| it);
+    // Terms are compiled for a day's age, and a released row has its date.
+    let reads_date = |term: &Term| match (term, dimension) {
+        (Term::Label(expr), Some(date)) => expr.columns().any(|it| it == date),
+        _ => false,
+    };
     if dimension.is_none()
+        || notes.terms().flat_map(Term::nodes).any(reads_date)
         || others.chain(&question.filter).flat_map(Expr::columns).any(|it| it == EVENT_DATE)
     {
-        Err((
-            "a job can only group by event_date, and not test it or work with it",
-            "choose days with --from and --to when you read the results",
-        ))
+        Err(("a job can only group by event_date, and not test it or work with it", CHOOSE_DAYS))
     } else if question.rollup {
         Err((
             "a job that groups by event_date cannot roll up",

@@ -350,11 +350,11 @@ impl Typed {
     }
 
     fn wrong_type(&self, sql: &Sql, wanted: &str) -> SqlError {
-        SqlError::new(
-            sql.span(),
-            format!("{} cannot be compared with {sql}", self.expr),
-            format!("give {wanted}"),
-        )
+        let hint = match self.expr == Expr::column(phone::coverage::EVENT_DATE) {
+            true => crate::days::CHOOSE_DAYS.into(),
+            false => format!("give {wanted}"),
+        };
+        SqlError::new(sql.span(), format!("{} cannot be compared with {sql}", self.expr), hint)
     }
 }
 

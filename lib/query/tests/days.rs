@@ -15,6 +15,9 @@ fn a_job_that_would_get_a_wrong_answer_about_time_is_refused() {
         ("", "hours_ago, SUM(was_blocked) FROM warnings GROUP BY 1", "would miss"),
         ("", "COUNT(*) FROM warnings WHERE event_date = 1", "can only group"),
         ("", "event_date, SUM(event_date) FROM warnings GROUP BY 1", "can only group"),
+        ("", "event_date AS day, COUNT(*) FROM warnings GROUP BY 1 HAVING day = 1", "can only group"),
+        ("", "event_date, IF(event_date <= 1, COUNT(*), 0) FROM warnings GROUP BY 1", "can only group"),
+        ("", "event_date, COUNT(*) FROM warnings GROUP BY 1 ORDER BY -event_date", "can only group"),
         ("", "event_date, COUNT(*) FROM warnings GROUP BY ROLLUP (event_date)", "roll up"),
         ("", "event_date, hours_ago, COUNT(*) FROM warnings GROUP BY ALL", "both"),
         (", releases = '1w'", "event_date, COUNT(*) FROM warnings GROUP BY 1", "one release a day"),
@@ -27,7 +30,7 @@ fn a_job_that_would_get_a_wrong_answer_about_time_is_refused() {
 
 #[test]
 fn event_date_may_have_an_alias_and_stays_the_apps_own_if_the_schema_declares_it() {
-    let rest = "action, event_date AS day, COUNT(*) FROM warnings GROUP BY ALL";
+    let rest = "action, event_date AS day, COUNT(*) FROM warnings GROUP BY ALL ORDER BY day DESC";
     let by_day = ByDay::of(&compile("", rest, Schema::EXAMPLE).unwrap()).unwrap();
     assert_eq!((by_day.dimension, by_day.awaits_actions), (1, true));
     let own =

@@ -72,6 +72,14 @@ async fn publish(path: &Path, version: u32, go: GoAhead, target: &Target) -> Res
     }
     eprintln!("{}", harmless(&preview));
     let client = target.client(Role::Publisher)?;
+    let value = question::Value::Integer(version.into());
+    if client.schema_or(None).await.is_ok_and(|it| it.may_describe("model_version", &value) == Some(false)) {
+        eprintln!(
+            "warning: the schema's model_version cannot hold {version}. Apps pass over this model while another is \
+             offered, and those that run it are missing from counts by model_version. Widen the column with \
+             `tally schema apply`, and ship that schema in the app."
+        );
+    }
     ensure!(
         go.yes || !(stdin().is_terminal() && stderr().is_terminal()) || is_confirmed()?,
         "nothing was published"

@@ -274,6 +274,9 @@ pub struct LabelledRow {
     /// One for each measure. `None` where the noise hides whether there is anything to divide by, and for an estimate
     /// for each hour in a release that has missed hours.
     pub measures: Vec<Option<Interval>>,
+    /// The places of those that are [only lower bounds](Self::is_lower_bound).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub measures_at_least: Vec<usize>,
     /// About how many of its uploads were over even the wide caps, if there surely were some.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond_bounds: Option<u64>,

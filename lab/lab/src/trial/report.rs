@@ -5,7 +5,10 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use anyhow::{Context, Result};
 use front::api::{LabelledRow, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row};
-use query::{Caveat, Interval, Released, Total};
+use query::{
+    Caveat, Interval, Released, Total,
+    days::{self, ByDay},
+};
 use question::{Formula, Notes, Value, domain_name};
 use serde::Serialize;
 
@@ -47,6 +50,9 @@ pub struct Report {
     /// Whether the job has bounds of its own, which its author can raise.
     #[serde(skip)]
     pub has_bounds: bool,
+    /// How the job counts by the day of the event, if it does.
+    #[serde(skip)]
+    pub by_day: Option<ByDay>,
     /// Where the numbers came from and how they were scaled, in sentences.
     pub notes: Vec<String>,
 }
@@ -182,6 +188,7 @@ impl Report {
             cohorts_left_out: labelled.left_out.len(),
             shares: Shares::of(trial, &uploads, &outcome, &labelled),
             has_bounds: trial.question.sample.is_none(),
+            by_day: ByDay::of(&trial.job),
             notes: Vec::new(),
         };
         if trial.job.is_opaque() {
@@ -189,6 +196,7 @@ impl Report {
         }
         report.notes = words::notes(&report);
         report.spell_out_domains();
+        report.date_as_in_file();
         // Only a count can say "at least".
         if labelled.caveats.contains(&Caveat::Bounded) && !labelled.measures.is_empty() {
             report.notes.push(Caveat::Bounded.explanation());
@@ -198,6 +206,15 @@ impl Report {
             report.notes.push(words::PER_HOUR_FROM_A_FILE.into());
         }
         Ok(report)
+    }
+
+    /// A trial's job starts tomorrow, whenever the file's events happened.
+    fn date_as_in_file(&mut self) {
+        if let (Some(by_day), Source::File { account: Account { slots: Some(slots), .. }, .. }) =
+            (self.by_day, &self.source)
+        {
+            self.rows.iter_mut().for_each(|it| it.labels[by_day.dimension] = days::label(slots.start.day()));
+        }
     }
 
     /// Names each domain as the user's file does, so that it can be looked up there.

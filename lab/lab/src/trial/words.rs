@@ -79,7 +79,11 @@ pub fn notes(report: &Report) -> Vec<String> {
          meters held back {held_back}."
     ));
     if report.rows.iter().flat_map(|row| &row.numbers).any(|number| number.at_least) {
-        notes.push("A count that says \"at least\" leaves out what the bounds cut, and a real release cannot tell how much that is.".into());
+        let why = match report.by_day {
+            Some(_) => "is one instalment of its day. Here no phone is late",
+            None => "leaves out what the bounds cut, and a real release cannot tell how much that is",
+        };
+        notes.push(format!("A count that says \"at least\" {why}."));
     }
     if report.rows.iter().any(|row| row.beyond_bounds.is_some()) {
         notes.push(output::BEYOND_BOUNDS.into());

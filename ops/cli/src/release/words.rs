@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use front::api::{Coverage, Estimate, LabelledRow, Rate, ReleaseReport};
 use protocol::Job;
 use query::Interval;
-use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question};
+use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term};
 
 use crate::output::{self, at_least, table};
 
@@ -218,7 +218,28 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
-    left_out.into_iter().chain((missed > 0).then_some(partial)).chain(beyond).chain(caveats)
+    left_out
+        .into_iter()
+        .chain((missed > 0).then_some(partial))
+        .chain(beyond)
+        .chain(off_either_way(report))
+        .chain(caveats)
+}
+
+/// Names the arithmetic that is on lower bounds, and is not one itself.
+fn off_either_way(report: &ReleaseReport) -> Option<String> {
+    let is_off = |Measure { formula, .. }: &&Measure| {
+        let Formula::Arithmetic(term) = formula else { return false };
+        report.rows.iter().chain(&report.totals).any(|row| {
+            let is_low = |at: usize| row.estimates.get(at).is_some_and(|it| it.at_least);
+            !row.is_lower_bound(formula)
+                && term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_low(*at)))
+        })
+    };
+    let names: Vec<_> = report.measures.iter().filter(is_off).map(|it| output::one_line(&it.name)).collect();
+    (!names.is_empty()).then(|| {
+        format!("Worked out from lower bounds, so the truth may be larger or smaller: {}.", names.join(", "))
+    })
 }
 
 /// Which truth the intervals are about, unless it is all the events of the phones that uploaded.

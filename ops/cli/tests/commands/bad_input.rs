@@ -88,6 +88,11 @@ fn a_models_hidden_files_stay_private() {
     });
     assert!(!is_public("a secret"));
     site.fails("model publish --version 3 model/.env", "not hidden");
+    for (version, is_beyond_schema) in [(16, false), (17, true)] {
+        let output = site.command(&format!("model publish --version {version} one.tflite")).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && said.contains("cannot hold") == is_beyond_schema, "{said}");
+    }
 }
 
 #[test]

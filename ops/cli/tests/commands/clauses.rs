@@ -69,6 +69,7 @@ async fn every_form_of_a_release_has_the_same_rows_in_the_same_order() {
     // A sum over cohorts has those that the clauses left out too.
     let whole = stage.site.ok("release sum net --by");
     assert!(has_row(&whole, "at least 40 ± 0 at least 40 ± 0 -41.0"), "{whole}");
+    assert!(whole.contains("may be larger or smaller: net."), "{whole}");
     let mut door = stage.site.start("console");
     in_a_browser("clauses.test.js", &[("LINK", &link(&mut door))]);
 }

@@ -42,6 +42,15 @@ fn write_events(site: &Site) {
 }
 
 #[test]
+fn event_date_is_the_files_own() {
+    let site = Site::empty();
+    write_events(&site);
+    write_job(&site, "epsilon = 2", "event_date, COUNT(*) FROM warnings GROUP BY 1");
+    let report = tried(&site, "job.sql --events events.csv");
+    assert_eq!(report["rows"][0]["labels"], json!([{ "name": "2030-01-31" }]));
+}
+
+#[test]
 fn every_example_job_can_be_tried_with_no_deployment() {
     let site = Site::empty();
     for file in fs::read_dir(repository("examples/jobs")).unwrap() {

@@ -6,7 +6,7 @@ import { beyondBounds, chip, figures, markChip } from "./states.js";
 import { isRate } from "./measures.js";
 
 /** @typedef {{ value: number, low: number, high: number, at_least?: boolean }} Interval */
-/** @typedef {{ labels: any[], estimates: Interval[], measures: (Interval | null)[], beyond_bounds?: number }} Row */
+/** @typedef {{ labels: any[], estimates: Interval[], measures: (Interval | null)[], measures_at_least?: number[], beyond_bounds?: number }} Row */
 /**
  * @typedef {object} Report
  * @property {string[]} dimensions
@@ -46,7 +46,7 @@ export function result({ dimensions, columns, measures, result: rows = [], left_
     return [h("strong", {}, figure), " ", h("span", { class: "aside" }, interval)];
   };
   /** @param {Row} row */
-  const cells = ({ labels, estimates, measures: found, beyond_bounds: beyond }) => [
+  const cells = ({ labels, estimates, measures: found, measures_at_least: low = [], beyond_bounds: beyond }) => [
     [
       dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
       beyond && [" ", markChip(beyondBounds(beyond), beyondBounds(beyond).words)],
@@ -54,7 +54,7 @@ export function result({ dimensions, columns, measures, result: rows = [], left_
     ...estimates
       .filter((_, at) => !columns[at].is_part)
       .map(({ value, high, at_least: atLeast }) => cell({ value, margin: high - value, atLeast })),
-    ...found.map((it, at) => (it ? cell({ ...it, isRate: isRate(measures[at]) }) : chip("unknown"))),
+    ...found.map((it, at) => (it ? cell({ ...it, isRate: isRate(measures[at]), atLeast: low.includes(at) }) : chip("unknown"))),
   ];
   const names = [...columns.filter((column) => !column.is_part), ...measures].map(({ name }) => spaced(name));
   const shown = table([dimensions.map(spaced).join(" · ") || "Cohort", ...names], rows.slice(0, MAX_ROWS).map(cells));

@@ -115,7 +115,8 @@ function inReport(job, release, metric, wanted) {
     const rate = row.per_1000[metric.rate];
     return rate ? { ...found, ...rate, atLeast: rate.at_least, beyondBounds: row.beyond_bounds, sizes: new Map() } : { state: "no_estimate" };
   }
-  const estimated = metric.measure ? row.measures[report.measures.findIndex(({ name }) => name === metric.name)] : row.estimates[column];
+  const place = report.measures?.findIndex(({ name }) => name === metric.name);
+  const estimated = metric.measure ? row.measures[place] : row.estimates[column];
   if (!estimated) return { state: "unknown" };
   const { value, low, high } = estimated;
   const whole = { ...found, value, low, high, beyondBounds: row.beyond_bounds };
@@ -127,7 +128,7 @@ function inReport(job, release, metric, wanted) {
     const by = moved.value - added.value;
     return { value: value + by, low: by + Math.min(low, value - moved.value + moved.low), high: by + Math.max(high, value - moved.value + moved.high) };
   };
-  return { ...whole, isRate: metric.isRate, sizes: added?.sizes ?? new Map(), weighed };
+  return { ...whole, atLeast: Boolean(row.measures_at_least?.includes(place)), isRate: metric.isRate, sizes: added?.sizes ?? new Map(), weighed };
 }
 
 /** The `metric` of `rows` together, if their errors are independent. Null if there is too little to go on. */

@@ -3,7 +3,8 @@
 //! The columns depend on the job alone, and are the same in every format: `job_id`, `subtotal`, `release_start`, `release_end`,
 //! `hours_missed` and `caveats`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
 //! and then each rate, average and percentile likewise; then `can_answer`, and `_at_least` for each selected count;
-//! then `check_ins`, `denominator` and `base`, and each selected count `_per_1000`.
+//! then `check_ins`, `denominator` and `base`, and each selected count `_per_1000`; then `_at_least` for each measure that can be
+//! a lower bound.
 //! A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
@@ -20,7 +21,7 @@ use parquet::{
 };
 use protocol::{CheckedJob, Domain, Job};
 use query::{Caveat, days::ByDay};
-use question::{Notes, Value};
+use question::{Formula, Notes, Value};
 
 use super::{Rate, ReleaseReport, Selection, sum};
 use crate::engineers::{report::Columns, sums::asks_the_same};
@@ -106,7 +107,7 @@ enum Part {
     Value,
     Low,
     High,
-    /// 1 if the count is only a lower bound, and otherwise 0.
+    /// 1 if the number is only a lower bound, and otherwise 0.
     AtLeast,
 }
 
@@ -230,6 +231,12 @@ impl Table {
                     ]
                 });
                 cells.extend(rate.map(|cells| cells.map(Some)).unwrap_or_default());
+            }
+            for (at, measure) in release.measures.iter().enumerate() {
+                if may_be_lower_bound(&measure.formula) {
+                    let is_low = Cell::Integer(row.measures_at_least.contains(&at).into());
+                    cells.push(row.measures.get(at)?.and(Some(is_low)));
+                }
             }
             if cells.len() != places.len() {
                 return None;
@@ -370,7 +377,17 @@ fn sources(job: &Job) -> Vec<Source> {
         let rate = |part| Source::PerThousand { name: columns.names[at].clone(), part };
         sources.extend([Part::Value, Part::Low, Part::High, Part::AtLeast].map(rate));
     }
+    let measures = Notes::of(job).shown_measures().into_iter().filter(|it| may_be_lower_bound(&it.formula));
+    sources.extend(measures.map(|it| Source::Measure { name: it.name, part: Part::AtLeast }));
     sources
+}
+
+fn may_be_lower_bound(formula: &Formula) -> bool {
+    match formula {
+        Formula::Hourly { .. } => true,
+        Formula::Arithmetic(term) => term.rises_with_counts(),
+        Formula::Ratio { .. } | Formula::Percentile { .. } => false,
+    }
 }
 
 fn write<T: DataType>(
@@ -417,6 +434,7 @@ impl Source {
             Self::HoursMissed
             | Self::CheckIns
             | Self::PerThousand { part: Part::AtLeast, .. }
+            | Self::Measure { part: Part::AtLeast, .. }
             | Self::Count { .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
             Self::CanAnswer | Self::Base | Self::PerThousand { .. } | Self::Measure { .. } => Kind::Real,

@@ -41,6 +41,8 @@ impl ReleaseReport {
             let selected = row.measures.iter().zip(&notes.measures).filter(|(_, it)| !notes.is_hidden(it));
             let derived = notes.derived.iter().map(|(_, term)| released.work_out(term));
             row.measures = selected.map(|(found, _)| *found).chain(derived).collect();
+            let is_low = |at: &usize| row.is_lower_bound(&self.measures[*at].formula);
+            row.measures_at_least = (0..self.measures.len()).filter(is_low).collect();
             if passes { ranked.push((ranks, row)) } else { self.left_out.push(row) }
         }
         ranked.sort_by(|(a, _), (b, _)| {

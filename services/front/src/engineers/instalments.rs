@@ -131,25 +131,34 @@ impl<'a> Instalments<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::sync::{Arc, LazyLock};
 
     use protocol::{CheckedJob, Hash, Release, Row, Slot};
     use query::{Caveat, Schema, coverage::Census};
 
     use super::*;
-    use crate::api::{Context, Coverage, Denominator, Selection, label, sum};
+    use crate::api::{Context, Coverage, Denominator, Format, Selection, Table, label, sum};
 
     /// The first day of one region of 200,000 phones, with the aggregators' noise. One in 50 is warned once. A twentieth are a day
     /// late, and `busier` times as many of those are warned.
     fn first_day(busier: u64, seed: u8, caveats: &[Caveat]) -> ReleaseReport {
-        static JOBS: std::sync::LazyLock<[CheckedJob; 2]> = std::sync::LazyLock::new(|| {
-            let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5) \
-                       event_date, region, COUNT(*) AS n FROM warnings WHERE region = 'IN' GROUP BY ALL";
-            let schema: Schema = Schema::EXAMPLE.parse().unwrap();
-            [query::compile("a", sql, &schema, Slot(0)).unwrap(), coverage::job("coverage", Slot(0), &schema)]
-                .map(|job| job.check_for(false).unwrap())
-        });
-        let ([job, census], mut noise) = (&*JOBS, privacy::Noise::from_seed([seed; 32]));
+        static JOBS: LazyLock<[CheckedJob; 2]> = LazyLock::new(|| selecting("COUNT(*)"));
+        first_day_of(&JOBS, busier, seed, caveats)
+    }
+
+    /// The job, and the one that measures coverage.
+    fn selecting(number: &str) -> [CheckedJob; 2] {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5) \
+             event_date, region, {number} AS n FROM warnings WHERE region = 'IN' GROUP BY ALL"
+        );
+        let schema: Schema = Schema::EXAMPLE.parse().unwrap();
+        [query::compile("a", &sql, &schema, Slot(0)).unwrap(), coverage::job("coverage", Slot(0), &schema)]
+            .map(|job| job.check_for(false).unwrap())
+    }
+
+    fn first_day_of(jobs: &[CheckedJob; 2], busier: u64, seed: u8, caveats: &[Caveat]) -> ReleaseReport {
+        let ([job, census], mut noise) = (jobs, privacy::Noise::from_seed([seed; 32]));
         let mut release = |job: &CheckedJob, slots, rows: [(u64, Vec<u64>); 2]| {
             let calibration = job.scheduled(slots).unwrap().calibration;
             let row = |(cohort, exact): (u64, Vec<u64>)| {
@@ -206,6 +215,30 @@ mod tests {
             assert!(held.count() >= 93, "{counts:?}");
             let mean = counts.iter().map(|it| it.0.value).sum::<i64>() / 100;
             assert!(busier != 1 || (truth - 80..truth + 400).contains(&mean), "{mean}");
+        }
+    }
+
+    #[test]
+    fn arithmetic_allows_for_them_though_its_count_is_not_selected() {
+        let jobs = selecting("COUNT(*) / 10");
+        for seed in 0..10 {
+            let found = first_day_of(&jobs, 1, seed, &[]).rows[0].measures[0].unwrap();
+            let count = first_day(1, seed, &[]).rows[0].estimates[1].interval();
+            assert_eq!([found.value, found.high], [count.value / 10.0, count.high / 10.0]);
+        }
+    }
+
+    #[test]
+    fn arithmetic_on_a_lower_bound_is_marked_in_json_and_in_exports() {
+        let jobs = selecting("COUNT(*) / 10");
+        for caveats in [vec![], vec![Caveat::Unlisted { column: "region".into() }]] {
+            let (mut day, is_low) = (first_day_of(&jobs, 1, 0, &caveats), !caveats.is_empty());
+            assert_eq!(day.rows[0].measures_at_least, Vec::from_iter(is_low.then_some(0)));
+            day.rows[0].labels = ["1970-01-01", "IN"].map(|it| Value::Name(it.into())).into();
+            let mut table = Table::default();
+            table.add_rows(&jobs[0], &day).unwrap();
+            let line: serde_json::Value = serde_json::from_slice(&table.write(Format::JsonLines)).unwrap();
+            assert_eq!(line["n_at_least"], i64::from(is_low));
         }
     }
 

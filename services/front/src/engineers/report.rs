@@ -5,7 +5,7 @@ use query::{
     Caveat, Estimator, Interval, Total, coverage,
     days::{self, ByDay},
 };
-use question::{Formula, Measure, Notes, Question, Value, domain_name};
+use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
 
 use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
 
@@ -143,6 +143,11 @@ impl Columns {
         at != self.sources[at] || self.notes.parts.contains(&self.names[at])
     }
 
+    /// Whether the number at this place is shown, or is an operand of the job's arithmetic or clauses.
+    pub(super) fn is_in_result(&self, at: usize) -> bool {
+        !self.is_part(at) || self.notes.terms().flat_map(Term::nodes).any(|it| *it == Term::Count(at))
+    }
+
     /// The numbers for these `totals`, in a row of `report` that rolls up `level` dimensions.
     pub(super) fn row(
         &self,
@@ -177,6 +182,7 @@ impl Columns {
                 .map(estimate)
                 .collect(),
             measures: self.notes.measures.iter().map(measure).collect(),
+            measures_at_least: Vec::new(),
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
             base: None,

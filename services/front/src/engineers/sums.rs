@@ -122,7 +122,7 @@ pub fn sum(
             // A withheld cohort's count is unknown, and not zero.
             count.at_least |= cohorts < whole || lacks_values;
             if let Some(withheld) =
-                completion.as_ref().and_then(|it| it.withheld).filter(|_| !columns.is_part(at))
+                completion.as_ref().and_then(|it| it.withheld).filter(|_| columns.is_in_result(at))
             {
                 let Interval { value, high, .. } = days::with_withheld(count.interval(), withheld);
                 (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
