@@ -46,8 +46,12 @@ fn event_date_is_the_files_own() {
     let site = Site::empty();
     write_events(&site);
     write_job(&site, "epsilon = 2", "event_date, COUNT(*) FROM warnings GROUP BY 1");
-    let report = tried(&site, "job.sql --events events.csv");
-    assert_eq!(report["rows"][0]["labels"], json!([{ "name": "2030-01-31" }]));
+    let events = fs::read_to_string(site.path("events.csv")).unwrap();
+    for column in ["time", "event_date"] {
+        fs::write(site.path("events.csv"), events.replace("time", column)).unwrap();
+        let report = tried(&site, "job.sql --events events.csv");
+        assert_eq!(report["rows"][0]["labels"], json!([{ "name": "2030-01-31" }]), "{column}");
+    }
 }
 
 #[test]

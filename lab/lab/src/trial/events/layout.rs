@@ -70,7 +70,7 @@ impl Layout {
             let name = &column.name;
             let ever = Action::EVER.iter().find(|(ever, _)| ever == name && column.is_built_in());
             match (find(name), ever.filter(|_| find(Action::COLUMN).is_some())) {
-                _ if name == EVENT_DATE && column.is_built_in() => {}
+                _ if is_date(column) => {}
                 (Some(name), _) => columns.push((name, None)),
                 (None, Some((_, action))) => columns.push((name.clone(), Some(*action))),
                 (None, None) if name == HOURS_AGO && time.is_some() => {}
@@ -99,13 +99,18 @@ impl Layout {
     }
 }
 
+/// Whether it is the day of the event, which follows from the time.
+fn is_date(column: &Column) -> bool {
+    column.name == EVENT_DATE && column.is_built_in()
+}
+
 /// With no column named `time`, one that has another usual name for it. Days are not merged if any other holds times.
 fn other_time(
     heading: &[String],
     first_row: impl FnOnce() -> Vec<String>,
     table: &[&Column],
 ) -> Result<Option<String>> {
-    let is_spare = |name: &&String| table.iter().all(|column| column.name != **name);
+    let is_spare = |name: &&String| table.iter().all(|column| column.name != **name || is_date(column));
     let mut names: Vec<_> =
         heading.iter().filter(is_spare).filter(|it| TIME_NAMES.contains(&it.as_str())).collect();
     match names[..] {
