@@ -78,6 +78,7 @@ Where a later decision replaced part of a page, this index says so.
 - [How a store keeps batches](the-store.md)
 - [Counting afterwards, from an agenda](counting-afterwards.md)
 - [Writing and sealing segments](segments.md)
+- [Receipts from nodes, and how fronts choose a node](receipts-from-nodes.md)
 - [Searching the writer's and sealer's own code](searching-segments.md)
 - [A node's enclave, its keys, and two builds](a-nodes-enclave.md)
 - [One register for segments, the ledger and the issuer](register.md)

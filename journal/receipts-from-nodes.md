@@ -37,7 +37,8 @@ Percent of a core over ten seconds at 1,000 check-ins a second, with a clock nea
 
 That is 2.5 times, and **misses the aim of two**. Saving costs about the same in both. The rest is 1.2% of a core for each idle node, which probes three stores and four keepers each second, follows the ledger
 twice a second, answers four reminders a second from each front, and runs its repair. Those were not measured apart. Slower probes and reminders for a node with no uploads are the next thing to try.
-The run with sixteen triples also fell behind its phones, since it had only a part of its four cores.
+Four runs with sixteen triples, that one included, fell behind their phones and were stopped. A fifth saved every check-in and made all 22 releases, but its nodes used 273 s of CPU in about 100 s, against 7 s
+for one triple's shorter run. Idleness explains only a fifth of that. The rest was not traced; the releases took a minute, and were logged as made 48 times.
 
 ## What failed
 - **A lost put held its place for five seconds.** The simulator moved a cut from one node to another, and receipts stopped for 2.5 s. Probes and puts to the store that had come back still waited for their timeout, and the next segment waited
