@@ -37,9 +37,18 @@ The fetch leaves from its own thread, at a moment drawn beforehand. Its token is
 
 ## What it costs
 This narrows the match, and does not end it. The account's upload is among those of the run's spare seconds. By arithmetic, 20 s hold 9,000 uploads of 40 million phones, and 46 of 200,000. Android's 300 s hold 15 times as many.
-An honest enclave links no two days, so that is all. A broken one does, and an issuer that refuses an account gets three such windows for one token, which will usually single it out. We bounded that at three by sharing no run earlier.
+An honest enclave links no two days. A broken one does, and an issuer that refuses an account gets three such windows for one token, which will usually single it out. We bounded that at three by sharing no run earlier.
 
-Two designs would end it, and neither is the phone's alone. We built neither.
+We first wrote that an honest enclave left the operator nothing more. That was wrong, since a retry links two days by itself. The issuer refuses the account, so its next run is shared too. The front withholds receipts,
+so that run sends the same bytes again. Few uploads are in both windows. `s10_an_upload_never_goes_out_in_two_shared_runs` showed it.
+
+| Option | Verdict |
+|---|---|
+| **Share no run that begins with a pending upload** | Chosen. That run still checks in. Whether the account comes back tells the operator one bit: whether its upload was among those whose receipts he withheld. A phone that has an upload pending on all three days runs out of tokens, and misses check-ins until it has fetched one |
+| Share the run, and give up the pending upload | Worse: the account's upload is then the one that is not sent again |
+| Share at most one run for each token | It leaks no such bit, but any one failure of the issuer then costs a day's check-in |
+
+Two designs would end the match, and neither is the phone's alone. We built neither.
 
 | Option | Why not now |
 |---|---|

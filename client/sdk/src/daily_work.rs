@@ -121,7 +121,9 @@ impl Tally {
 
     fn token_shortage(&self, session: &Session) -> Shortage {
         session.has_flushed.set(true);
-        self.flush_in_fixed_time().0.token_shortage(now())
+        let phone = self.flush_in_fixed_time().0;
+        // The fetch waits for a pending upload to end. Bytes that went out beside two fetches would be known as the account's.
+        if phone.pending().is_some() { Shortage::default() } else { phone.token_shortage(now()) }
     }
 
     fn fetch_tokens_task(

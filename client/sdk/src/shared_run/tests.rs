@@ -14,19 +14,29 @@ use crate::{
     world::World,
 };
 
-/// One run of a phone that lacks the token for the day after tomorrow, and has been run only once a day.
-fn lone_run(spare_seconds: u64, gate: impl Fn(&str) -> bool + Send + Sync + 'static) -> DailyWork {
+/// Runs in a row of a phone that lacks the token for the day after tomorrow, and has been run only once a day.
+fn lone_runs<const N: usize>(
+    spare_seconds: u64,
+    gate: impl Fn(&str) -> bool + Send + Sync + 'static,
+) -> [DailyWork; N] {
     let (_folder, tally, servers) = open(World::new([]).with_tokens());
     let withheld = format!("/v1/tokens/{}", now() / DAY + 2);
     *servers.1.lock().unwrap() = Arc::new(move |path| path != withheld);
     assert_eq!(tally.fetch_tokens(servers.clone()).code, "unissued");
-    tally.save_timetable(Timetable::new(now() - 2 * DAY).woken(now() - DAY)).unwrap();
 
     *servers.1.lock().unwrap() = Arc::new(gate);
-    let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
-    tally
-        .do_due_tasks(Run { issuer: Some(&*servers), always_update_model: false, spare }, &mut work)
-        .unwrap();
+    std::array::from_fn(|_| {
+        tally.save_timetable(Timetable::new(now() - 2 * DAY).woken(now() - DAY)).unwrap();
+        let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
+        tally
+            .do_due_tasks(Run { issuer: Some(&*servers), always_update_model: false, spare }, &mut work)
+            .unwrap();
+        work
+    })
+}
+
+fn lone_run(spare_seconds: u64, gate: impl Fn(&str) -> bool + Send + Sync + 'static) -> DailyWork {
+    let [work] = lone_runs(spare_seconds, gate);
     work
 }
 
@@ -39,6 +49,21 @@ fn s10_the_days_only_run_checks_in_whatever_the_issuer_says() {
     assert_eq!(codes(lone_run(1, |_| true)), ["saved", "stocked"]);
     assert_eq!(codes(lone_run(1, |path| !is_fetch(path))), ["saved", "unissued"]);
     assert_eq!(codes(lone_run(1, is_fetch)), ["unreachable", "stocked"]);
+}
+
+#[test]
+fn s10_an_upload_never_goes_out_in_two_shared_runs() {
+    let runs = lone_runs(1, |path| !is_fetch(path) && path != "/v1/upload");
+    assert_eq!(runs.map(codes), [["unanswered", "unissued"], ["unanswered", ""]]);
+}
+
+#[test]
+fn s10_runs_are_shared_again_once_the_upload_has_its_receipt() {
+    let uploads = Mutex::new(0..);
+    let runs = lone_runs(1, move |path| {
+        !is_fetch(path) && (path != "/v1/upload" || uploads.lock().unwrap().next() > Some(0))
+    });
+    assert_eq!(runs.map(|work| work.tokens.is_some()), [true, false, true]);
 }
 
 #[test]
