@@ -28,7 +28,7 @@ use phone::{
     Question, Request, Storage, WARNINGS, Warning, WarningId,
 };
 use privacy::Budget;
-use protocol::{Dimension, Domain, Job, Verdict};
+use protocol::{Dimension, Domain, Job, Slot, Verdict};
 use rustix::time::{ClockId, clock_gettime};
 use world::{Sections, World, drop_receipts, drop_tokens, job_with};
 
@@ -133,20 +133,29 @@ fn a_day(world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Event>,
 /// The same on a phone that takes `tick` for each allocation.
 fn a_day_at(
     tick: Duration,
-    mut world: World,
+    world: World,
     warnings: Vec<Warning>,
+    glance: Duration,
+) -> (Vec<Event>, Sections) {
+    a_day_with_events(tick, world, warnings.into_iter().map(Into::into).collect(), glance)
+}
+
+fn a_day_with_events(
+    tick: Duration,
+    mut world: World,
+    mut events: Vec<phone::Event>,
     glance: Duration,
 ) -> (Vec<Event>, Sections) {
     let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::default())
         .with_clock(Arc::new(Ticking))
         .first_installation();
     let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
-    let (earlier, latest) = warnings.split_at(warnings.len().saturating_sub(60));
-    phone.record_all(earlier.into()).unwrap();
+    let latest = events.split_off(events.len().saturating_sub(60));
+    phone.record_events(events).unwrap();
     // Blinding a token allocates more or less by chance, so the requests are made now, and sent again below.
     world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err();
     // These stay in the change log, which the phone must replay when it wakes.
-    latest.iter().for_each(|warning| _ = phone.record(warning.clone()).unwrap());
+    latest.into_iter().for_each(|event| _ = phone.record_events(vec![event]).unwrap());
     let (disk, now) = (phone.into_storage(), world.time);
 
     let mut answer = |request: &Request| {
@@ -198,6 +207,26 @@ fn requests_and_writes_have_the_same_times_and_sizes_with_no_warnings_and_with_t
         let sections = hidden(many(padding), Duration::ZERO);
         assert_eq!(sections[0].len(), 4, "the warnings were counted");
         assert!(sections.last().unwrap().is_empty(), "the offer is more than the phone takes on");
+    }
+}
+
+#[test]
+fn jobs_by_whole_days_count_a_full_store_of_yesterdays_warnings_in_the_time_of_none() {
+    let question = Question { whole_days: true, ..Question::of(WARNINGS) }.text();
+    let jobs = heavy_jobs().into_iter().map(|job| Job { question: question.clone(), ..job });
+    let world = World::new(jobs).with_tokens();
+    // Each of these is due for all four cursors.
+    let hour = Some(Slot::at(world.time - 24 * world::HOUR));
+    let day = |micros, warnings: Vec<Warning>| {
+        let events = warnings.into_iter().map(|warning| phone::Event { hour, ..warning.into() }).collect();
+        a_day_with_events(Duration::from_micros(micros), world.clone(), events, Duration::ZERO)
+    };
+    // The first run pays for whatever is set up once in a process.
+    day(1, Vec::new());
+    for (micros, padding) in [(1, 0), (1, 900), (5, 0), (15, 0), (40, 0)] {
+        let (seen, sections) = day(micros, many(padding));
+        assert!(seen == day(micros, Vec::new()).0, "at {micros} µs for each allocation");
+        assert!(micros > 1 || sections[0].len() == 4, "the warnings were not counted");
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::{fs, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use deployment::{Process, Role};
 use ledger_client::Visibility;
 use phone::Verdict;
@@ -120,6 +120,25 @@ async fn f11_the_ledger_and_its_witnesses_acknowledge_nothing_while_their_syncs_
         stage.recover().await;
         eventually("logging an entry", async || ledger.append(&entry).await).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_entry_that_is_acknowledged_while_two_of_the_ledgers_disks_hang_survives_a_power_cut() {
+    let stage = Stage::on_volatile_disks().await;
+    let ledger = stage.cluster.deployment().ledger().unwrap();
+    let leader = async || stage.cluster.leader(None).await.context("there is none");
+    let (leader, mut others) = (eventually("a leader", leader).await, stage.all(Role::Ledger));
+    others.retain(|other| other.node() != leader.node());
+    set_syncs(&stage, &others, Syncs::Hang);
+    eventually("logging an entry on one disk", async || ledger.append(&[model(1)]).await).await;
+
+    cut_power(&stage, stage.cluster.present(), Survivors::Nothing);
+    stage.recover().await;
+    eventually("the acknowledged entry", async || {
+        ensure!(stage.log().await?.index_of(&model(1).id()).is_some(), "the log lacks it");
+        Ok(())
+    })
+    .await;
 }
 
 fn set_syncs(stage: &Stage, nodes: &[&Process], syncs: Syncs) {

@@ -515,6 +515,18 @@ async fn p6_a_replica_whose_copy_of_a_blob_rots_takes_another() {
         fs::read(cluster.path(&format!("disks/0/private/blobs/{name}.v1"))).is_ok_and(|file| file == *blob)
     };
     eventually("a new copy", async || stored.iter().all(is_sound).then_some(())).await;
+
+    // Whatever is served once every file is gone comes from memory.
+    let file = |n, name| cluster.path(&format!("disks/{n}/private/blobs/{name}.v1"));
+    let files: Vec<_> = stored.iter().flat_map(|(name, _)| [0, 1, 2].map(|n| file(n, name))).collect();
+    eventually("every copy", async || files.iter().all(|file| file.exists()).then_some(())).await;
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    for n in 0..3 {
+        let replica = cluster.replica(n);
+        let answers = join_all(stored.iter().map(|(name, _)| replica.blob(Visibility::Private, name))).await;
+        let in_memory: usize = answers.iter().flatten().flatten().map(Bytes::len).sum();
+        assert!(in_memory <= 8 << 20, "replica {n} holds {in_memory} bytes of blobs in memory");
+    }
 }
 
 #[tokio::test]
