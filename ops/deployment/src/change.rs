@@ -281,6 +281,11 @@ impl Survey {
             self.phase(self.group(group)?.id).await? == Phase::Finished,
             "group {group} is still needed; once it is drained, `tally group list` says until when"
         );
+        ensure!(
+            !self.stores_uncounted_uploads(group)?,
+            "group {group} is still needed, since its stores may hold other groups' uploads that are not counted yet; \
+             try again once `tally status` shows no overdue release"
+        );
         Ok(())
     }
 

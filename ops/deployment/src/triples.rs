@@ -1,15 +1,17 @@
 //! Aggregators of the core that writes segments: their numbers, their files, and their places in the configuration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Document, Triple};
 use node::NodeConfig;
-use protocol::GroupId;
-use segment::NodeId;
+use protocol::{GroupId, Slot};
+use segment::{NodeId, Record, Round};
 use serde_json::json;
 
-use crate::{Deployment, MachineFolder, Node, Service, Topology, host::Common, segments_key::segments_seed};
+use crate::{
+    Deployment, MachineFolder, Node, Service, Survey, Topology, host::Common, segments_key::segments_seed,
+};
 
 /// Group 2's nodes are 2001 and so on. So two copies of `admin/` cannot give out one number.
 const NUMBERS_PER_GROUP: u32 = 1000;
@@ -73,6 +75,41 @@ impl Deployment {
     pub async fn renumber_lost_node(&self, machine: &str) -> Result<()> {
         let id = self.configure(|config| renumber(&mut config.document, machine)).await?;
         self.machine(machine).edit_host(json!({ "id": id }))
+    }
+}
+
+impl Survey {
+    /// Whether a segment on the triple of `group` is open, or has a slot that some shard has not closed.
+    pub(crate) fn stores_uncounted_uploads(&self, group: GroupId) -> Result<bool> {
+        let document = &self.config.document;
+        let Some(triple) = document.triples.get(&group) else { return Ok(false) };
+        let keys = self.catalog.keys().filter(|key| document.is_shard(key.group));
+        let unclosed = keys.flat_map(|key| {
+            key.slots.iter().filter(|slot| self.catalog.closing(&key.public, *slot).is_none())
+        });
+        let first_unclosed = u64::from(unclosed.min().unwrap_or(Slot(u32::MAX)).0);
+        let mut open = BTreeSet::new();
+        for entry in self.catalog.entries() {
+            for record in Round::decode(entry)?.into_iter().flat_map(|round| round.records) {
+                match record {
+                    Record::Open(new)
+                        if new.stores.iter().any(|store| triple.nodes.contains_key(&store.0)) =>
+                    {
+                        open.insert(new.segment);
+                    }
+                    Record::Seal(segment, tip) => {
+                        // The first batch is empty.
+                        let is_uncounted =
+                            tip.is_some_and(|tip| tip.end.length > 1 && tip.end.slot >= first_unclosed);
+                        if open.remove(&segment) && is_uncounted {
+                            return Ok(true);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(!open.is_empty())
     }
 }
 
