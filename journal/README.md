@@ -112,7 +112,8 @@ Where a later decision replaced part of a page, this index says so.
 - [The console](console.md)
 
 ## The cost of a check-in
-- [Benchmarking the default deployment](benchmarking-the-default.md)
+- [Benchmarking the default deployment](benchmarking-the-default.md), and [the headline of version 0.1](the-headline-of-version-0-1.md)
+- [An honest benchmark](an-honest-benchmark.md)
 - [What a phone's connection costs the relay](a-phones-connection.md)
 - [What is left in a check-in, and what we could take out](what-is-left-in-a-check-in.md)
 - [What a batch costs a group, and what makes it late](rounds.md)
@@ -128,6 +129,7 @@ Where a later decision replaced part of a page, this index says so.
 
 ## Overload and slow disks
 - [Under overload, a thread refuses a share that follows its wait](refusing-quickly.md)
+- [Overload that ends with its cause](overload-that-ends.md)
 - [A stall is not an overload](stalls.md)
 - [Why a backlog of phones was sometimes not worked off](working-off-a-backlog.md)
 - [Telling a slow group from a dead replica](slow-disks.md)

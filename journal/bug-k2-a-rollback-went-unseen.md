@@ -28,7 +28,7 @@ until the slot closes. That was [K22](bug-k22-one-forgetful-witness-hid-a-rollba
 Aggregators must be able to dial the witnesses, of which three must be Tally's own program. `aggregator-host.json` gains `witnesses` and `watermark_key`, and snapshots change their format.
 The headline benchmark fell by 21%, from 1,485 check-ins a second for each core at `998b8ca` (runs of 1,804, 1,485 and 1,384) to 1,171 at `fcad096` (1,299, 1,076 and 1,171).
 That figure is for all the fixes between those commits together, and this one was not timed alone. The witnesses' CPU for each check-in rose from 8 to 55 µs, and the median latency from 52 to 59 ms.
-The benchmarks have [every run](../docs/benchmarks.md#what-the-fixes-cost).
+The benchmarks have [every run](the-headline-of-version-0-1.md#what-the-fixes-cost).
 
 ## The attempt to break it
 
