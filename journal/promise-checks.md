@@ -47,3 +47,34 @@ Some runs that lose most of a group's disks had cases `beyond a minority`, of `r
 
 No other run was played. That leaves out `peak` and all of `loaded`, so this says nothing of 3,000 check-ins a second. It also leaves out `power`, and so its 16 older spoiled records (the three new ones were caught in the record of `carried`), as well as `long`, `pages`, `kotlin-phones`, the tempests, the runs for full, failing and rotting
 disks, and most of `findings`. Probes were played only under a fast clock. The stock witnesses were the check's own, and not `litewitness`.
+
+## The ledger without Raft, and nodes
+
+Later that day, a tester who wrote neither added D58 to D64, and made this folder play either core. The 28 records hold 166,000 uploads. None shows a short release, a wrong total or a fork.
+
+**D47 was broken on nodes, and is fixed.** In `retries-after-a-rollback-34`, two saved uploads were later told `closed`, though their slot was not lost. Most stores had gone back to before its digests, and no release
+needed the slot any more, so no loss was logged. `retries-after-the-last-release` was written to repeat that, and all its 12 retries broke the rule. Since `8fb7e25e` they get no receipt.
+
+**A running copy of the nodes costs hours.** The design meant both to be counted. In `copies-33` neither triple can reach the other's stores, and 28 of 58 releases never came. The losses were logged, and nothing was short.
+
+| Change to the checks | Why |
+|---|---|
+| On nodes, `saved-counts-once` lets a saved upload be missing if another with its token counted that day in no later slot, or lay in such a slot that was lost. `token-once-a-day` goes by counts alone there | The one change of promise. The record of `power`, spoiled so that neither upload counts, or both, is caught |
+| On nodes, a scripted fault aimed at the leader strikes the node that is saving most | There is no leader |
+| `v8-one-does-not-return` may wait only with Raft | Nodes must go on |
+| The log's readers hash segments' entries, and do not decode them | The first tries of `never-returns-1` and `keepers-forget-1` crashed on them |
+| `drafts` demands that one keeper alone is asked to vote under the new ballot | Its port to proposers had a guard that was already true. `drafts-35` ran with that one |
+
+The programs were of the `dev` profile, two runs at a time on four shared cores each, with disks in memory and a load between 30 and 170.
+
+| Programs of | Held with Raft groups | Held on nodes | Failed on nodes |
+|---|---|---|---|
+| `a0deff09` | `ballots-31`, `ledger-ends-32` | `sites-1`, `churn-1`, `never-returns-1`, `stores-fill-1`, `keepers-forget-1`, `copies-33` | |
+| `36df6d02` | `ledger-disks`, `drafts-35`, `drafts-36`, `v4-leader-half-cut`, `v5-slow-ledger-clock`, `retries-after-the-last-release` | `drawn-9702`, `one-proposer`, `late-retries-37`, `rot` | `retries-after-a-rollback-34`, `retries-after-the-last-release`, `power` |
+| `b90f4420` | `drawn-9703` | `keepers-forget-2`, `drawn-9705`, `registers-39` | |
+| `0176036b`, with the fix | `gone-for-good` | `retries-after-the-last-release`, `churn-2`, `never-returns-2` | |
+
+`power` passed both judges, and then failed its own test. Its last power cuts took almost 4 s in place of one, which left `receipts-resume` no late second to judge. It was not played again, and four of its 21 spoiled records were not tried.
+In it and in `drawn-9702`, the fleet's faults for a leader struck the last node, and not the writer.
+
+No other run was played, so nothing here is above 250 check-ins a second. That also leaves out distant sites, `clocks`, keepers apart, stock witnesses, an operator's changes, and `retries-after-a-rollback-34` after the fix.
