@@ -26,5 +26,11 @@ uses is in the release: the first, or either if they share a slot, since segment
 The loss of most of one triple's disks now excuses lost slots of every shard, since any node stores any shard's uploads. A release sums all groups, so no release is excused that was not before.
 A second reader saw that this also excused a token that counted twice, and a close that was undone, at shards that had lost nothing. The first now needs a slot that was logged as lost, and the second is never excused at a shard.
 
+## What tying a triple to a shard hid
+The commands judged a triple by its shard, which was wrong in three ways. A tester found the first, and the other two were found by reading.
+- Any node gives a shard's key, so a triple that had never started passed for ready. Draining the old one then stopped all receipts. `group add` and `group drain` now ask the nodes themselves.
+- A finished shard's triple may hold other shards' uncounted batches.
+- It may also hold their only checkpoint, if their own triple was down at a count. `group remove` now refuses in both cases. Neither refusal has a test yet. Copying such files home would be better than waiting for their releases.
+
 ## Why nodes are not the default
 The switch waits for 10,000 simulated schedules, the tests of `accidents`, `attacks`, `promises/` and `outside/`, and the move from 0.1's real programs, all on nodes and at no loss of speed.

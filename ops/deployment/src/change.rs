@@ -182,7 +182,11 @@ impl Survey {
     pub async fn wait_until_ready(&mut self, groups: &[Group]) -> Result<()> {
         loop {
             self.require_undrained(groups)?;
-            if groups.iter().all(|group| self.is_ready(group.id)) {
+            let mut are_ready = true;
+            for group in groups {
+                are_ready = are_ready && self.is_ready(group.id) && self.has_started(group.id).await?;
+            }
+            if are_ready {
                 return Ok(());
             }
             self.look_again().await?;
@@ -286,7 +290,7 @@ impl Survey {
             "group {group} is still needed, since its stores may hold other groups' uploads that are not counted yet; \
              try again once `tally status` shows no overdue release"
         );
-        Ok(())
+        self.require_no_others_counts(group).await
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
@@ -387,6 +391,14 @@ impl Survey {
 
     async fn withdraw(&mut self, editing: Editing, groups: &[Group]) -> Result<()> {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
+        // A drained triple stops at once if there is another, so one of those must be running.
+        let triples = BTreeSet::from_iter(self.config.document.triples.keys().copied());
+        let in_use = &triples - &self.config.drained;
+        let mut has_successor = in_use.is_disjoint(&drained) || in_use.is_subset(&drained);
+        for other in &in_use - &drained {
+            has_successor = has_successor || self.has_started(other).await?;
+        }
+        ensure!(has_successor, NOWHERE_TO_UPLOAD);
         let check = |survey: &Self, config: &mut Configuration| {
             let remains = |group: &Group| {
                 !drained.contains(&group.id) && survey.is_in_use(group) && survey.is_ready(group.id)

@@ -1,16 +1,21 @@
 //! Aggregators of the core that writes segments: their numbers, their files, and their places in the configuration.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use configuration::{Document, Triple};
 use node::NodeConfig;
 use protocol::{GroupId, Slot};
 use segment::{NodeId, Record, Round};
 use serde_json::json;
+use transport::{Client, Party};
 
 use crate::{
-    Deployment, MachineFolder, Node, Service, Survey, Topology, host::Common, segments_key::segments_seed,
+    Deployment, MachineFolder, Node, Operator, Service, Survey, Topology, host::Common,
+    segments_key::segments_seed,
 };
 
 /// Group 2's nodes are 2001 and so on. So two copies of `admin/` cannot give out one number.
@@ -18,6 +23,8 @@ const NUMBERS_PER_GROUP: u32 = 1000;
 /// Under a test's clock an hour lasts seconds, and disks are small.
 const TEST_SILENCE_MS: u64 = 3000;
 const TEST_RESERVE_BYTES: u64 = 4 << 20;
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The triples as they were first made.
 pub(crate) fn triples_of(topology: &Topology) -> Result<BTreeMap<GroupId, Triple>> {
@@ -79,6 +86,49 @@ impl Deployment {
 }
 
 impl Survey {
+    /// Fails if the triple of `group` keeps another shard's counts, as it does after that shard's own triple was down.
+    pub(crate) async fn require_no_others_counts(&self, group: GroupId) -> Result<()> {
+        let document = &self.config.document;
+        let client =
+            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
+        let (mut asked, mut answered) = (0, 0);
+        for node in self.writers_of(group)? {
+            let Ok((_, id)) = find(&document.triples, &node.machine) else { continue };
+            if document.lost_nodes.contains(&id) {
+                continue;
+            }
+            asked += 1;
+            let store =
+                store::Remote::new(client.clone(), NodeId(id), node.address(Service::Main), LIST_TIMEOUT);
+            let Ok(files) = store.list_files().await else { continue };
+            answered += 1;
+            if let Some(other) =
+                files.iter().filter_map(node::shard_of).find(|it| *it != group && document.is_shard(*it))
+            {
+                bail!(
+                    "group {group} is still needed, since it keeps counts of group {other} until their releases are out"
+                );
+            }
+        }
+        ensure!(
+            asked == 0 || 2 * answered > asked,
+            "group {group} may keep other groups' counts, and too few of its stores answer; start them, or run `tally machine lost`"
+        );
+        Ok(())
+    }
+
+    /// Whether `group` runs Raft, or has a node that serves. A shard's key shows nothing of that, since any node gives it.
+    pub(crate) async fn has_started(&self, group: GroupId) -> Result<bool> {
+        let writers = self.writers_of(group)?;
+        let statuses = Operator::new(&self.deployment)?.statuses(&writers).await;
+        Ok(writers.is_empty() || statuses.iter().flatten().any(|status| status.waiting_for().is_none()))
+    }
+
+    fn writers_of(&self, group: GroupId) -> Result<Vec<Node>> {
+        let nodes = self.deployment.topology()?.nodes().into_iter();
+        Ok(nodes.filter(|node| node.writes_segments() && node.group == Some(group)).collect())
+    }
+
     /// Whether a segment on the triple of `group` is open, or has a slot that some shard has not closed.
     pub(crate) fn stores_uncounted_uploads(&self, group: GroupId) -> Result<bool> {
         let document = &self.config.document;

@@ -137,7 +137,7 @@ pub(crate) async fn keep_probing(node: &Node) -> Infallible {
     let prober = &node.prober;
     let Ok(entrances) = &prober.entrances else { return std::future::pending().await };
     let (mut probes, mut under_way, mut failing) =
-        (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
+        (FuturesUnordered::new(), BTreeSet::new(), BTreeMap::new());
     let mut turns = BTreeMap::<GroupId, usize>::new();
     loop {
         // Once the floor has reached the present slot, more answers would show nothing.
@@ -158,8 +158,11 @@ pub(crate) async fn keep_probing(node: &Node) -> Infallible {
             };
             under_way.remove(&group);
             match outcome {
-                Ok(()) if failing.remove(&group) => tracing::info!("group {group} answers probes again"),
-                Err(why) if failing.insert(group) => {
+                Ok(()) if failing.remove(&group).is_some() => {
+                    tracing::info!("group {group} answers probes again")
+                }
+                // The first reason may be a passing one, such as a view that is a moment old.
+                Err(why) if failing.insert(group, format!("{why:#}")) != Some(format!("{why:#}")) => {
                     tracing::warn!(
                         "group {group}'s open slots will stay open until it answers probes: {why:#}"
                     )

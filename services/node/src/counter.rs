@@ -8,7 +8,7 @@ mod cache;
 mod chain;
 mod checkpoints;
 mod count;
-mod files;
+pub(crate) mod files;
 #[cfg(fuzzing)]
 #[path = "../../../fuzz/inside/node.rs"]
 pub mod fuzzing;

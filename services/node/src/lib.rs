@@ -17,6 +17,7 @@ mod stores;
 mod writing;
 
 pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
+pub use counter::files::shard_of;
 #[cfg(fuzzing)]
 pub use counter::fuzzing;
 pub use keys::Launcher;

@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, thread::sleep, time::Duration};
 
 use checker::history::Event;
+use deployment::Survey;
 
 use crate::{
     operator::{insist, run_while, workload},
     run::{Run, SMALL},
+    stage::{Stage, eventually},
 };
 
 /// Demands that every release came, and that each of the groups 0 and 1 was sent uploads.
@@ -66,4 +68,17 @@ fn a_lost_machine_is_replaced_and_the_audit_passes() {
         assert!(insist(tally, "audit entries").contains("a seal"));
     });
     assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_triple_is_not_drained_in_favour_of_one_that_has_never_started() {
+    let stage = Stage::on_nodes().await;
+    let mut survey = Survey::of(stage.cluster.deployment()).await.unwrap();
+    let added = survey.add_group(&[], Default::default()).await.unwrap();
+    eventually("the new shard's key", async || {
+        Survey::of(stage.cluster.deployment()).await.unwrap().is_ready(added.id).then_some(()).ok_or("none")
+    })
+    .await;
+    assert!(stage.tally("group drain 0").unwrap_err().contains("no other group is serving"));
+    assert!(!stage.save_some().await.is_empty());
 }

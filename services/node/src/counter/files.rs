@@ -87,6 +87,14 @@ impl Label {
     }
 }
 
+/// The shard whose checkpoint or digests a store's file holds, if it holds any.
+pub fn shard_of(name: &FileName) -> Option<GroupId> {
+    match Label::of(name)? {
+        Label::Root { shard, .. } | Label::Part { shard, .. } => Some(shard),
+        Label::Draft { .. } | Label::Numbers { .. } => None,
+    }
+}
+
 impl Kind {
     pub fn of(name: PartName) -> Self {
         match name {

@@ -18,6 +18,15 @@ pub(super) fn triples_for(configuration: &Configuration, shard: GroupId) -> Vec<
     members.filter(|nodes| !nodes.is_empty()).collect()
 }
 
+/// The same, but for any that has one disk left while another has more.
+pub(super) fn triples_to_store_on(configuration: &Configuration, shard: GroupId) -> Vec<Vec<NodeId>> {
+    let mut triples = triples_for(configuration, shard);
+    if triples.iter().any(|nodes| nodes.len() > 1) {
+        triples.retain(|nodes| nodes.len() > 1);
+    }
+    triples
+}
+
 /// The nodes of `triple` that are not lost.
 pub(super) fn members(document: &Document, triple: GroupId) -> Vec<NodeId> {
     let all = document.triples.get(&triple).into_iter().flat_map(|triple| triple.nodes.keys().copied());
@@ -39,4 +48,24 @@ pub(super) fn nodes_for(configuration: &Configuration, task: &Task) -> Vec<NodeI
         nodes.sort_by_cached_key(|node| Hash::of(&encode(&(&subject, node))));
     }
     triples.concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_file_rests_on_one_disk_while_some_triple_has_two() {
+        let node = |id| {
+            (id, configuration::Node { machine: String::new(), host: String::new(), partials: String::new() })
+        };
+        let mut configuration = Configuration::default();
+        configuration.document.triples = [(0, [1, 2, 3]), (1, [4, 5, 6])]
+            .map(|(at, ids)| (GroupId(at), configuration::Triple { nodes: ids.map(node).into() }))
+            .into();
+        configuration.document.lost_nodes = [1, 2, 4].into();
+        assert_eq!(triples_to_store_on(&configuration, GroupId(0)), [[NodeId(5), NodeId(6)]]);
+        configuration.document.lost_nodes.insert(5);
+        assert_eq!(triples_to_store_on(&configuration, GroupId(0)), [[NodeId(3)], [NodeId(6)]]);
+    }
 }

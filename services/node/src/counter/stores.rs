@@ -26,7 +26,7 @@ pub(super) struct Stores<'a> {
 impl Stores<'_> {
     /// Returns once a majority of one triple has synced the file. The rest of that triple is still sent it.
     pub async fn put(self, shard: GroupId, name: &FileName, bytes: &Bytes) -> Result<(), Setback> {
-        let triples = ranks::triples_for(&self.node.configuration.borrow(), shard);
+        let triples = ranks::triples_to_store_on(&self.node.configuration.borrow(), shard);
         let mut failure = "the configuration has no nodes".into();
         for triple in triples {
             let put = |id: &NodeId| {
