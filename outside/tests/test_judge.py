@@ -200,7 +200,9 @@ def test_an_hour_that_lost_disks_held_is_excused_and_listed(tour, good):
 def strand(f, struck, answer="pending", status=409):
     """Has no front serve the first hour of the census, which was charged before the disaster. Returns that window."""
     window = lose(f, lambda window: (window.slots.stop + 1) * 3600 <= struck.clock)
-    for asked in f.all("asked", status=410, answer="lost"):
+    # On a slow machine, it may really have been pending when the disaster began.
+    pending = [asked for asked in f.all("asked", answer="pending") if window_of(asked) == window]
+    for asked in f.all("asked", status=410, answer="lost") + pending:
         asked.status, asked.answer = (status, answer) if asked.at > struck.began else (409, "pending")
     return window
 
