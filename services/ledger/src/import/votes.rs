@@ -4,6 +4,8 @@
 //! keepers with that one, of which one neither lies nor forgets. So a vote that is as high as all of some quorum's extends every
 //! signed tree. A liar can hide a vote or show an old one, but can make none up.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use register::List;
@@ -25,26 +27,30 @@ const FENCE: Ballot = Ballot { number: u64::MAX, size: u64::MAX, root: Hash([0xf
 pub(super) async fn fence(node: &Node, keepers: &[Keeper]) -> List {
     let mut promising: FuturesUnordered<_> = keepers.iter().map(|keeper| promise(node, keeper)).collect();
     let mut fetching = FuturesUnordered::new();
-    let (mut votes, mut voters, mut best) = (Vec::new(), Vec::new(), (None, Vec::new()));
+    let (mut votes, mut unfetched, mut best) =
+        (Vec::new(), BTreeMap::<&str, Ballot>::new(), (None, Vec::new()));
     while !is_safe(best.0, &votes, node.config.trust.ledger.quorum) {
-        let ahead = voters.iter().zip(&votes).filter(|(_, vote)| **vote > best.0);
+        // A keeper is named only once a fetch has failed, since an operator may then delete its vote.
+        let ahead = unfetched.iter().filter(|(_, vote)| Some(**vote) > best.0);
         let ahead: String =
             ahead.map(|(name, _)| format!("; {name} voted for entries that the log lacks")).collect();
         node.explain(Obstacle::Waiting(format!(
             "too few keepers give what release 0.1 left with them{ahead}"
         )));
         tokio::select! {
-                    Some((keeper, vote)) = promising.next() => {
-                        votes.push(vote);
-        voters.push(keeper.key().name());
-                        fetching.extend(vote.map(|vote| fetch(node, keeper, vote)));
-                    }
-                    Some((vote, entries)) = fetching.next() => {
-                        if Some(vote) > best.0 {
-                            best = (Some(vote), entries);
-                        }
-                    }
+            Some((keeper, vote)) = promising.next() => {
+                votes.push(vote);
+                fetching.extend(vote.map(|vote| fetch(node, keeper, vote, Duration::ZERO)));
+            }
+            Some((keeper, vote, entries)) = fetching.next() => match entries {
+                Some(entries) if Some(vote) > best.0 => best = (Some(vote), entries),
+                Some(_) => {}
+                None => {
+                    unfetched.insert(keeper.key().name(), vote);
+                    fetching.push(fetch(node, keeper, vote, 5 * ASK_AGAIN_AFTER));
                 }
+            }
+        }
     }
     List::from_iter(best.1)
 }
@@ -64,21 +70,23 @@ async fn promise<'a>(node: &Node, keeper: &'a Keeper) -> (&'a Keeper, Option<Bal
     }
 }
 
-/// All the entries of `vote`, from the log's first.
-async fn fetch(node: &Node, keeper: &Keeper, vote: Ballot) -> (Ballot, Vec<Bytes>) {
-    loop {
-        for source in [Source::OldFolder(&node.imported.entries), Source::OldKeeper(keeper)] {
-            let tree = node.read_copy(|state| settled(state, 0));
-            let published = tree.size() as usize;
-            if let Some(rest) = source.proven_entries(tree, &[vote.head()]).await {
-                return (
-                    vote,
-                    node.read_copy(|state| [&state.catalog.entries()[..published], &rest].concat()),
-                );
-            }
+/// Tries once, after a `pause`, for all the entries of `vote`, from the log's first.
+async fn fetch<'a>(
+    node: &Node,
+    keeper: &'a Keeper,
+    vote: Ballot,
+    pause: Duration,
+) -> (&'a Keeper, Ballot, Option<Vec<Bytes>>) {
+    sleep(pause).await;
+    for source in [Source::OldFolder(&node.imported.entries), Source::OldKeeper(keeper)] {
+        let tree = node.read_copy(|state| settled(state, 0));
+        let published = tree.size() as usize;
+        if let Some(rest) = source.proven_entries(tree, &[vote.head()]).await {
+            let entries = node.read_copy(|state| [&state.catalog.entries()[..published], &rest].concat());
+            return (keeper, vote, Some(entries));
         }
-        sleep(5 * ASK_AGAIN_AFTER).await;
     }
+    (keeper, vote, None)
 }
 
 #[cfg(test)]
