@@ -291,6 +291,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [K4b: a folder that was restored from a backup gave a running job a second budget](bug-k4b-a-restored-folder-gave-a-second-budget.md)
 - [K4c: a phone whose whole disk goes back to a snapshot gives a running job a second budget](bug-k4c-a-snapshot-gives-a-second-budget.md)
 - [S10: a phone that runs once a day skips the day on which it fetches a token](bug-s10-one-run-a-day.md)
+- [SG1: nodes reported hours lost after single restores](bug-sg1-hours-lost-after-single-restores.md)
 - [S11: a phone that stays away until its upload's key is gone loses that day](bug-s11-no-verdict-after-the-key.md)
 - [Which of 0.1's caveats were faults, and what became of each](caveats-that-were-faults.md)
 - [Letting the protocol grow](letting-the-protocol-grow.md)

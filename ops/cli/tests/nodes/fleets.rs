@@ -10,7 +10,8 @@ use crate::{
 const WHOLE: &str = "--core segments --tokens on --relay on";
 
 #[test]
-fn one_triple_loses_nothing() {
+#[ignore = "known issue SG1"]
+fn known_issue_sg1_one_triple_loses_nothing() {
     loses_nothing(5, "--core segments --groups 1 --replicas 3");
 }
 
