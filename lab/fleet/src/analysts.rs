@@ -71,6 +71,13 @@ impl Analysts {
         (self.settled.lock().unwrap().len(), self.schedule.len())
     }
 
+    /// Whether a release that was due by the protocol time `time` has no final answer yet.
+    pub fn awaits_one_due_by(&self, time: u64) -> bool {
+        let is_due = |(_, slots): &&Release| slots.end.time() + GRACE_SECONDS <= time;
+        let settled = self.settled.lock().unwrap().iter().map(|(release, _)| release).filter(is_due).count();
+        settled < self.schedule.iter().filter(is_due).count()
+    }
+
     /// How the releases stand, the serial job's included.
     pub fn standings(&self) -> Counts {
         let ((settled, all), mut counts) = (self.progress(), Counts::new());

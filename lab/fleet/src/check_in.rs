@@ -155,6 +155,7 @@ async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Ver
     let today = Slot::at(world.timeline.protocol_now()).day();
     let mut lacks_token = world.accounts.is_some() && !visit.phone.token_days().contains(&today);
     loop {
+        visit.unanswered.get_or_insert_with(|| world.unanswered.add(Slot::at(world.timeline.protocol_now())));
         // Any attempt may seal: even a retry, if a whole day has passed and the first upload has expired.
         if visit.next.is_none() {
             let serial = world.serial();
@@ -194,11 +195,19 @@ async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Ver
         let mut pause = seconds(pause_ms / 1000.0).max(visit.retry_after);
         if retry.late > 0.0 && visit.dice.random_bool(retry.late) {
             pause += seconds(visit.dice.random::<f64>() * retry.late_h * world.workload.hour_s());
+            visit.unanswered = None;
+        }
+        if !matches!(refusal, Refusal::Unreachable | Refusal::Unanswered) {
+            visit.unanswered = None;
         }
         if visit.lost {
             visit.injected += pause;
         }
-        sleep(pause).await;
+        match visit.unanswered {
+            // A paced clock waits for this retry.
+            Some(_) => sleep(pause).await,
+            None => world.timeline.sleep(pause).await,
+        }
         let held = world.retries.pass().await;
         world.meter().retry_lag.add(held);
         backoff_ms = (2.0 * backoff_ms).min(retry.backoff_max_ms);

@@ -26,6 +26,7 @@ mod links;
 mod meter;
 mod mirror;
 mod overtime;
+mod pacing;
 mod play;
 pub mod population;
 mod prepare;

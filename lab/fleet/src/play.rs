@@ -29,7 +29,7 @@ use crate::{
     footprint::{self, Footprint},
     jobs::Jobs,
     meter::Counts,
-    overtime, publish,
+    overtime, pacing, publish,
     stuffing::stuffing,
     workload::PublishKind,
     world::World,
@@ -82,6 +82,9 @@ pub async fn play(
     background.spawn(tell_progress(world.clone(), analysts.clone()).map(Ok));
     for front in 0..world.fronts.len() {
         background.spawn(observe(world.clone(), front).map(Ok));
+    }
+    if let Some(cluster) = cluster.filter(|_| world.workload.paced_s > 0.0) {
+        background.spawn(pacing::pace(world.clone(), analysts.clone(), cluster.clone()));
     }
     start_publishing(world, jobs, &busy, &mut background);
     world.spawn(busy.track_future(check_ins(world.clone())));

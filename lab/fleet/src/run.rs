@@ -30,6 +30,7 @@ use crate::{
     jobs::Jobs,
     meter::Meter,
     mirror::Mirror,
+    pacing::Unanswered,
     play::{Played, play},
     population::Population,
     prepare::{join, prepare},
@@ -135,6 +136,7 @@ async fn run_in(
         Target::Local { shape, .. } => (shape.fronts.into(), None, Instant::now()),
         Target::Running { deployment, start_s, .. } => {
             ensure!(workload.overtime_s == 0.0, "`overtime_s` needs a cluster whose clock is ours to set");
+            ensure!(workload.paced_s == 0.0, "`paced_s` needs a cluster whose clock is ours to set");
             let label = share.label(&(&workload, start_s), &deployment.trust()?);
             (
                 deployment.fronts()?.len(),
@@ -204,6 +206,7 @@ async fn run_in(
         dialer: Dialer::new(&tls),
         pools: sizes.filter(|size| *size > 0).map(|size| (size, Pool::new(size as usize))).collect(),
         retries: Turnstile::new(),
+        unanswered: Unanswered::default(),
         detours: Mutex::default(),
         overheard: Mutex::default(),
         serials: 0.into(),
@@ -271,21 +274,18 @@ fn start_clock(
     target: &Target,
     cluster: Option<&Arc<TestCluster>>,
 ) -> Result<Timeline> {
-    let (plan, start_ms) = match *target {
-        Target::Local { .. } => {
-            let start_ms = real_ms() + NOTICE.as_millis() as u64;
-            (timeline::running(workload, first, start_ms), start_ms)
-        }
+    let timeline = match *target {
+        Target::Local { .. } => Timeline::paced(workload, first, real_ms() + NOTICE.as_millis() as u64),
         Target::Running { start_s, .. } => {
             let wait_s = start_s.checked_sub(real_ms().div_ceil(1000));
             let late =
                 "the agreed start passed during set-up; make a new deployment, and a plan with a later start";
             eprintln!("the phases begin in {} s", wait_s.context(late)?);
-            (agreed_plan(workload, start_s)?, start_s * 1000)
+            Timeline::new(agreed_plan(workload, start_s)?, start_s * 1000)
         }
     };
-    cluster.map_or(Ok(()), |cluster| cluster.set_clock(&plan))?;
-    Ok(Timeline::new(plan, start_ms))
+    cluster.map_or(Ok(()), |cluster| cluster.set_clock(&timeline.plan()))?;
+    Ok(timeline)
 }
 
 fn report(

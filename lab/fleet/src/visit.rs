@@ -8,7 +8,8 @@ use phone::{Destination, MemoryStorage, Outcome, Phone, Refusal, Request, Step};
 use protocol::{Entry, Hash, Header, ProvenEntry, Upload, View, decode};
 use rand::RngExt;
 use tlog::Checkpoint;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::{
     accounts::day_of,
@@ -41,6 +42,8 @@ pub struct Visit<'a> {
     pub lost: bool,
     /// How long the last attempt was asked to wait.
     pub retry_after: Duration,
+    /// Held while the check-in waits for the servers, and not for something that the workload has lost.
+    pub unanswered: Option<TaskTrackerToken>,
     world: &'a Arc<World>,
     dialer: &'a Dialer,
     skew_s: i64,
@@ -83,6 +86,7 @@ impl<'a> Visit<'a> {
             injected: Duration::ZERO,
             lost: false,
             retry_after: Duration::ZERO,
+            unanswered: None,
             world,
             dialer,
             skew_s,
@@ -107,7 +111,7 @@ impl<'a> Visit<'a> {
         (self.lost, self.retry_after) = (self.dice.random_bool(network.lost_request), Duration::ZERO);
         if self.lost {
             line.hang_up();
-            self.delay(world.timeout()).await;
+            self.time_out(world.timeout()).await;
         } else if goal == Goal::Upload {
             world.meter().attempt_began();
         }
@@ -235,8 +239,7 @@ impl<'a> Visit<'a> {
     /// Waits for an answer that the workload has lost.
     async fn give_up(&mut self, deadline: Instant, line: &mut Line<'_>) -> Option<Reply> {
         self.lost = true;
-        self.injected += deadline.saturating_duration_since(Instant::now());
-        sleep_until(deadline).await;
+        self.time_out(deadline.saturating_duration_since(Instant::now())).await;
         line.hang_up();
         None
     }
@@ -244,6 +247,13 @@ impl<'a> Visit<'a> {
     /// The upload that `body` carries. Each encapsulation of it is different.
     fn upload_in(&self, body: &Bytes) -> Bytes {
         self.phone.pending().filter(|_| self.world.encapsulates(self.number)).unwrap_or(body).clone()
+    }
+
+    /// The servers owe nothing meanwhile, so a paced clock goes on.
+    async fn time_out(&mut self, after: Duration) {
+        self.unanswered = None;
+        self.injected += after;
+        self.world.timeline.sleep(after).await;
     }
 
     async fn delay(&mut self, delay: Duration) {

@@ -23,6 +23,7 @@ use crate::{
     https::{Dialer, Line, Pool},
     meter::Meter,
     mirror::Mirror,
+    pacing::Unanswered,
     population::Population,
     recorder::Recorder,
     served::Served,
@@ -74,6 +75,8 @@ pub struct World {
     pub pools: BTreeMap<u32, Pool>,
     /// Every retry of a check-in goes through it.
     pub retries: Turnstile,
+    /// The check-ins for which a paced clock waits.
+    pub unanswered: Unanswered,
     /// Impostors' addresses, each with the share of attempts that it draws.
     pub detours: Mutex<Vec<(String, f64)>>,
     /// An even sample of all uploads so far.

@@ -63,6 +63,10 @@ fn check_clients(file: &File) -> Result<()> {
         !(slows_disks && file.kills_lose_unsynced),
         "`slow-disk` cannot be used with `kills_lose_unsynced`"
     );
+    if file.paced_s > 0.0 {
+        ensure!(file.overtime_s == 0.0, "`paced_s` cannot be used with `overtime_s`");
+        ensure!(file.paced_s <= file.duration_s(), "`paced_s` is longer than the phases");
+    }
     ensure!(retry.attempts > 0, "`retry.attempts` must be at least 1");
     ensure!(analysts.racers > 0, "`analysts.racers` must be at least 1");
     ensure!(
@@ -73,6 +77,7 @@ fn check_clients(file: &File) -> Result<()> {
     amounts([
         ("drain_s", file.drain_s),
         ("overtime_s", file.overtime_s),
+        ("paced_s", file.paced_s),
         ("between_sites_ms", file.between_sites_ms),
         ("retry.backoff_ms", retry.backoff_ms),
         ("retry.backoff_max_ms", retry.backoff_max_ms),

@@ -14,6 +14,11 @@ fn run(faults: &str, options: &str) -> Run {
     Run::of(&workload(faults), &plain_unless(options))
 }
 
+/// For faults that lose disks. Until `first_s` the clock waits for the servers, so that there are uploads and releases to lose.
+fn paced_until(first_s: u32, faults: &str) -> String {
+    format!("paced_s = {first_s}\n{}", workload(faults))
+}
+
 fn sizes(run: &Run) -> Vec<usize> {
     run.victims().iter().map(Vec::len).collect()
 }
@@ -110,7 +115,8 @@ fn power_cuts_under_load_lose_every_unsynced_write_and_no_upload() {
 
 #[test]
 fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
-    let run = run(r#"{ at_s = 8, action = "wipe-disk", role = "aggregator", count = 3, for_s = 1 }"#, "");
+    let fault = r#"{ at_s = 8, action = "wipe-disk", role = "aggregator", count = 3, for_s = 1 }"#;
+    let run = Run::of(&paced_until(8, fault), &plain_unless(""));
     assert!(lost_a_majority(&run));
     assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.groups_lost == [0])));
     assert!(run.count("/releases/lost") > 0);
@@ -121,7 +127,7 @@ fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
 fn two_voters_of_three_that_return_empty_lose_windows_though_one_disk_is_left() {
     let fault =
         r#"{ at_s = 8, when = "settled", action = "wipe-disk", role = "aggregator", count = 2, for_s = 1 }"#;
-    let run = run(fault, "");
+    let run = Run::of(&paced_until(8, fault), &plain_unless(""));
     assert!(lost_a_majority(&run));
     assert!(run.count("/releases/lost") > 0);
 }
@@ -144,7 +150,7 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
         let fault = format!(
             r#"{{ at_s = 10, action = "{action}", role = "ledger", count = 3, for_s = 1, age_s = 7 }}"#
         );
-        let run = run(&fault, "--fronts 2");
+        let run = Run::of(&paced_until(10, &fault), &plain_unless("--fronts 2"));
         assert!(lost_a_majority(&run));
         assert!(run.count("/releases/released") > run.count("/releases/lost"));
         assert!(run.count("/cohorts/released") > 0 && run.count("/error/numbers") > 0);
@@ -154,18 +160,17 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
 
 #[test]
 fn a_ledger_is_refilled_and_loses_no_served_release_though_the_only_front_has_restarted() {
-    let run = run(
-        r#"{ at_s = 10, action = "kill", role = "front", for_s = 1 },
-        { at_s = 10, action = "wipe-disk", role = "ledger", count = 3, for_s = 1 },"#,
-        "",
-    );
+    let faults = r#"{ at_s = 10, action = "kill", role = "front", for_s = 1 },
+        { at_s = 10, action = "wipe-disk", role = "ledger", count = 3, for_s = 1 },"#;
+    let run = Run::of(&paced_until(10, faults), &plain_unless(""));
     assert!(lost_a_majority(&run));
     assert!(run.count("/releases/released") > run.count("/releases/lost"));
 }
 
 #[test]
 fn with_every_disk_of_every_server_wiped_releases_are_refused_and_none_is_wrong() {
-    let folder = folder_with(&workload(r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#));
+    let folder =
+        folder_with(&paced_until(10, r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#));
     let run = Run::beyond_repair(folder.path());
     assert!(run.count("/releases/pending") > 0);
     let excused = run.report["judgement"]["excused"].as_array().unwrap();
