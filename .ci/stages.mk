@@ -4,15 +4,17 @@ STAGES = build sdk test-tools lint fuzz enclave tests doctests outside taint
 
 cores := $(shell nproc)
 ifeq ($(shell [ $(cores) -ge 8 ] && echo many),many)
-    # All stages run at once. Every test waits for `build`, so the other compilers get few jobs, and yield to it.
+    # The five stages that compile run at once, and share the cores. None of them keeps all its jobs busy.
     MAKEFLAGS += $(if $(filter stage-%,$(MAKECMDGOALS)),-j)
-    side_jobs := $(shell echo $$(($(cores) / 8 + 1)))
+    build_jobs := $(shell echo $$(($(cores) * 5 / 8)))
+    side_jobs := $(shell echo $$(($(cores) / 8 + 2)))
 else
+    build_jobs := $(cores)
     side_jobs := $(cores)
 endif
 ASIDE = CARGO_BUILD_JOBS=$(side_jobs) nice
-# Most tests wait on a cluster for most of their time.
-TESTS_AT_ONCE ?= $(shell echo $$(($(cores) * 5 / 4 + 1)))
+# A place stands for about one busy core (.config/nextest.toml). The other cores are for bursts, and for `outside`.
+TESTS_AT_ONCE ?= $(shell echo $$((($(cores) * 3 + 2) / 4)))
 
 .PHONY: stage-all $(STAGES) $(STAGES:%=stage-%)
 stage-all: $(STAGES:%=stage-%)
@@ -22,10 +24,16 @@ $(STAGES:%=stage-%): stage-%:
 stage-tests: stage-build stage-sdk stage-test-tools
 stage-doctests stage-outside: stage-build
 stage-taint: stage-build stage-enclave
+ifneq ($(filter stage-all,$(MAKECMDGOALS)),)
+# Servers keep real time, so none runs beside a compiler.
+stage-tests stage-outside: stage-sdk stage-test-tools stage-lint stage-fuzz stage-enclave stage-doctests
+# A host gives its enclave five seconds to answer, and under Valgrind that takes a core of its own.
+stage-taint: stage-tests stage-outside
+endif
 
 # Programs and tests in one command: apart, their libraries get different features, and are compiled twice.
 build:
-	cargo build --locked --workspace --all-targets --jobs $(cores)
+	cargo build --locked --workspace --all-targets --jobs $(build_jobs)
 
 sdk:
 	$(ASIDE) tools/build-sdk
