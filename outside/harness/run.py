@@ -142,6 +142,8 @@ class Run:
         before, shed, served = dict(delays), self.rush.shed.value, self.rush.served.value
         if not episode.late or episode.rush == "delayed":
             delays.update({link: delays.get(link, 0) + rush.DELAY_S for link in itertools.product(fronts, replicas)})
+        # A wave's new uploads must all be sealed in one slot, however long that takes.
+        self.site.clock.set(self.site.clock.now() + 1, speed=0)
         self.rush.wanted.set()
         self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
         self.cluster.wait_until("a wave is saved in part and shed in part", lambda: self.rush.served.value > served)
@@ -149,7 +151,8 @@ class Run:
             # A late leader must stand out from its followers when the blows fall.
             delays.clear()
             delays.update(before)
-        self.cluster.wait_until("the next wave waits for its answers", self.rush.waiting.is_set)
+        self.cluster.wait_until("the next wave waits for its answers", partial(self.rush.waiting.wait, 1))
+        self.site.clock.jump(0)
         yield
         self.rush.wanted.clear()
         delays.clear()
