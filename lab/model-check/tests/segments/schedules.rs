@@ -30,14 +30,14 @@ const FAULTS_LAST: Time = 40_000;
 
 #[test]
 fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
-    play(0..60);
+    play(0..120);
 }
 
 #[test]
 #[ignore = "it takes minutes: run `make model-check`"]
 fn larger_numbers_of_schedules() {
     std::thread::scope(|scope| {
-        (0..4).for_each(|part| _ = scope.spawn(move || play(60 + part * 2500..60 + (part + 1) * 2500)))
+        (0..4).for_each(|part| _ = scope.spawn(move || play(120 + part * 2500..120 + (part + 1) * 2500)))
     });
 }
 
