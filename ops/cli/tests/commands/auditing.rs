@@ -318,6 +318,13 @@ async fn a_witnessed_fork_is_caught_and_its_evidence_holds_offline() {
         refresh(&mut phone).await.unwrap();
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+    // A phone's proof cannot convict from a power of two, and a start logs no fixed number of entries.
+    if phone.checkpoint().unwrap().0.size.is_power_of_two() {
+        grow(&site, 36..37).await;
+    }
+    while phone.checkpoint().unwrap().0.size.is_power_of_two() {
+        refresh(&mut phone).await.unwrap();
+    }
 
     between.lie("/log/checkpoint", StatusCode::SERVICE_UNAVAILABLE, "");
     follower.wait_for("No verdict");

@@ -56,7 +56,7 @@ async fn a_job_renews_itself_under_one_name_until_it_is_retired() {
 
     answer(&stage, "phones", START).await;
     // Its next term needs nothing that the ledger's leader knew.
-    stage.cluster.leader(None).await.unwrap().restart().unwrap();
+    persist(async || stage.cluster.leader(None).await.ok_or("none answers")).await.restart().unwrap();
     answer(&stage, "phones", START.plus(24)).await;
     assert!(eventually(|| site.run("job create phones.sql")).contains("logged already"));
     stage.advance_to(START.plus(49)).await;

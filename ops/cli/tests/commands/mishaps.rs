@@ -360,7 +360,11 @@ fn a_restarted_front_honours_no_token_until_the_witnesses_have_confirmed_the_led
         node.start().unwrap();
     }
     stage.wait_for("status", "waits to hear what its witnesses hold");
-    site.fails(&format!("job list --token {}", token.trim()), "does not know which tokens are revoked");
+    // The front may not listen yet.
+    eventually(|| {
+        let said = site.run(&format!("job list --token {}", token.trim())).unwrap_err();
+        said.contains("does not know which tokens are revoked").then_some(()).ok_or(said)
+    });
     stage.cluster.start_all().unwrap();
     assert!(!stage.accepts(token.trim()), "the token works again");
 }

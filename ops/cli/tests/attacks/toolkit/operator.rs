@@ -107,9 +107,11 @@ impl Setup {
         }
     }
 
+    /// Returns once every server is ready, so that none still needs the ledger to finish its start.
     pub fn start(self) -> Operator {
         let operator = self.prepare();
         operator.open();
+        wait(operator.cluster.wait_until_ready(PATIENCE)).unwrap();
         operator
     }
 }
