@@ -256,7 +256,7 @@ fn describe(phase: Phase) -> (&'static str, String) {
             let (when, why) = (
                 date(until),
                 match releases {
-                    0 => "has slots to close".to_owned(),
+                    0 => "has slots to close, or late retries to answer".to_owned(),
                     _ => format!("is needed by {releases} release(s)"),
                 },
             );

@@ -12,8 +12,8 @@ use configuration::Configuration;
 use ledger::Lineup;
 use ledger_client::{Ledger, Visibility};
 use protocol::{
-    Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
-    ReleaseStatus, Slot, Slots, Weight, Withdrawal, decode,
+    Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash,
+    LONGEST_GRACE_SECONDS, ReleaseEntry, ReleaseStatus, Slot, Slots, Weight, Withdrawal, decode,
     service::{GROUP_HEADER, UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
@@ -66,7 +66,7 @@ pub enum Phase {
     },
     /// Phones are offered its key.
     Serving,
-    /// It is drained, and must keep running: it has slots to close, or counts that releases need.
+    /// It is drained, and must keep running: it has slots to close, verdicts to give, or counts that releases need.
     Draining {
         /// How many releases need it.
         releases: usize,
@@ -162,10 +162,21 @@ impl Survey {
             ends.extend(needed.then_some(slots.end));
         }
         let idle = if self.shows_drain(group) { Phase::Finished } else { Phase::Unwitnessed };
-        Ok(ends.iter().max().map_or(idle, |end| Phase::Draining {
-            releases: ends.len() - open_keys,
-            until: end.time() + GRACE_SECONDS,
-        }))
+        let until = ends.iter().map(|end| end.time() + GRACE_SECONDS).chain(self.verdicts_end(group)).max();
+        Ok(until.map_or(idle, |until| Phase::Draining { releases: ends.len() - open_keys, until }))
+    }
+
+    /// When the last key of `group` that phones were offered expires, unless it has. Until then a phone with no receipt may
+    /// retry, and only this group can tell it whether its upload counted. Fronts refuse retries to a retired build.
+    fn verdicts_end(&self, group: GroupId) -> Option<u64> {
+        let catalog = &self.catalog;
+        let may_be_asked = |key: &&Arc<CheckedKey>| {
+            let mut offered = catalog.offers_during(key.slots).flat_map(|offer| offer.keys());
+            key.slots.end > Slot::first_not_overdue(catalog.position().time())
+                && !catalog.is_retired(&key.build())
+                && offered.any(|it| it.public == key.public)
+        };
+        self.keys_of(group).filter(may_be_asked).map(|key| key.slots.end.time() + LONGEST_GRACE_SECONDS).max()
     }
 
     /// Whether our copy of the log reaches the drain of `group`. The configuration has it sooner, since that needs no witness.
