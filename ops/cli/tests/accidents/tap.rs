@@ -41,6 +41,12 @@ pub enum Link {
     CutAt(Moment, Slot),
 }
 
+impl Link {
+    fn awaits(self, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> bool {
+        steps.iter().any(|(step, slot)| self == Self::CutAt(moment(*step), *slot))
+    }
+}
+
 #[derive(Default)]
 pub struct Tap {
     link: Mutex<Link>,
@@ -60,9 +66,23 @@ impl Tap {
             let is_record = head.uri.path() == ledger_client::SEGMENTS_PATH;
             let steps = if is_record { Vec::new() } else { tap.steps(&head.method, &body) };
             tap.pass(&steps, Moment::Before)?;
-            let answer = client.send(&ledger, Request::from_parts(head, body), PATIENCE).await;
-            let answer = answer.map_err(|error| Problem::unavailable("no_ledger", error))?.ok()?;
-            tap.pass(&steps, Moment::After).map(|()| answer.body)
+            // A node goes on as soon as the log shows its entry, though its call has failed or has no answer yet. So the call
+            // outlives its caller, and one that is to bring the cut is repeated until the ledger confirms it.
+            let forward = async move {
+                loop {
+                    let answer =
+                        client.send(&ledger, Request::from_parts(head.clone(), body.clone()), PATIENCE);
+                    let answer = answer.await.map_err(|error| Problem::unavailable("no_ledger", error));
+                    match answer.and_then(|answer| answer.ok()) {
+                        Ok(answer) => return tap.pass(&steps, Moment::After).map(|()| answer.body),
+                        Err(why) if !tap.link.lock().unwrap().awaits(&steps, Moment::After) => {
+                            return Err(why);
+                        }
+                        Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                    }
+                }
+            };
+            tokio::spawn(forward).await.unwrap()
         };
         tokio::spawn(transport::serve(
             TcpListener::from_std(listener).unwrap(),
@@ -91,7 +111,7 @@ impl Tap {
 
     fn pass(&self, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> Result<(), Problem> {
         let mut link = self.link.lock().unwrap();
-        if steps.iter().any(|(step, slot)| *link == Link::CutAt(moment(*step), *slot)) {
+        if link.awaits(steps, moment) {
             *link = Link::Cut;
         }
         if *link == Link::Cut { Err(Problem::unavailable("cut", "the link is cut")) } else { Ok(()) }
