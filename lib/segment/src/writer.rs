@@ -14,7 +14,7 @@ use register::{Ballot, Keys, ProcessId, Refusal};
 use self::{sealing::Sealing, watch::Watch};
 use crate::{
     AppendError, Appender, BatchName, Call, Machine, NodeId, Opener, Placement, Record, Reply, Request,
-    Section, SegmentId, Segments, call::Part,
+    Section, Segment, SegmentId, Segments, call::Part,
 };
 
 /// How many batches may wait for their fates.
@@ -51,6 +51,7 @@ pub struct Writer {
     lanes: Vec<Lane>,
     opening: Option<Opener>,
     openings: u64,
+    has_opened: bool,
     last_opening: Duration,
     /// How long after the last opening one that is only desirable may begin.
     back_off: Duration,
@@ -96,6 +97,7 @@ impl Writer {
             lanes: Vec::from_iter(newest.map(Lane::new)),
             opening: None,
             openings: 0,
+            has_opened: false,
             last_opening: now,
             back_off: timing.patience,
             next_mark: now,
@@ -144,6 +146,11 @@ impl Writer {
         appender.is_some_and(|it| it.is_ready() && self.watch.has_quorums(it.open()))
     }
 
+    /// The segment for which it is gathering stores' confirmations of a first batch.
+    pub fn opening(&self) -> Option<SegmentId> {
+        self.opening.as_ref().filter(|opener| !opener.has_chosen()).map(Opener::segment)
+    }
+
     /// Whether a sealer would have begun at the last tick, had the ledger been publishing.
     pub fn awaits_publishing(&self) -> bool {
         self.awaits_publishing
@@ -151,6 +158,8 @@ impl Writer {
 
     /// Changes [`Placement::stores`] for its next segments, as when a machine has been replaced.
     pub fn use_stores(&mut self, stores: Vec<NodeId>) {
+        // Too few of the old ones may be left for an opening ever to end.
+        self.opening.take_if(|opener| !opener.has_chosen() && stores != self.placement.stores);
         self.placement.stores = stores;
     }
 
@@ -184,7 +193,8 @@ impl Writer {
         self.fates.pop_front()
     }
 
-    /// Has this process's sealers do without a store from now on. See [`Sealer::excuse`](crate::Sealer::excuse).
+    /// Has this process's sealers do without a store from now on, and ends the segments that name it. See
+    /// [`Sealer::excuse`](crate::Sealer::excuse).
     pub fn excuse(&mut self, store: NodeId) {
         self.sealing.excuse(store);
     }
@@ -199,6 +209,15 @@ impl Writer {
         let is_urgent = self.lanes.last().is_some_and(|lane| lane.is_stalled(self.now, &self.timing));
         let patience = if is_urgent { self.timing.patience / 5 } else { self.timing.patience };
         if let Some(segment) = ledger.get(opener.segment()) {
+            // It may have started from a log that lacked them. Only once, or two copies of a node would never stop.
+            if !std::mem::replace(&mut self.has_opened, true) {
+                let earlier = ledger.unsealed().take_while(|it| it.id() != segment.id());
+                let is_left = |it: &&Segment| {
+                    it.open().node == self.placement.node
+                        && self.lanes.iter().all(|lane| lane.segment() != it.id())
+                };
+                earlier.filter(is_left).for_each(|it| self.sealing.owe(it.id(), None));
+            }
             self.lanes.push(Lane::new(Appender::new(
                 segment,
                 self.process,
@@ -236,6 +255,7 @@ impl Writer {
         let is_due = self.lanes.last().is_none_or(|lane| {
             let pause = if lane.is_stalled(self.now, &self.timing) { patience } else { self.back_off };
             lane.segment().first_slot < floor
+                || waited >= patience && self.sealing.excuses_a_store_of(lane.appender.open())
                 || waited >= pause
                     && self.watch.would_name_others(lane.appender.open(), self.now, silence / 2)
         });

@@ -59,6 +59,9 @@ pub struct NodeStatus {
     pub segments_key: Option<Hash>,
     /// Of a front.
     pub front: Option<FrontStatus>,
+    /// Whether an aggregator with no leader gives receipts. It may do so before it is ready.
+    #[serde(default)]
+    gives_receipts: bool,
     /// How many receipts an aggregator with no leader has just given.
     #[serde(default)]
     pub uploads_lately: u64,
@@ -94,6 +97,11 @@ impl NodeStatus {
     /// Whether it leads its replicas, and they still follow.
     pub fn is_leader(&self) -> bool {
         self.replica.as_ref().is_some_and(|replica| replica.role == replica::Role::Leader && replica.in_touch)
+    }
+
+    /// Whether an aggregator with no leader saves uploads, though its store may not be refilled yet.
+    pub fn takes_uploads(&self) -> bool {
+        self.gives_receipts || self.waiting_for().is_none()
     }
 
     /// What it is waiting for, in words. `None` means that it is serving, and voting if it is a replica.

@@ -78,7 +78,8 @@ impl Deployment {
         .await
     }
 
-    /// Gives `machine` a number that has not been declared lost, in the configuration and then in its folder.
+    /// Declares the node on `machine` lost, and gives its successor a new number, in the configuration and then in its folder.
+    /// So the old machine can never speak for the new one.
     pub async fn renumber_lost_node(&self, machine: &str) -> Result<()> {
         let id = self.configure(|config| renumber(&mut config.document, machine)).await?;
         self.machine(machine).edit_host(json!({ "id": id }))
@@ -121,7 +122,7 @@ impl Survey {
     pub(crate) async fn has_started(&self, group: GroupId) -> Result<bool> {
         let writers = self.writers_of(group)?;
         let statuses = Operator::new(&self.deployment)?.statuses(&writers).await;
-        Ok(writers.is_empty() || statuses.iter().flatten().any(|status| status.waiting_for().is_none()))
+        Ok(writers.is_empty() || statuses.iter().flatten().any(|status| status.takes_uploads()))
     }
 
     fn writers_of(&self, group: GroupId) -> Result<Vec<Node>> {
@@ -165,9 +166,7 @@ impl Survey {
 
 fn renumber(document: &mut Document, machine: &str) -> Result<u32> {
     let (group, old) = find(&document.triples, machine)?;
-    if !document.lost_nodes.contains(&old) {
-        return Ok(old);
-    }
+    document.lost_nodes.insert(old);
     let triple = document.triples.get_mut(&group).expect("it was just found");
     let new = next_number(group, triple)?;
     let node = triple.nodes.remove(&old).expect("it was just found");
@@ -195,14 +194,12 @@ mod tests {
     use crate::{Core, Shape};
 
     #[test]
-    fn a_number_that_was_declared_lost_is_never_given_again() {
+    fn a_replaced_nodes_number_is_lost_and_never_given_again() {
         let topology = Topology::local(Shape { groups: 2, core: Core::Segments, ..Shape::default() }, "::1");
         let mut document = Document { triples: triples_of(&topology).unwrap(), ..Document::default() };
-        assert_eq!(renumber(&mut document, "aggregator-1-3").unwrap(), 1003);
-        for lost in [1003, 1004] {
-            document.lost_nodes.insert(lost);
-            assert_eq!([(); 2].map(|()| renumber(&mut document, "aggregator-1-3").unwrap()), [lost + 1; 2]);
-        }
+        document.lost_nodes.insert(1003);
+        assert_eq!([(); 2].map(|()| renumber(&mut document, "aggregator-1-3").unwrap()), [1004, 1005]);
+        assert_eq!(document.lost_nodes, [1003, 1004].into());
         assert_eq!(Vec::from_iter(document.nodes().map(|(id, _)| id)), [1, 2, 3, 1001, 1002, 1005]);
     }
 }

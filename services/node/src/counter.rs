@@ -1,7 +1,7 @@
 //! Counting finished slots, making releases, and looking after the store. See `docs/counting.md`.
 //!
 //! [`agenda`] says what there is to do and to keep, from the witnessed log alone. [`turns`] runs each task when it is this
-//! node's turn, and [`repair`] copies and deletes.
+//! node's turn, [`refill`] copies, and [`repair`] deletes.
 
 mod agenda;
 mod cache;
@@ -12,10 +12,12 @@ pub(crate) mod files;
 #[cfg(fuzzing)]
 #[path = "../../../fuzz/inside/node.rs"]
 pub mod fuzzing;
+mod in_hand;
 mod lookup;
 mod losses;
 mod partials;
 mod ranks;
+mod refill;
 mod release;
 mod repair;
 mod report;
@@ -49,8 +51,10 @@ use self::{
     turns::Turns,
 };
 pub(crate) use self::{
+    in_hand::Put,
     lookup::{Lookup, look_up},
     partials::{give_chunk, give_partial},
+    refill::awaits_a_seal,
     report::routes,
 };
 use crate::{Log, Node, keys::Build, node::Setback};
@@ -80,6 +84,7 @@ pub(crate) struct Counter {
     publications: Semaphore,
     /// When it first and last found something missing from every node, in the latest run of such finds.
     misses: Mutex<Option<(Instant, Instant)>>,
+    pub puts: in_hand::InHand,
     is_refilled: AtomicBool,
     refill_failure: Mutex<Option<String>>,
     copies: AtomicU64,
@@ -102,6 +107,7 @@ impl Default for Counter {
             sorts: Semaphore::new(1),
             publications: Semaphore::new(8),
             misses: Mutex::default(),
+            puts: Default::default(),
             is_refilled: AtomicBool::default(),
             refill_failure: Mutex::default(),
             copies: AtomicU64::default(),
@@ -122,7 +128,10 @@ pub(crate) async fn run(node: Arc<Node>) {
         keep_planning(&node),
         keep_asking_for_unstored(&node),
         repair::keep_sweeping(&node),
-        repair::keep_refilling(&node),
+        async {
+            repair::scrub_files(&node).await;
+            refill::keep_refilling(&node).await;
+        },
         repair::keep_scrubbing(&node),
     );
 }
@@ -170,7 +179,8 @@ fn start_tasks(node: &Arc<Node>) {
     let (agenda, configuration) = (node.counter.agenda(), node.configuration.borrow().clone());
     let (held, unstored) = (node.store.list_files(), lock(&node.counter.unstored).clone());
     let publications = retention::publications(&node.log.borrow().catalog, &configuration, &held, &unstored);
-    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications));
+    let is_member = node.is_member();
+    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications).filter(|_| is_member));
 }
 
 /// The enclave that counts for `key`, once it has read as much of the log as this host has.

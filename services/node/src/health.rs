@@ -5,17 +5,18 @@ use std::sync::Arc;
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use transport::{Health, Metrics};
 
-use crate::Node;
+use crate::{Node, counter::awaits_a_seal};
 
 impl Node {
-    /// What keeps it from doing its whole part, in words that follow "it waits for".
+    /// What keeps it from giving receipts, in words that follow "it waits for".
+    fn lacks_for_receipts(&self) -> Option<String> {
+        self.lacks_membership().or_else(|| self.keys.lacks()).or_else(|| self.writing.lacks())
+    }
+
+    /// What keeps it from being ready, in the same words. Its triple can spare no other machine until then.
     fn lacks(&self) -> Option<String> {
-        let is_named = self.configuration.borrow().document.nodes().any(|(id, _)| id == self.config.id.0);
-        (!is_named)
-            .then(|| "the ledger, to give it a configuration that names it".to_owned())
-            .or_else(|| self.keys.lacks())
-            .or_else(|| self.writing.lacks())
-            .or_else(|| self.counter.lacks())
+        let seal = || awaits_a_seal(self).then(|| "the seal of a segment that names a lost store".to_owned());
+        self.lacks_for_receipts().or_else(seal).or_else(|| self.counter.lacks())
     }
 
     /// What a person should look at, though the node may be ready. Each is a sentence.
@@ -53,6 +54,7 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "witnessed_time": position.time(),
         "uploads_lately": node.intake.uploads_lately(),
         "lacks": node.lacks(),
+        "gives_receipts": node.lacks_for_receipts().is_none(),
         "problems": node.problems(),
     });
     ([(CONTENT_TYPE, "application/json")], status.to_string())

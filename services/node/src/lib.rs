@@ -11,6 +11,7 @@ mod health;
 mod intake;
 mod keys;
 mod log;
+mod membership;
 mod node;
 mod routes;
 mod stores;

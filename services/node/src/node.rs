@@ -18,7 +18,9 @@ use crate::{
     Log, NodeConfig, configured, counter,
     intake::Intake,
     keys::{self, Keys, Launcher},
-    log, routes,
+    log,
+    membership::CALLER_HEADER,
+    routes,
     writing::{self, Writing},
 };
 
@@ -64,7 +66,9 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     let keys = Keys::start(&config, &trust, launcher).await?;
     let (writing, appends) = Writing::new();
     let node = Arc::new_cyclic(|node| Node {
-        client: Client::plain().with_token(config.token.shown_to(Party::Aggregator)),
+        client: Client::plain()
+            .with_token(config.token.shown_to(Party::Aggregator))
+            .with_header(CALLER_HEADER, config.id.0),
         ledger: Ledger::new(config.ledger.clone(), &config.token),
         keepers,
         keys,

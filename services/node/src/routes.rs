@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::{
     Router,
     extract::{Path, State},
+    middleware::from_fn_with_state,
     routing::get,
 };
 use protocol::{
@@ -13,7 +14,7 @@ use protocol::{
 };
 use transport::{Party, health_routes};
 
-use crate::{Node, health};
+use crate::{Node, health, membership::refuse_lost_callers};
 
 const ENTRIES_PER_PAGE: usize = 64;
 
@@ -28,6 +29,7 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
         .with_state(node.clone())
         .merge(store::routes(node.store.clone(), node.config.id, callers, &[Party::Aggregator]))
         .merge(health_routes(node.clone(), Some(callers)))
+        .layer(from_fn_with_state(node.clone(), refuse_lost_callers))
 }
 
 /// For a ledger that has lost them.

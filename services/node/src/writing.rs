@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use self::calls::Troubles;
-use crate::Node;
+use crate::{Node, counter::Put, membership};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The ledger counts as publishing for so long after it has shown a new entry.
@@ -101,7 +101,7 @@ impl Writing {
 pub(crate) async fn run(node: Arc<Node>, appends: Appends, stop: impl Future) {
     let mut last_mark = None;
     tokio::select! {
-        () = write(&node, appends, &mut last_mark) => {}
+        () = write_while_a_member(&node, appends, &mut last_mark) => {}
         () = test_the_ledger(&node) => {}
         () = finish_registers(&node) => {}
         _ = stop => {}
@@ -111,10 +111,18 @@ pub(crate) async fn run(node: Arc<Node>, appends: Appends, stop: impl Future) {
     }
 }
 
-async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>) {
+async fn write_while_a_member(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>) {
+    loop {
+        write(node, &mut appends, last_mark).await;
+        node.writing.standing.send_replace(Standing::default());
+    }
+}
+
+/// Waits until the node is a member, and returns when it has ceased to be one.
+async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record>) {
     let (mut log, mut configuration) = (node.log.subscribe(), node.configuration.subscribe());
     _ = log.wait_for(|log| log.segments.floor() > Slot(0)).await;
-    let named = configuration.wait_for(|it| triple(node, it).is_some());
+    let named = configuration.wait_for(|it| membership::names(it, node.config.id));
     let Ok(Some(stores)) = named.await.map(|it| triple(node, &it)) else { return };
     configuration.mark_changed();
 
@@ -125,8 +133,8 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
         Writer::start(placement, ProcessId::generate(), keys, timing, &log.borrow().segments, Duration::ZERO);
     let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
     let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
-    let mut is_resting = false;
-    let mut waiting = HashMap::<BatchName, (Answer, Instant)>::new();
+    let (mut is_resting, mut first_batch) = (false, None::<(SegmentId, Put)>);
+    let mut waiting = HashMap::<BatchName, (Answer, Instant, Put)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
             Some((call, outcome)) = calls.next() => {
@@ -136,13 +144,16 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
             }
             Some((sections, answer)) = appends.recv() => {
                 match writer.append(sections) {
-                    Ok(name) => _ = waiting.insert(name, (answer, Instant::now())),
+                    Ok(name) => _ = waiting.insert(name, (answer, Instant::now(), node.counter.puts.begin())),
                     Err(why) => _ = answer.send(Err(why)),
                 }
                 false
             }
             _ = configuration.changed() => {
                 let configuration = configuration.borrow_and_update();
+                if !membership::names(&configuration, node.config.id) {
+                    return;
+                }
                 configuration.document.lost_nodes.iter().for_each(|lost| writer.excuse(NodeId(*lost)));
                 triple(node, &configuration).into_iter().for_each(|stores| writer.use_stores(stores));
                 is_resting = rests(node, &configuration);
@@ -164,14 +175,17 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
             tick.as_mut().reset(Instant::now() + TICK);
         }
         while let Some((name, fate)) = writer.next_fate() {
-            waiting.remove(&name).into_iter().for_each(|(answer, _)| _ = answer.send(Ok(fate)));
+            waiting.remove(&name).into_iter().for_each(|(answer, ..)| _ = answer.send(Ok(fate)));
             *last_mark = writer.last_mark();
+        }
+        if first_batch.as_ref().map(|(segment, _)| *segment) != writer.opening() {
+            first_batch = writer.opening().map(|segment| (segment, node.counter.puts.begin()));
         }
         while let Some(call) = writer.next_call() {
             calls.push(calls::make(node, troubles.pause_before(&call), call));
         }
         let can_commit =
-            writer.has_quorums() && waiting.values().all(|(_, since)| since.elapsed() < STUCK_AFTER);
+            writer.has_quorums() && waiting.values().all(|(_, since, _)| since.elapsed() < STUCK_AFTER);
         let standing = Standing {
             first_slot: writer.first_slot(),
             can_commit,
@@ -189,12 +203,11 @@ fn triple(node: &Node, configuration: &Configuration) -> Option<Vec<NodeId>> {
     Some(triple.nodes.keys().copied().map(NodeId).collect())
 }
 
-/// A drained triple leaves all uploads to the others, if there are any. A node that was declared lost takes none.
+/// A drained triple leaves all uploads to the others, if there are any.
 fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration) -> bool {
     let is_drained =
         document.triple_of(node.config.id.0).is_some_and(|(triple, _)| drained.contains(&triple));
     is_drained && document.triples.keys().any(|other| !drained.contains(other))
-        || document.lost_nodes.contains(&node.config.id.0)
 }
 
 /// Has the keepers delete the registers of finished slots. One that misses this is told with the next slot.

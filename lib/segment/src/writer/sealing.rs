@@ -7,21 +7,23 @@ use std::{
 
 use register::{Keys, Stamp, Vote};
 
-use crate::{Call, Machine, NodeId, Reply, Sealer, Segment, SegmentId, Segments};
+use crate::{Call, Machine, NodeId, Open, Reply, Sealer, Segment, SegmentId, Segments};
 
 #[derive(Default)]
 pub(super) struct Sealing {
     /// This node's own, which it no longer writes, and what this process committed in each.
     owed: BTreeMap<SegmentId, Option<Vote>>,
     seen_since: BTreeMap<SegmentId, Duration>,
-    below_floor_since: BTreeMap<SegmentId, Duration>,
+    /// Since when each has been below the floor, or has named an excused store. Its writer should then leave it.
+    outdated_since: BTreeMap<SegmentId, Duration>,
     sealers: BTreeMap<SegmentId, Sealer>,
     excused: BTreeSet<NodeId>,
 }
 
 impl Sealing {
     pub fn owe(&mut self, segment: SegmentId, committed: Option<Vote>) {
-        self.owed.insert(segment, committed);
+        let known = self.owed.entry(segment).or_default();
+        *known = committed.max(*known);
     }
 
     /// Forgets the segments that are sealed, and gives those for which a sealer should begin.
@@ -36,14 +38,16 @@ impl Sealing {
         let unsealed = BTreeSet::from_iter(ledger.unsealed().map(Segment::id));
         self.owed.retain(|id, _| unsealed.contains(id));
         self.seen_since.retain(|id, _| unsealed.contains(id));
-        self.below_floor_since.retain(|id, _| unsealed.contains(id));
+        self.outdated_since.retain(|id, _| unsealed.contains(id));
         self.sealers.retain(|id, _| unsealed.contains(id));
         let is_due = |segment: &&Segment| {
             let (id, open) = (segment.id(), segment.open());
             let is_named = open.stores.contains(&node);
+            let is_outdated =
+                id.first_slot < ledger.floor() || open.stores.iter().any(|it| self.excused.contains(it));
             // This alone makes sure that every slot finishes: whoever wrote the segment, and whatever it still answers to.
-            let is_overdue = id.first_slot < ledger.floor()
-                && now - *self.below_floor_since.entry(id).or_insert(now)
+            let is_overdue = is_outdated
+                && now - *self.outdated_since.entry(id).or_insert(now)
                     >= silence * if is_named { 1 } else { 2 };
             // The sooner a dead node's segment is sealed, the likelier that the keepers' processes can still vouch for it.
             // A live node that is cut off from us, or has a bad disk, has by now opened one that does not name us both.
@@ -51,7 +55,8 @@ impl Sealing {
                 && is_named
                 && open.stores.contains(&open.node)
                 && is_silent(open.node);
-            (self.owed.contains_key(&id) || is_overdue || is_abandoned) && !self.sealers.contains_key(&id)
+            let is_given_up = self.owed.contains_key(&id) || self.excused.contains(&open.node);
+            (is_given_up || is_overdue || is_abandoned) && !self.sealers.contains_key(&id)
         };
         ledger.unsealed().filter(is_due).collect()
     }
@@ -65,6 +70,10 @@ impl Sealing {
     pub fn excuse(&mut self, store: NodeId) {
         self.excused.insert(store);
         self.sealers.values_mut().for_each(|sealer| sealer.excuse(store));
+    }
+
+    pub fn excuses_a_store_of(&self, open: &Open) -> bool {
+        open.stores.iter().any(|store| self.excused.contains(store))
     }
 
     pub fn awaited_stores(&self) -> impl Iterator<Item = (SegmentId, NodeId)> {

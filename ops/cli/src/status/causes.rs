@@ -320,7 +320,7 @@ impl<'a> Findings<'a> {
     fn leader(&self, group: Option<GroupId>) -> Option<&'a NodeStatus> {
         if group.is_some_and(|group| self.is_shard(group)) {
             let writers = self.up(Role::Aggregator).filter(|(node, _)| node.writes_segments());
-            let serving = writers.map(|(_, status)| status).filter(|status| status.waiting_for().is_none());
+            let serving = writers.map(|(_, status)| status).filter(|status| status.takes_uploads());
             return serving.max_by_key(|status| status.witnessed_time);
         }
         let replicas = self.all().filter(|(node, _)| node.group == group);

@@ -1,30 +1,24 @@
-//! Keeping this node's store whole and small: it copies what the rest of its triple has, and deletes what is spent.
+//! Keeping this node's store small and sound: it deletes what is spent, and finds what is damaged.
 //!
 //! A node changes only its own store, and deletes nothing that is needed. So a copy never moves while others look for it.
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use segment::{Ballot, Batch, BatchName, Listing, NodeId, Purpose, SegmentId};
+use segment::{Ballot, BatchName, Listing, SegmentId};
 use store::FileName;
 use tokio::time::{sleep, timeout};
 
 use super::{
     checkpoints,
-    files::{Label, numbers_in},
-    lock, ranks,
+    files::numbers_in,
+    lock,
     retention::{Retention, is_segment_spent},
     stores::Stores,
 };
-use crate::{AnyStore, Node, node::Setback};
+use crate::{Node, node::Setback};
 
-const LIST_TIMEOUT: Duration = Duration::from_secs(2);
-/// A call on a connection that died with its machine fails only by its timeout. So that is short at first, and doubles up to
-/// this, for a store that is reading a large segment or sending a large file.
-const LONGEST_COPY_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+pub(super) const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
-const BATCHES_AT_ONCE: usize = 16;
 /// Everything is read again after this many silences, which make a day, since damage is found only on reading.
 const SILENCES_PER_SCRUB: u32 = 24 * 60;
 
@@ -41,23 +35,17 @@ pub(super) async fn keep_sweeping(node: &Node) {
     }
 }
 
-pub(super) async fn keep_refilling(node: &Node) {
-    let mut timeout = LIST_TIMEOUT;
-    loop {
-        let outcome = refill(node, &mut timeout).await;
-        let is_refilled = node.counter.is_refilled.fetch_or(outcome.is_ok(), Relaxed) || outcome.is_ok();
-        *lock(&node.counter.refill_failure) = outcome.err().map(|why| why.to_string());
-        sleep(if is_refilled && timeout == LIST_TIMEOUT { node.silence() / 2 } else { RETRY_PAUSE }).await;
+/// A store forgets what it finds damaged, and the next refill brings it back.
+pub(super) async fn scrub_files(node: &Node) {
+    for name in node.store.list_files() {
+        _ = node.store.get_file(name).await;
     }
 }
 
-/// A store forgets what it finds damaged, and the next refill brings it back.
 pub(super) async fn keep_scrubbing(node: &Node) {
     loop {
-        for name in node.store.list_files() {
-            _ = node.store.get_file(name).await;
-        }
         sleep(node.silence() * SILENCES_PER_SCRUB).await;
+        scrub_files(node).await;
         for segment in node.store.list_segments() {
             for name in batches_in(segment, &node.store.list_batches(segment).await.unwrap_or_default()) {
                 _ = node.store.get_batch(name).await;
@@ -88,7 +76,7 @@ async fn sweep(node: &Node) -> Result<(), Setback> {
     Ok(())
 }
 
-async fn spent_among(node: &Node, files: Vec<FileName>) -> BTreeSet<FileName> {
+pub(super) async fn spent_among(node: &Node, files: Vec<FileName>) -> BTreeSet<FileName> {
     let (agenda, held) = (node.counter.agenda(), BTreeSet::from_iter(node.store.list_files()));
     for name in Vec::from_iter(agenda.checkpoints.keys().filter(|name| held.contains(&name.file()))) {
         _ = checkpoints::root(Stores { node, timeout: LIST_TIMEOUT }, *name).await;
@@ -97,96 +85,11 @@ async fn spent_among(node: &Node, files: Vec<FileName>) -> BTreeSet<FileName> {
     files.into_iter().filter(|file| retention.is_spent(&node.log.borrow().catalog, &held, file)).collect()
 }
 
-/// Succeeds once this store has all that a majority of its triple has. One that is down must not keep it from being ready.
-async fn refill(node: &Node, next_timeout: &mut Duration) -> Result<(), Setback> {
-    let timeout = std::mem::replace(next_timeout, LIST_TIMEOUT);
-    let (own, configuration) = (node.config.id, node.configuration.borrow().clone());
-    let (triple, _) = configuration.document.triple_of(own.0).ok_or("it is in no triple")?;
-    let mut mates = ranks::members(&configuration.document, triple);
-    let (mut needed, mut failure) = (mates.len() / 2, None);
-    mates.retain(|id| *id != own);
-    let stores = Stores { node, timeout: LIST_TIMEOUT };
-    let list = |mate: NodeId| async move { Ok::<_, Setback>(stores.store(mate)?.list_segments().await?) };
-    let lists = join_all(Vec::from_iter(mates.iter().copied().map(list))).await;
-    let all_answer = lists.iter().all(Result::is_ok);
-    for (mate, segments) in mates.into_iter().zip(lists) {
-        let has_answered = segments.is_ok();
-        let copy = async {
-            let (segments, store) = (segments?, Stores { node, timeout }.store(mate)?);
-            copy_files(node, &store).await?;
-            // The reserve is for a batch that may have no other copy. Checkpoints need it more than third copies do.
-            let purpose = if all_answer { Purpose::Write } else { Purpose::Copy };
-            for segment in segments {
-                copy_batches(node, &store, segment, purpose).await?;
-            }
-            Ok(())
-        };
-        match copy.await {
-            Ok(()) => needed = needed.saturating_sub(1),
-            // It is up, and may have the only copy of something. So it is tried again with more time, before it counts as down.
-            Err(why) if has_answered && timeout < LONGEST_COPY_TIMEOUT => {
-                *next_timeout = LONGEST_COPY_TIMEOUT.min(2 * timeout);
-                return Err(stores.blame(mate, why));
-            }
-            Err(why) => failure = Some(stores.blame(mate, why)),
-        }
-    }
-    failure.filter(|_| needed > 0).map_or(Ok(()), Err)
-}
-
-async fn copy_files(node: &Node, mate: &AnyStore) -> Result<(), Setback> {
-    let mut lacking = mate.list_files().await?;
-    let held = BTreeSet::from_iter(node.store.list_files());
-    lacking.retain(|name| !held.contains(name) && Label::of(name).is_some());
-    if lacking.is_empty() {
-        return Ok(());
-    }
-    let spent = spent_among(node, lacking.clone()).await;
-    lacking.retain(|name| !spent.contains(name));
-    for name in lacking {
-        if let Some(bytes) = mate.get_file(name.clone()).await? {
-            node.store.put_file(name, bytes).await?;
-            node.counter.copies.fetch_add(1, Relaxed);
-        }
-    }
-    Ok(())
-}
-
-async fn copy_batches(node: &Node, mate: &AnyStore, id: SegmentId, purpose: Purpose) -> Result<(), Setback> {
-    let agenda = node.counter.agenda();
-    let is_known = {
-        let segments = &node.log.borrow().segments;
-        // Until the seal, only named stores hold a segment. Another's short copy would hide that they had all forgotten it.
-        let is_others = segments
-            .get(id)
-            .is_some_and(|it| it.seal().is_none() && !it.open().stores.contains(&node.config.id));
-        if is_others || is_segment_spent(&agenda, segments, id) {
-            return Ok(());
-        }
-        segments.get(id).is_some()
-    };
-    let theirs = mate.list_batches(id).await?;
-    if !is_known {
-        // Only a first batch is stored before its segment's `Open` is witnessed.
-        let is_behind = batches_in(id, &theirs).any(|name| name.index > 0);
-        return if is_behind { Err("its copy of the log is behind that store".into()) } else { Ok(()) };
-    }
-    let ours = node.store.list_batches(id).await?;
-    let lacking =
-        Vec::from_iter(batches_in(id, &theirs).filter(|name| !ours.contains(name.ballot, name.index)));
-    let copy = |name: BatchName| async move {
-        let batch = mate.get_batch(name).await?.and_then(|bytes| Batch::decode(bytes).ok());
-        if let Some(batch) = batch.filter(|batch| batch.name() == name) {
-            node.store.put_batch(name, batch.bytes().clone(), purpose).await?;
-            node.counter.copies.fetch_add(1, Relaxed);
-        }
-        Ok(())
-    };
-    stream::iter(lacking).map(copy).buffer_unordered(BATCHES_AT_ONCE).try_collect().await
-}
-
 /// Writers' probes, which are under the fence's ballot, are no batches.
-fn batches_in(segment: SegmentId, listing: &Listing) -> impl Iterator<Item = BatchName> + Send + use<> {
+pub(super) fn batches_in(
+    segment: SegmentId,
+    listing: &Listing,
+) -> impl Iterator<Item = BatchName> + Send + use<> {
     let runs = Vec::from_iter(listing.runs().filter(|(ballot, _)| *ballot != Ballot::FENCE));
     runs.into_iter().flat_map(move |(ballot, run)| run.map(move |index| BatchName { segment, ballot, index }))
 }

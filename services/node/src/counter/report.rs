@@ -22,7 +22,7 @@ const MAX_TROUBLES_SHOWN: usize = 3;
 pub(crate) fn routes(callers: &Callers) -> Router<Arc<Node>> {
     let work = get(async |State(node): State<Arc<Node>>| encode(&node.counter.turns.at_work()));
     callers
-        .guard(&[Party::Aggregator], Router::new().route(WORK_PATH, work))
+        .guard(&[Party::Aggregator], super::in_hand::routes().route(WORK_PATH, work))
         .merge(callers.guard(&[Party::Front], Router::new().route(UNPUBLISHED_PATH, get(unpublished))))
 }
 

@@ -60,6 +60,9 @@ async fn key(State(node): State<Arc<Node>>, headers: HeaderMap, body: Body) -> R
 }
 
 fn build_for(node: &Node, shard: GroupId, day: Day) -> Result<Arc<Build>, String> {
+    if let Some(what) = node.lacks_membership() {
+        return Err(format!("it waits for {what}"));
+    }
     let (log, configuration) = (node.log.borrow(), node.configuration.borrow());
     if log.heard_at.is_none_or(|at| at.elapsed() > node.silence()) {
         return Err("it cannot follow the ledger, and so does not know which keys are in use".into());

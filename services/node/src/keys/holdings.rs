@@ -65,12 +65,14 @@ impl Holdings {
 
     /// In words that follow "it waits for". A key that no peer has, and that is no longer on offer, is not waited for.
     pub fn lacks(&self) -> Option<String> {
+        let why = self.obstacle.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
         if self.missing().any(|name| self.disks().any(|disk| name.is_settled_in(disk))) {
-            let why = self.obstacle.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
             return Some(format!("its triple's keys{why}"));
         }
         if !self.held.is_fresh {
-            return Some("the ledger or a running peer, to check that its keys are not from a backup".into());
+            return Some(format!(
+                "the ledger or a running peer, to check that its keys are not from a backup{why}"
+            ));
         }
         let is_held_up = self.needs.current.iter().any(|key| !self.may_open(key))
             || !self.needs.names.is_empty() && !self.is_on_a_majority(&[]);

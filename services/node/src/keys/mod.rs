@@ -45,7 +45,7 @@ use self::{
 };
 pub(crate) use self::{
     drawing::{draft_secret, routes},
-    peers::{Found, secure},
+    peers::{Found, refill_from, secure},
 };
 use crate::{Node, NodeConfig};
 

@@ -1,6 +1,6 @@
 //! Passing keys between nodes, and answering at the partials port. The secrets themselves go from enclave to enclave, over RA-TLS.
 
-use std::io;
+use std::{io, time::Duration};
 
 use aggregator::{
     Request,
@@ -16,6 +16,8 @@ use segment::NodeId;
 
 use super::{Build, keyring_of};
 use crate::{Node, counter, node::Setback};
+
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a search for a secret has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +78,10 @@ impl<'a> Other<'a> {
 
     /// Returns what our enclave holds afterwards.
     async fn take(&self) -> io::Result<KeyringSummary> {
+        // An errand does not say who calls. A call to the store does, and is refused if this machine has been replaced.
+        let store = self.node.store_of(self.id, ADMISSION_TIMEOUT).filter(|_| self.node.is_member());
+        let store = store.ok_or_else(|| io::Error::other("one of the two has left the configuration"))?;
+        store.list_segments().await.map_err(io::Error::other)?;
         self.dial(KeyErrand::Take).await?.carry(self.build.enclave.begin(Request::TakeKeys)?).await?;
         self.build.describe().await
     }
@@ -95,7 +101,7 @@ impl<'a> Other<'a> {
 
 /// Returns once `names`, which our enclave holds, are on the disks of a majority of our triple.
 pub(super) async fn spread(node: &Node, build: &Build, names: &[KeyName]) -> Result<(), Setback> {
-    let peers = Other::in_triple(node, build);
+    let (_in_hand, peers) = (node.counter.puts.begin(), Other::in_triple(node, build));
     let places = peers.iter().map(Some).chain([None]);
     let mut syncing = FuturesUnordered::from_iter(places.map(|place| sync_at(build, place)));
     let mut why = "their chips are not endorsed for its day".to_owned();
@@ -113,6 +119,26 @@ async fn sync_at(build: &Build, peer: Option<&Other<'_>>) -> io::Result<()> {
         Some(peer) => peer.give().await,
         None => build.sync().await.map(drop),
     }
+}
+
+/// Returns once our disk has each key that `mate` can give. Even one that the log lacks may count as being on a majority.
+pub(crate) async fn refill_from(node: &Node, mate: NodeId) -> Result<(), Setback> {
+    let (size, needed) = (node.log.borrow().catalog.position().size(), node.keys.needed.borrow().clone());
+    if needed.iter().any(|build| node.keys.build(*build).is_none()) {
+        return Err("its own enclaves have not all started".into());
+    }
+    for build in node.keys.running() {
+        build.caught_up(size).await;
+        let other = Other::all(node, &build).into_iter().find(|other| other.id == mate);
+        let other = other.ok_or("it has left the configuration")?;
+        if !other.describe().await?.sealing_keys.is_subset(&build.describe().await?.sealing_keys) {
+            // A chip that is not endorsed gets nothing. The next call reports that, if it matters.
+            _ = other.take().await;
+        }
+        other.learn_from().await?;
+        build.sync().await?;
+    }
+    Ok(())
 }
 
 /// Gets the secret `id` into our enclave, from any node that has it. Fails if one that might have it does not give it.
@@ -149,6 +175,7 @@ async fn fetch(other: &Other<'_>, id: SealingKeyId) -> Result<bool, Setback> {
 impl Holder for Node {
     async fn answer(&self, wanted: Wanted, mut peer: Peer) -> io::Result<()> {
         match wanted {
+            _ if self.is_lost() => peer.say(false).await,
             Wanted::OfNode { node, build, errand } if node == self.config.id.0 => {
                 run_errand(self, build, errand, peer).await
             }
