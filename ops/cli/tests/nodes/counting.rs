@@ -12,6 +12,7 @@ use protocol::{Catalog, Close, Closing, Domain, Entry, GroupId, Hash, Job, coord
 use crate::{
     stage::{Stage, Upload, cut_power, eventually, hours, job, slot},
     tap::{Link, Moment, Step},
+    triple::nodes,
 };
 
 /// Its totals are a table, where those of [`job`] are sorted.
@@ -19,11 +20,6 @@ fn small_job(first_hour: u32, lasts: u32) -> Job {
     let mut job = job(first_hour, lasts, lasts);
     job.dimensions[0].domain = Domain::Range { first: 0, count: 1000 };
     Job { name: "small".into(), ..job }
-}
-
-fn nodes(stage: &Stage) -> [&Process; 3] {
-    let all = stage.all(Role::Aggregator);
-    [all[0], all[1], all[2]]
 }
 
 /// What is in the folder `batches` or `files` of its store.
@@ -100,8 +96,7 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue SG2"]
-async fn known_issue_sg2_any_two_nodes_finish_a_release_from_any_step_with_the_charged_numbers() {
+async fn any_two_nodes_finish_a_release_from_any_step_with_the_charged_numbers() {
     let stage = Stage::on_nodes().await;
     let early =
         [Moment::Before(Step::LogClose), Moment::After(Step::LogClose), Moment::Before(Step::LogRelease)];

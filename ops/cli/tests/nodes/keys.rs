@@ -15,12 +15,8 @@ use crate::{
     operator::{insist, run_while, workload},
     run::SMALL,
     stage::{Stage, Upload, cut_power, eventually, hours, job, slot},
+    triple::nodes,
 };
-
-fn nodes(stage: &Stage) -> [&Process; 3] {
-    let all = stage.all(Role::Aggregator);
-    [all[0], all[1], all[2]]
-}
 
 fn installed() -> Vec<u8> {
     fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap()

@@ -9,6 +9,9 @@ mod operator;
 #[path = "../fleet/random.rs"]
 mod random;
 mod receipts;
+mod refilling;
+mod removing;
+mod replaced;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;
@@ -18,3 +21,4 @@ mod stage;
 #[allow(dead_code, reason = "likewise")]
 #[path = "../accidents/tap.rs"]
 mod tap;
+mod triple;
