@@ -42,6 +42,11 @@ impl Total {
         Interval { value: self.value, low: self.value - margin, high: self.value + margin }
     }
 
+    /// The interval for its noise, and for the chance of which phones added to it.
+    pub(crate) fn interval_with_chance(self) -> Interval {
+        Self { variance: self.variance + self.cap * self.value.max(0.0), ..self }.interval()
+    }
+
     /// Multiplied by `factor`.
     pub fn scaled(self, factor: f64) -> Self {
         Self { value: factor * self.value, variance: factor.powi(2) * self.variance, ..self }
@@ -61,6 +66,11 @@ impl Interval {
     /// Multiplied by a `factor` that is not negative.
     pub fn scaled(self, factor: f64) -> Self {
         Self { value: factor * self.value, low: factor * self.low, high: factor * self.high }
+    }
+
+    /// Widened until it holds `other`.
+    pub(crate) fn reaching(self, other: Self) -> Self {
+        Self { low: self.low.min(other.low), high: self.high.max(other.high), ..self }
     }
 
     /// This less `other`, if the two are independent, as different phones' cohorts are. Each end takes its distance from
@@ -106,7 +116,7 @@ pub fn estimate(formula: &Formula, row: &[Total], slots: Slots, labels: &[Value]
 }
 
 /// Fieller's interval: every `r` for which `a − r·b` is within the noise and chance that it would have if `r` were true.
-fn ratio(a: Total, b: Total, most_per_row: Option<u32>) -> Option<Interval> {
+pub(crate) fn ratio(a: Total, b: Total, most_per_row: Option<u32>) -> Option<Interval> {
     let z2 = Z_95 * Z_95;
     // Chance adds a variance of at most b·r·(linear + square·r).
     let (linear, square, most) = match most_per_row.map(f64::from) {

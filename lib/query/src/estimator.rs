@@ -3,14 +3,15 @@
 //! A [sampled](crate::sampling) job has two totals for each count. The wide one is unbiased and noisy. The narrow one is
 //! precise and too low, by a ratio that all the rows measure together. A row's estimate weighs its own wide total against
 //! its narrow one times that ratio (empirical Bayes). So large cohorts go by their own measurement, and small ones by the
-//! pooled ratio. See journal/right-answers-by-default.md.
+//! pooled ratio. See journal/right-answers-by-default.md. A cohort may be unlike the others, so its interval also holds
+//! all that [its own totals](crate::paired) allow.
 
 use std::collections::BTreeMap;
 
 use protocol::{Job, Slots};
 use question::{Formula, Notes, Pair, Question, Value};
 
-use crate::{Interval, Total, estimate, noise::affords_every_cap};
+use crate::{Interval, Total, estimate, noise::affords_every_cap, paired::Paired};
 
 /// The variance of the compiler's guess at a ratio.
 const GUESS_VARIANCE: f64 = 0.09;
@@ -49,7 +50,8 @@ pub struct Estimated {
     totals: Vec<Total>,
     /// For each column, what those uploads have lost if their tail is a power law.
     lost: Vec<f64>,
-    is_paired: bool,
+    /// By the column of the wide total.
+    pairs: BTreeMap<usize, Paired>,
 }
 
 /// The parts that the columns of a sampled job play.
@@ -101,14 +103,11 @@ impl Estimator {
     /// For one of those rows.
     pub fn row(&self, level: usize, row: &[Total]) -> Estimated {
         let (mut totals, mut counts) = (row.to_vec(), row.iter().map(|it| it.interval()).collect::<Vec<_>>());
-        let mut lost = vec![0.0; row.len()];
+        let (mut lost, mut pairs) = (vec![0.0; row.len()], BTreeMap::new());
         let Some(job) = &self.sampled else {
-            return Estimated { counts, beyond_bounds: None, totals, lost, is_paired: false };
+            return Estimated { counts, beyond_bounds: None, totals, lost, pairs };
         };
-        let with_the_draw = |total: Total| {
-            let of_draw = if job.is_drawn { total.cap * total.value.max(0.0) } else { 0.0 };
-            Total { variance: total.variance + of_draw, ..total }.interval()
-        };
+        let with_the_draw = if job.is_drawn { Total::interval_with_chance } else { Total::interval };
         if job.pairs.is_empty() {
             for column in 1..row.len() {
                 totals[column].cap = job.caps[column];
@@ -128,10 +127,13 @@ impl Estimator {
                 + BEYOND_CAP
                     * job.caps[pair.wide]
                     * surely_cut.map_or(likely_beyond / 2.0, |it| it.interval().high);
-            let count = with_the_draw(total);
+            let [wide, narrow] = [pair.wide, pair.narrow].map(|at| Total { cap: job.caps[at], ..row[at] });
+            let own = Paired::new(wide, narrow);
+            let count = own.around(with_the_draw(total), with_the_draw);
+            pairs.insert(pair.wide, own);
             (totals[pair.wide], counts[pair.wide]) = (total, Interval { high: count.high + unseen, ..count });
         }
-        Estimated { counts, beyond_bounds, totals, lost, is_paired: !job.pairs.is_empty() }
+        Estimated { counts, beyond_bounds, totals, lost, pairs }
     }
 }
 
@@ -139,11 +141,22 @@ impl Estimated {
     /// As [`estimate`], from the estimated counts.
     pub fn measure(&self, formula: &Formula, slots: Slots, labels: &[Value]) -> Option<Interval> {
         let found = estimate(formula, &self.totals, slots, labels)?;
+        if let Formula::Hourly { column, .. } = formula
+            && let Some(own) = self.pairs.get(column)
+        {
+            let of = |total| estimate(formula, &vec![total; 1 + column], slots, labels).unwrap_or(found);
+            return Some(own.around(found, of));
+        }
         let &Formula::Ratio { numerator, denominator, offset, most_per_row } = formula else {
             return Some(found);
         };
+        let Some((above, below)) = self.pairs.get(&numerator).zip(self.pairs.get(&denominator)) else {
+            return Some(found);
+        };
         let (least, per_row) = (offset as f64, most_per_row.map_or(f64::INFINITY, f64::from));
-        let unseen = if self.is_paired { UNSEEN_IN_RATE * (found.value - least) } else { 0.0 };
+        let own = above.over(*below, most_per_row)?;
+        let found = found.reaching(Interval { low: least + own.low, high: least + own.high, ..own });
+        let unseen = UNSEEN_IN_RATE * (found.value - least);
         // The rows that the caps cut may all add nothing to the numerator, or all add the most that a row can.
         let [above, below] =
             [numerator, denominator].map(|at| self.lost[at] / self.totals[denominator].value);

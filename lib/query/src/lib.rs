@@ -40,6 +40,7 @@ mod noise;
 mod nulls;
 mod numbers;
 mod options;
+mod paired;
 mod parse;
 mod plan;
 mod sampling;

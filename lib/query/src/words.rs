@@ -37,7 +37,10 @@ impl Plan {
             .filter_map(|it| Some(format!("{} ±{}", it.column, grouped(it.margin_if_large?.ceil()))));
         let mut noise = format!("Noise, 19 times in 20: {}.", margins.collect::<Vec<_>>().join(", "));
         if let large @ [_, ..] = &if_large.collect::<Vec<_>>()[..] {
-            noise += &format!(" Large cohorts also measure what their caps cut, with {}.", large.join(", "));
+            noise += &format!(
+                " What the caps cut is measured with {}, so an interval reaches about that far up.",
+                large.join(", ")
+            );
         }
         let mut sentences = vec![
             noise,

@@ -45,9 +45,7 @@ fn cells(kind: Kind, Number { released, at_least, truth }: &Number, is_withheld:
         }
     };
     let released = match *released {
-        Some(Interval { value, high, .. }) if kind == Kind::Count => {
-            format!("{} ± {}", number(value), number(high - value))
-        }
+        Some(count) if kind == Kind::Count => output::with_margin(count, 1.0, number),
         Some(Interval { value, low, high }) => {
             format!("{} ({} to {})", number(value), number(low), number(high))
         }

@@ -19,8 +19,9 @@ pub struct Comparison {
 }
 
 pub fn as_table(report: &ReleaseReport) -> String {
-    let count =
-        |it: &Estimate| format!("{}{} ± {}", at_least(it.at_least), it.value, it.high.abs_diff(it.value));
+    let count = |it: &Estimate| {
+        at_least(it.at_least).to_owned() + &output::with_margin(it.interval(), 1.0, |it| it.to_string())
+    };
     let is_any_beyond = is_any_beyond(report);
     let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
     let line = |row: &LabelledRow| {
@@ -74,8 +75,9 @@ impl Comparison {
             let before = *before.get(&cells)?;
             for (old, new) in selected(report, before).zip(selected(report, after)) {
                 is_of_lower_bounds |= old.at_least || new.at_least;
-                let margin = (old.high.abs_diff(old.value) as f64).hypot(new.high.abs_diff(new.value) as f64);
-                cells.push(format!("{:+} ± {}", new.value.saturating_sub(old.value), margin.ceil()));
+                let Interval { value, low, high } = new.interval().minus(old.interval());
+                let difference = Interval { value, low: low.floor(), high: high.ceil() + 0.0 };
+                cells.push(output::with_margin(difference, 2.0, |it| format!("{it:+}")));
             }
             for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
                 cells.push(measure(&it.formula, new.zip(*old).map(|(new, old)| new.minus(old)), "+"));
@@ -131,9 +133,9 @@ fn is_any_beyond(report: &ReleaseReport) -> bool {
     report.rows.iter().chain(&report.totals).any(|row| row.beyond_bounds.is_some())
 }
 
-fn rate(&Rate { interval: Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
-    let number = |it| output::measured(it, false, (high - low).max(value.abs() / 100.0));
-    format!("{}{} ± {}", at_least(is_low), number(value), number((high - value).max(value - low)))
+fn rate(&Rate { interval: interval @ Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
+    let width = (2.0 * (high - value).min(value - low)).max((high - low) / 100.0).max(value.abs() / 100.0);
+    at_least(is_low).to_owned() + &output::with_margin(interval, 0.0, |it| output::measured(it, false, width))
 }
 
 /// A rate is in percent. `plus` goes before positive numbers.
@@ -146,11 +148,11 @@ fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String 
 }
 
 fn footer(report: &ReleaseReport) -> String {
-    let ranges = "A range in brackets is a 95% interval for the noise and for chance together.";
+    let ranges = "That of a rate, an average or a percentile is for the noise and for chance together.";
     let has = |is_arithmetic| {
         report.measures.iter().any(|it| matches!(it.formula, Formula::Arithmetic(_)) == is_arithmetic)
     };
-    let lines = ["± is a 95% interval.".to_owned()].into_iter();
+    let lines = ["±, or a range in brackets, is a 95% interval.".to_owned()].into_iter();
     let usual =
         lines
             .chain(has(false).then(|| ranges.into()))
@@ -364,6 +366,25 @@ mod tests {
         let (whole, cut) = (compared(0), compared(2000));
         assert!(!whole.contains("lower bounds") && !whole.contains("beyond_bounds"), "{whole}");
         assert!(cut.contains("of lower bounds") && cut.contains("  2000 uploads\n"), "{cut}");
+    }
+
+    #[test]
+    fn a_lopsided_interval_is_given_by_its_ends_and_so_is_a_difference_of_two() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, COUNT(*) AS n FROM warnings GROUP BY 1";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        let rows = [0, 1].map(|cohort: u64| Row { cohort: cohort.into(), values: vec![0; 4] }).into();
+        let release =
+            Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
+        let mut report =
+            front::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
+        for (row, [value, low, high]) in report.rows.iter_mut().zip([[220, 125, 317], [582, 400, 1911]]) {
+            row.estimates[1] = front::api::Estimate { value, low, high, at_least: false };
+        }
+        let table = super::as_table(&report);
+        assert!(table.contains(" 220 ± 97 ") && table.contains(" 582 (400 to 1911) "), "{table}");
+        let compared = "platform=android,ios".parse::<super::Comparison>().unwrap().table(&report).unwrap();
+        assert!(compared.contains("+362 (+155 to +1695)"), "{compared}");
     }
 
     #[test]

@@ -56,7 +56,9 @@ async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let Estimate { value, low, high, at_least } = report.rows.last().unwrap().estimates[1];
     let (table, words) = (stage.site.ok("release get did"), if at_least { "at least " } else { "" });
     let row = table.lines().rfind(|line| line.contains("reported ")).unwrap();
-    assert!(row.contains(&format!("  {words}{value} ± {}  ", high - value)), "{table}");
+    let margins = [format!("± {}", high - value), format!("({low} to {high})")];
+    let is_lopsided = (high + low - 2 * value).abs() > 1.max((high - value) / 10);
+    assert!(row.contains(&format!("  {words}{value} {}  ", margins[usize::from(is_lopsided)])), "{table}");
     let share = report.can_answer.unwrap().value;
     assert!(table.contains(&format!("{:.1}% of phones", 100.0 * share)), "{table}");
 
@@ -245,7 +247,7 @@ async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases
 
     let table = stage.site.ok("release sum did --by platform");
     assert!(
-        has_row(&table, "ios at least 160 ± 0 at least 1280 ±") && table.contains("sum of 2 release(s)"),
+        has_row(&table, "ios at least 160 ± 0 at least 1280 ") && table.contains("sum of 2 release(s)"),
         "{table}"
     );
     let whole: ReleaseReport =
