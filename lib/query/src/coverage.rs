@@ -194,8 +194,11 @@ fn is_sure(count: &Total) -> bool {
     count.value > SURE * count.variance.sqrt()
 }
 
-fn share(Interval { value, low, high }: Interval, all: f64) -> Option<Interval> {
-    let [value, low, high] = [value, low, high].map(|count| (count / all).clamp(0.0, 1.0));
+/// Noise that takes a count beyond none or all shows no more than a count of exactly that would.
+fn share(count: Interval, all: f64) -> Option<Interval> {
+    let beyond = count.value - count.value.min(all).max(0.0);
+    let [value, low, high] =
+        [count.value, count.low, count.high].map(|it| ((it - beyond) / all).clamp(0.0, 1.0));
     (all > 0.0).then_some(Interval { value, low, high })
 }
 

@@ -76,3 +76,19 @@ fn coverage_is_measured_only_by_a_job_that_asks_exactly_that() {
     let question = job.question.replace(r#"{"column":"day_2_covered"}"#, r#"{"column":"warnings_seen"}"#);
     assert!(!coverage::is_measured_by(&Job { question, ..job }));
 }
+
+#[test]
+fn no_noise_lets_a_small_fleet_show_that_nearly_all_its_phones_can_answer() {
+    let job = coverage::job("coverage", Slot(0), &Schema::EXAMPLE.parse().unwrap()).check_for(false).unwrap();
+    let shows_it = |phones: i64, noise: i64| {
+        let mut values = vec![0; job.columns()];
+        (values[0], values[2]) = (phones + noise, -noise);
+        let (slots, rows) = (protocol::Day(0).slots(), vec![protocol::Row { cohort: 250.into(), values }]);
+        let release = protocol::Release { salt: Default::default(), job: job.id(), slots, rows };
+        let census = coverage::Census::of(&job, &release).unwrap();
+        [census.share(phones as u64), census.share_with_schema_of(&job)]
+            .map(|it| coverage::is_nearly_all(it.unwrap()))
+    };
+    assert!((-1000..1000).all(|noise| shows_it(3000, noise) == [false; 2]));
+    assert!((-900..1000).all(|noise| shows_it(100_000, noise) == [true; 2]));
+}

@@ -176,11 +176,27 @@ async fn rates_and_days_are_right_however_phones_upload() {
     };
     let mut handsets: Vec<_> =
         FLEETS.iter().flat_map(|it| (0..PHONES).map(|number| handset(*it, number))).collect();
+    let ledger = deployment.ledger().unwrap();
     // Each region's warnings and phone-days on each day.
     let mut truth = BTreeMap::<_, (f64, f64)>::new();
     for (day, quarter) in (0..4 * DAYS).map(|step| (step / 4, step % 4)) {
         stage.advance_to(START.plus(24 * day + 6 * quarter)).await;
         wait_until_offered(&stage.site, last).await;
+        // A retry is refused only once its slot has closed. Today's first quarter has those of yesterday's last.
+        let retried = Slots { start: START, end: Slot((START.0 + 24 * day - 5).max(START.0)) };
+        persist(async || {
+            let mut log = protocol::Catalog::new(deployment.trust()?.into());
+            log.advance(ledger.follow(Default::default(), &log.trust().ledger).await?.0);
+            let mut keys = log.offers_during(retried).flat_map(|offer| offer.keys());
+            let are_closed = keys.all(|key| {
+                key.slots
+                    .iter()
+                    .all(|slot| !retried.contains(slot) || log.closing(&key.public, slot).is_some())
+            });
+            anyhow::ensure!(are_closed, "yesterday has an open slot");
+            Ok(())
+        })
+        .await;
         let lives =
             handsets.iter_mut().map(|it| async move { (it.region, it.live(network, day, quarter).await) });
         for (region, warnings) in stream::iter(lives).buffer_unordered(32).collect::<Vec<_>>().await {
@@ -230,11 +246,11 @@ async fn rates_and_days_are_right_however_phones_upload() {
         assert!(found[1..].iter().zip(expected).all(|(a, b)| (a - b).abs() <= 2.0), "{fleet:?}: {found:?}");
         for day in JUDGED.filter(|_| fleet != Fleet::TenthLost) {
             let count = row(&drawn, Some(day), region).estimates[1];
-            // Four standard deviations of the draw.
-            assert!(
-                (count.value as f64 - events(day)).abs() <= 2.0 * (count.high - count.value) as f64,
-                "{fleet:?}: {count:?}"
-            );
+            // Six weekly phones can be off by 504 at most. Other draws pass 280 in under one run in ten million, by
+            // Hoeffding's bound. The interval's margin is over half of either.
+            let most = if fleet == Fleet::AlsoWarnedThrice { 504 } else { 280 };
+            let allowed = most.min(2 * (count.high - count.value));
+            assert!((count.value - events(day) as i64).abs() <= allowed, "{fleet:?}: {count:?}");
             assert!(
                 !count.at_least && (fleet != Fleet::Even || count.value as f64 == events(day)),
                 "{drawn:?}"
