@@ -2,12 +2,17 @@
 
 use std::fmt;
 
-use phone::{HOURS_AGO, MAX_WARNINGS};
+use phone::HOURS_AGO;
 use protocol::{CheckedJob, Counter, Job, Slots};
-use question::{CHECK_INS, Expr, Notes, Question, WARNINGS};
+use question::{CHECK_INS, Notes, Question, Term, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, noise::can_run_out, unlisted::lacks_values};
+use crate::{
+    Schema,
+    amounts::{clamps_values, counts_every_row, ends},
+    noise::can_run_out,
+    unlisted::lacks_values,
+};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
@@ -21,6 +26,8 @@ const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 pub enum Caveat {
     /// The job's bounds cut off an amount that nothing measures.
     Bounded,
+    /// The job's arithmetic is on `uploads`, which lacks the phones that add to none of its counts.
+    PartialUploads,
     /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
     OlderSdks,
     /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
@@ -54,14 +61,24 @@ impl Caveat {
         if crate::coverage::is_measured_by(job) {
             return Vec::new();
         }
-        let loses_rows = job.question.parse().is_ok_and(|question| loses_rows_of_old_apps(job, &question));
-        let is_bounded = match &Self::bounded_columns(job)[..] {
+        let (notes, columns) = (Notes::of(job), Self::bounded_columns(job));
+        let question = job.question.parse::<Question>().ok();
+        let loses_rows = question.as_ref().is_some_and(|it| loses_rows_of_old_apps(job, it));
+        let is_bounded = match &columns[..] {
             [uploads] => *uploads,
-            columns => columns[1..].contains(&true) && Notes::of(job).pairs.is_empty(),
+            columns => {
+                let is_clamped = |it: &Question| it.from == CHECK_INS && clamps_values(job, it, &notes);
+                columns[1..].contains(&true) && notes.pairs.is_empty()
+                    || question.as_ref().is_some_and(is_clamped)
+            }
         };
+        let mut operands = notes.derived.iter().flat_map(|(_, term)| term.nodes());
+        let has_partial_uploads = operands.any(|it| *it == Term::Count(0))
+            && question.is_some_and(|it| !counts_every_row(job, &it, &notes));
         is_bounded
             .then_some(Self::Bounded)
             .into_iter()
+            .chain(has_partial_uploads.then_some(Self::PartialUploads))
             .chain(can_run_out(job).then_some(Self::MayHoldBack))
             .chain(loses_rows.then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
@@ -76,14 +93,15 @@ impl Caveat {
         }
         let (notes, is_of_events) = (Notes::of(job), question.from != CHECK_INS);
         // A phone is left out of the cohorts that it does not name.
-        let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort;
+        let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort
+            || !counts_every_row(job, &question, &notes);
         let is_cut = |(column, counter): (usize, &Counter)| match is_of_events {
             true => {
                 notes.pairs.iter().all(|pair| pair.wide != column)
                     && question.sample.as_ref().is_none_or(|sample| !sample.is_cut(counter))
             }
             false => {
-                question.select.get(&counter.name).is_some_and(|it| most(it, &notes) > counter.cap.into())
+                question.select.get(&counter.name).is_some_and(|it| ends(it, &notes).1 > counter.cap.into())
             }
         };
         [uploads].into_iter().chain((1..).zip(&job.counters).map(is_cut)).collect()
@@ -134,6 +152,9 @@ impl Caveat {
             Self::Bounded => "Bounded: what a phone saw beyond this job's bounds is left out, and nothing measures how \
                               much. So its counts are lower bounds, and its other numbers are of what phones sent."
                 .into(),
+            Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
+                                     so its arithmetic on uploads is not about all phones. Create the job again."
+                .into(),
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
                                 phones can answer. So its counts are lower bounds."
                 .into(),
@@ -167,19 +188,6 @@ impl Caveat {
     }
 }
 
-/// The most that a check-in would add to a counter of `adds`, if the job had no bounds.
-fn most(adds: &Expr, notes: &Notes) -> i64 {
-    match adds {
-        // The columns that have no range in the notes count a table's rows.
-        Expr::Column(name) => notes.ranges.get(name).map_or(MAX_WARNINGS as i64, |(_, most)| *most),
-        Expr::Value(question::Value::Integer(value)) => *value,
-        Expr::Clamp(inner, low, _) => most(inner, notes).saturating_sub(*low),
-        Expr::First(_, inner) => most(inner, notes),
-        Expr::Case(cases) => cases.iter().map(|(_, result)| most(result, notes)).fold(0, i64::max),
-        Expr::Value(_) | Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) => 1,
-    }
-}
-
 /// A job does not say how old its table, columns and values are, so any that a schema declares may be new. That holds for
 /// those that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
@@ -191,6 +199,7 @@ impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Bounded => f.write_str("bounded"),
+            Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),

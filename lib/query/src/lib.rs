@@ -17,6 +17,7 @@
 //! ```
 
 mod aggregate;
+mod amounts;
 mod budget;
 mod caveats;
 mod chances;

@@ -1,10 +1,11 @@
 //! A job's counters, and all that is worked out from their totals: what it selects, `HAVING` and `ORDER BY`.
 
+use phone::UPLOADS;
 use question::{Expr, MAX_ORDER, Order, Term};
 use sqlparser::ast::Spanned;
 
 use crate::{
-    aggregate::{Counters, Wanted},
+    aggregate::{Aggregate, Count, Counters, Wanted},
     error::{Result, SqlError},
     expression::Table,
     parse::{Ordering, Statement},
@@ -37,12 +38,27 @@ impl Numbers {
         let order = statement.order.iter().map(|it| order(it, selection, &mut terms, table));
         let order = order.collect::<Result<Vec<_>>>()?;
 
-        let aggregates = terms.aggregates;
+        let mut aggregates = terms.aggregates;
         if let Some(other) = aggregates.first().filter(|_| selection.roles.contains(&Role::Uploads)) {
             let message = "another aggregate would change which phones uploads counts";
             return Err(SqlError::new(other.at, message, "give COUNT(*) another name"));
         }
-        let counters = Counters::of(&aggregates, &selection.taken())?;
+        let mut counters = Counters::of(&aggregates, &selection.taken())?;
+        let has_uploads = |term: &Term| term.nodes().contains(&&Term::Count(0));
+        let is_in_clause = having.iter().chain(order.iter().flat_map(|it| &it.term)).any(has_uploads)
+            || order.iter().any(|it| it.column == UPLOADS);
+        // If a phone chooses among its cohorts, no counter could make a clause go by all of a cohort's phones.
+        let needs_uploads = derived.iter().any(|(_, term)| has_uploads(term))
+            || is_in_clause && !selection.keys.iter().any(|key| table.varies(&key.value.expr));
+        // A phone names no cohort to which it adds nothing, so `uploads` is whole only beside a count of every row.
+        if let Some(at) = aggregates.first().map(|it| it.at)
+            && needs_uploads
+            && !counters.counts.iter().any(|(_, count)| count.is_plain())
+        {
+            let aggregate = Aggregate::Count(Count { adds: Expr::ONE, cap: 1, noise: None, most_per_row: 1 });
+            aggregates.push(Wanted { name: "count".into(), aggregate, at, is_selected: false });
+            counters = Counters::of(&aggregates, &selection.taken())?;
+        }
         let resolve = |term| resolved(term, &counters.terms);
         Ok(Self {
             derived: derived.into_iter().map(|(name, term)| (name, resolve(term))).collect(),

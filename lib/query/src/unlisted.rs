@@ -5,63 +5,85 @@ use std::collections::BTreeSet;
 use protocol::{Dimension, Domain};
 use question::{Expr, Question, Value};
 
-use crate::{Column, Schema, Values, narrowing::giving, set::Set};
+use crate::{
+    Column, Schema, Values,
+    narrowing::giving,
+    nulls::{is_ever_null, needs},
+    set::Set,
+};
 
-/// Whether `schema` allows rows that pass the question's filter, and have a value that `dimension` does not list.
+/// Some rows of a table: for each column that a key reads, the values that they may have, and whether they may lack it.
+#[derive(Clone)]
+struct Rows<'a>(Vec<(&'a Column, Set, bool)>);
+
+/// What a key can be.
+#[derive(Default)]
+struct Results<'a> {
+    names: BTreeSet<&'a String>,
+    integers: Set,
+}
+
+/// Whether `schema` allows rows that pass the question's filter, and have NULL or a value that `dimension` does not list.
 pub(crate) fn lacks_values(dimension: &Dimension, question: &Question, schema: &Schema) -> bool {
     let own = Expr::column(&dimension.column);
-    let mut results = Vec::new();
-    gather(question.select.get(&dimension.column).unwrap_or(&own), &mut Vec::new(), &mut results);
+    let (key, filter) = (question.select.get(&dimension.column).unwrap_or(&own), question.filter.as_ref());
+    let read = schema.columns(&question.from).filter(|column| key.columns().any(|it| it == column.name));
+    let rows = Rows(read.map(|it| (it, Set::of([it.values.ends()]), it.optional)).collect());
+    let mut results = Results::default();
+    results.gather(key, rows.in_which(true, filter.unwrap_or(&Expr::ONE)));
     let size = dimension.domain.size() - u64::from(question.rollup);
-    let mut names = BTreeSet::new();
-    for (result, tests) in results {
-        let column = match result {
-            Expr::Column(name) => schema.columns(&question.from).find(|it| it.name == *name),
-            Expr::Value(Value::Name(name)) => {
-                names.insert(name);
-                None
+    let is_any_new = match &dimension.domain {
+        Domain::Names(listed) => !results.names.is_subset(&listed.iter().collect()),
+        // A long list is not in the job, but its length is, and a schema never loses a name.
+        Domain::Listed { .. } => results.names.len() as u64 > size,
+        Domain::Range { first, .. } => results
+            .integers
+            .ends()
+            .is_some_and(|(least, most)| least < *first || most.abs_diff(*first) >= size),
+        Domain::Opaque => return false,
+    };
+    is_any_new || is_ever_null(key, schema.columns(&question.from), filter)
+}
+
+impl<'a> Results<'a> {
+    /// Adds those that `expr` can have in `rows`.
+    fn gather(&mut self, expr: &'a Expr, mut rows: Rows<'a>) {
+        match expr {
+            _ if rows.is_empty() => {}
+            Expr::Case(cases) => {
+                for (test, result) in cases {
+                    self.gather(result, rows.clone().in_which(true, test));
+                    rows = rows.in_which(false, test);
+                }
             }
-            _ => None,
-        };
-        let Some(column) = column else { continue };
-        let reached = reaching(column, question.filter.iter().map(|it| (true, it)).chain(tests));
-        match (&column.values, &dimension.domain, reached.ends()) {
-            (Values::Names(all), ..) => names.extend(reached.members().map(|at| &all[at as usize])),
-            (Values::Range { .. }, Domain::Range { first, .. }, Some((least, most)))
-                if least < *first || most.abs_diff(*first) >= size =>
+            Expr::Value(Value::Name(name)) => _ = self.names.insert(name),
+            Expr::Value(Value::Integer(it)) => self.integers = self.integers.or(&Set::between(*it, *it)),
+            Expr::Column(name)
+                if let Some((column, left, _)) = rows.0.iter().find(|it| it.0.name == *name) =>
             {
-                return true;
+                match &column.values {
+                    Values::Names(all) => self.names.extend(left.members().map(|at| &all[at as usize])),
+                    Values::Range { .. } => self.integers = self.integers.or(left),
+                    Values::Domains => {}
+                }
             }
+            // A test is 0 or 1 under any schema.
             _ => {}
         }
     }
-    match &dimension.domain {
-        Domain::Names(listed) => !names.is_subset(&listed.iter().collect()),
-        // A long list is not in the job, but its length is, and a schema never loses a name.
-        Domain::Listed { .. } => names.len() as u64 > size,
-        Domain::Range { .. } | Domain::Opaque => false,
-    }
 }
 
-/// A test, and whether it holds.
-type Outcome<'a> = (bool, &'a Expr);
-
-/// Adds each result that `expr` can have. With a column come the outcomes that lead to it.
-fn gather<'a>(expr: &'a Expr, path: &mut Vec<Outcome<'a>>, results: &mut Vec<(&'a Expr, Vec<Outcome<'a>>)>) {
-    let Expr::Case(cases) = expr else {
-        return results.push((expr, if matches!(expr, Expr::Column(_)) { path.clone() } else { Vec::new() }));
-    };
-    let depth = path.len();
-    for (test, result) in cases {
-        path.push((true, test));
-        gather(result, path, results);
-        path.pop();
-        path.push((false, test));
+impl Rows<'_> {
+    /// Those in which `test` may be true, or else those in which it may not be.
+    fn in_which(mut self, holds: bool, test: &Expr) -> Self {
+        for (column, values, may_lack) in &mut self.0 {
+            *values = values.and(&giving(holds, test, column));
+            *may_lack &= !(holds && needs(true, test, &column.name));
+        }
+        self
     }
-    path.truncate(depth);
-}
 
-fn reaching<'a>(column: &Column, outcomes: impl Iterator<Item = Outcome<'a>>) -> Set {
-    let (first, last) = column.values.ends();
-    outcomes.fold(Set::between(first, last), |left, (holds, test)| left.and(&giving(holds, test, column)))
+    fn is_empty(&self) -> bool {
+        self.0.iter().any(|(_, values, may_lack)| values.ends().is_none() && !may_lack)
+    }
 }

@@ -1,0 +1,128 @@
+//! What a job's numbers lack, as far as the job and the schema show it.
+
+use protocol::{Job, Slot};
+use query::{Caveat, Schema};
+use question::{Notes, Operation, Question, Term, Value};
+
+const NETWORK: &str = "\n[[column]]\nname = \"network\"\nof = \"phone\"\nvalues = [\"wifi\", \"cell\"]\n";
+
+fn schema() -> String {
+    Schema::EXAMPLE.to_owned() + NETWORK
+}
+
+fn job(what: &str) -> Job {
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
+    query::compile("a", &sql, &schema().parse().unwrap(), Slot(0)).unwrap()
+}
+
+fn is_unlisted(key: &str, filter: &str, schema: &str) -> bool {
+    let job = job(&format!("{key} AS k, COUNT(*) FROM warnings {filter} GROUP BY 1"));
+    Caveat::outgrown(&job, &schema.parse().unwrap()).contains(&Caveat::Unlisted { column: "k".into() })
+}
+
+/// Each key, a filter, and whether the grown schema has rows that are in none of its cohorts.
+const KEYS: [(&str, &str, bool); 11] = [
+    ("CASE platform WHEN 'ios' THEN 'Apple' WHEN 'android' THEN 'Google' END", "", true),
+    ("CASE platform WHEN 'ios' THEN 'Apple' ELSE 'other' END", "", false),
+    ("network", "", true),
+    ("network", "WHERE network = 'wifi'", false),
+    ("DIV(app_version, 40)", "", true),
+    ("DIV(app_version, 40)", "WHERE app_version < 60", false),
+    ("UPPER(platform)", "", true),
+    ("UPPER(platform)", "WHERE platform IN ('ios', 'android')", false),
+    ("CONCAT(sender, platform)", "", true),
+    ("UPPER(sender)", "", false),
+    ("score / 10", "", false),
+];
+
+#[test]
+fn no_key_lacks_values_of_the_schema_that_it_was_made_for() {
+    for (key, filter, _) in KEYS {
+        assert!(!is_unlisted(key, filter, &schema()), "{key} {filter}");
+    }
+}
+
+#[test]
+fn a_key_lacks_values_once_some_row_can_be_in_no_cohort() {
+    let grown =
+        schema().replace(r#""android", "ios""#, r#""android", "ios", "web""#).replace("to = 64", "to = 128")
+            + "optional = true\n";
+    for (key, filter, lacks) in KEYS {
+        assert_eq!(is_unlisted(key, filter, &grown), lacks, "{key} {filter}");
+    }
+}
+
+#[test]
+fn a_sum_of_a_function_is_bounded_only_by_bounds() {
+    for (number, is_bounded) in [
+        ("SUM(app_version - 30)", false),
+        ("SUM(DIV(app_version, 10))", false),
+        ("SUM(LENGTH(platform))", false),
+        ("SUM(DIV(warnings_seen, 100))", false),
+        ("AVG(DIV(app_version, 10) + 1)", false),
+        ("SUM(DIV(app_version, 10), contribution_bounds_per_group => (0, 5))", true),
+    ] {
+        let caveats = Caveat::of(&job(&format!("{number} FROM check_ins")));
+        assert_eq!(caveats.contains(&Caveat::Bounded), is_bounded, "{number}");
+    }
+}
+
+#[test]
+fn an_average_or_a_percentile_is_bounded_if_values_are_clamped_at_either_end() {
+    for (number, is_bounded) in [
+        ("PERCENTILE_CONT(links_scanned_seen, 0.9, contribution_bounds_per_row => (0, 10))", true),
+        ("PERCENTILE_CONT(app_version, 0.1, contribution_bounds_per_row => (40, 64))", true),
+        ("AVG(app_version, contribution_bounds_per_row => (40, 64))", true),
+        ("AVG(app_version, contribution_bounds_per_row => (1, 100))", false),
+        ("PERCENTILE_CONT(app_version, 0.9)", false),
+        ("PERCENTILE_CONT(links_scanned_seen, 0.9)", false),
+        ("AVG(app_version)", false),
+        ("AVG(IF(platform = 'ios', 20, 5))", false),
+    ] {
+        let caveats = Caveat::of(&job(&format!("{number} FROM check_ins")));
+        assert_eq!(caveats.contains(&Caveat::Bounded), is_bounded, "{number}");
+    }
+}
+
+/// A row of a phone in Brazil, which adds to none of the selected counts.
+struct Quiet([Value; 3]);
+
+impl question::Row for &Quiet {
+    fn get(&self, column: &str) -> Option<&Value> {
+        ["region", "warnings_seen", "action"].iter().position(|it| *it == column).map(|at| &self.0[at])
+    }
+}
+
+fn counts_a_quiet_phone(job: &Job) -> bool {
+    let row = Quiet([Value::Name("BR".into()), Value::Integer(0), Value::Name("none".into())]);
+    let (question, job) = (job.question.parse::<Question>().unwrap(), job.clone().check_for(false).unwrap());
+    !question.cells(&job, [&row].into_iter(), &(), || 0).is_empty()
+}
+
+#[test]
+fn a_job_that_works_with_uploads_has_every_phone_with_a_row_in_them() {
+    for what in [
+        "COUNTIF(warnings_seen > 0) / uploads FROM check_ins GROUP BY 1",
+        "SUM(warnings_seen) / uploads FROM check_ins GROUP BY 1",
+        "COUNTIF(action = 'reported') / uploads FROM warnings GROUP BY 1",
+        "COUNTIF(warnings_seen > 0) FROM check_ins GROUP BY 1 HAVING uploads > 1000",
+        "COUNTIF(warnings_seen > 0) FROM check_ins GROUP BY 1 ORDER BY uploads",
+    ] {
+        let job = job(&format!("region, {what}"));
+        assert!(counts_a_quiet_phone(&job) && !Caveat::bounded_columns(&job)[0], "{what}");
+        assert!(Caveat::of(&job).iter().all(|it| it.to_string() != "partial_uploads"), "{what}");
+    }
+}
+
+#[test]
+fn uploads_that_lack_quiet_phones_are_a_lower_bound_and_logged_arithmetic_on_them_is_marked() {
+    let job = job("region, COUNTIF(warnings_seen > 0) FROM check_ins GROUP BY 1");
+    assert!(!counts_a_quiet_phone(&job));
+    assert_eq!(
+        (Caveat::bounded_columns(&job), Caveat::of(&job)),
+        (vec![true, false], vec![Caveat::OlderApps])
+    );
+    let derived = vec![("share".into(), Operation::Divide.of([Term::Count(1), Term::Count(0)]))];
+    let logged = Job { notes: Notes { derived, ..Notes::of(&job) }.text(), ..job };
+    assert!(Caveat::of(&logged).iter().any(|it| it.to_string() == "partial_uploads"));
+}
