@@ -754,10 +754,12 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
+              standing: { type: string, description: Why the missing releases are not out }
+              hours: { type: integer, description: That they cover }
         can_answer:
           type: [object, "null"]
           description: The share of phones whose SDK can answer the job, with a 95% interval. Null if it is unknown
@@ -853,6 +855,10 @@ components:
               required: [value, low, high, at_least]
               properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean } }
           beyond_bounds: { type: integer, description: "About how many uploads were over even the wide caps, if there surely were some" }
+          lacks:
+            type: array
+            description: What the row's numbers leave out. Absent if they are whole
+            items: { enum: [hours, cohorts, values, phones, instalments, events] }
           measures_at_least:
             type: array
             description: The places, from 0, of the measures that are only lower bounds. Absent if none is

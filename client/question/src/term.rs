@@ -89,6 +89,34 @@ impl Term {
         }
     }
 
+    /// The dimensions that it reads.
+    pub fn dimensions(&self) -> impl Iterator<Item = &str> {
+        let labels = self
+            .nodes()
+            .into_iter()
+            .filter_map(|it| if let Self::Label(expr) = it { Some(expr) } else { None });
+        labels.flat_map(Expr::columns)
+    }
+
+    /// Whether it is a weighted sum of counts, so that its values in several cohorts add up to its value in them all.
+    pub fn is_additive(&self) -> bool {
+        use Operation::*;
+        let is_weight =
+            |term: &Self| !term.nodes().iter().any(|it| matches!(it, Self::Count(_) | Self::Measure(_)));
+        match self {
+            Self::Count(_) | Self::Number(0.0) => true,
+            Self::Apply(operation, operands) => match (operation, &operands[..]) {
+                (Add | Subtract, [a, b]) => a.is_additive() && b.is_additive(),
+                (Multiply | Divide, [a, weight]) | (Multiply, [weight, a]) if is_weight(weight) => {
+                    a.is_additive()
+                }
+                (If, [test, a, b]) => is_weight(test) && a.is_additive() && b.is_additive(),
+                _ => false,
+            },
+            _ => false,
+        }
+    }
+
     /// For people. `columns` are the names of a release's counts.
     pub fn words(&self, columns: &[&str]) -> String {
         use Operation::*;

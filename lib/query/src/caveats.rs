@@ -30,6 +30,17 @@ pub enum Caveat {
     PartialUploads,
     /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
     OlderSdks,
+    /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
+    DomainsOff,
+    /// A sum lacks cohorts that were withheld from the releases.
+    WithheldCohorts,
+    /// A sum lacks releases that are not out.
+    MissingReleases {
+        /// Why, as in a list of releases.
+        standing: String,
+        /// That they cover.
+        hours: u32,
+    },
     /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
@@ -119,9 +130,19 @@ impl Caveat {
             .then_some(Self::SharedLimit)
     }
 
-    /// Whether some schema would have [outgrown](Self::outgrown) `job`.
+    /// Whether some schema would add to the caveats of `job`.
     pub fn depends_on_schema(job: &Job) -> bool {
-        Self::can_be_outgrown(job) || !job.dimensions.is_empty()
+        job.question.parse().is_ok_and(|it: Question| !it.columns(job).is_empty())
+    }
+
+    /// If `job` reads domains. Only the `schema` shows that of a column which it tests.
+    pub fn domains_off(job: &Job, schema: Option<&Schema>) -> Option<Self> {
+        let reads = |schema: &Schema| {
+            job.question
+                .parse()
+                .is_ok_and(|it: Question| it.columns(job).iter().any(|it| schema.holds_domains(it)))
+        };
+        (job.is_opaque() || schema.is_some_and(reads)).then_some(Self::DomainsOff)
     }
 
     /// Whether any schema could outgrow the bounds of `job`.
@@ -158,6 +179,16 @@ impl Caveat {
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
                                 phones can answer. So its counts are lower bounds."
                 .into(),
+            Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
+                                 all of it, and nothing measures how many do. So its counts are lower bounds."
+                .into(),
+            Self::WithheldCohorts => "Withheld cohorts: some rows of this sum lack cohorts that were too small to be \
+                                      released. Their counts are lower bounds."
+                .into(),
+            Self::MissingReleases { standing, hours } => format!(
+                "Missing releases: this sum lacks {hours} hours whose releases are {}. See `tally release list`.",
+                standing.replace('_', " ")
+            ),
             Self::MayHoldBack => "May be too low: this job asked for less noise than the worst case needs, so phones \
                                   that have used up its budget hold their answers back. In a wave that can be a third \
                                   of them or more, and no interval covers it."
@@ -201,6 +232,9 @@ impl fmt::Display for Caveat {
             Self::Bounded => f.write_str("bounded"),
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
+            Self::DomainsOff => f.write_str("domains_off"),
+            Self::WithheldCohorts => f.write_str("withheld_cohorts"),
+            Self::MissingReleases { standing, .. } => write!(f, "missing_releases:{standing}"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::OlderApps => f.write_str("older_apps"),

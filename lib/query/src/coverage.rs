@@ -18,6 +18,8 @@ pub const REGION: &str = "region";
 const MAX_REGIONS_BYTES: usize = 8 << 10;
 /// It takes 2% of what a phone allows.
 const BUDGET: Budget = Budget { epsilon: 0.62, delta: 1e-12 };
+const THRESHOLD: u64 = 100;
+const TERM_HOURS: u32 = 28 * 24;
 /// The parts of its ρ. The counters of one kind divide theirs equally.
 const FOR_UPLOADS: f64 = 0.35;
 const FOR_HOURS: f64 = 0.25;
@@ -71,12 +73,24 @@ pub fn job(name: &str, start: Slot, schema: &Schema) -> Job {
         max_cohorts: 1 + dimensions.len() as u32,
         dimensions,
         counters,
-        k: 100,
-        slots: Slots::starting(start, 28 * 24),
+        k: THRESHOLD,
+        slots: Slots::starting(Slot(0), TERM_HOURS),
         budget: Some(BUDGET),
         releases: vec![ReleaseKind::new(24, Fraction::ONE)],
     };
-    with_relative_noise(&job, &noise).expect("the job is sound")
+    // The noise is the same from any midnight. Whether a term can start at this one is for the job's check to say.
+    Job {
+        slots: Slots::starting(start, TERM_HOURS),
+        ..with_relative_noise(&job, &noise).expect("the job is sound")
+    }
+}
+
+/// Whether `job` measures it as [`job`]'s do: daily, in small fleets too, and with a term that a successor can wait for.
+pub fn is_term(job: &Job) -> bool {
+    job.k <= THRESHOLD
+        && job.slots.len() <= TERM_HOURS
+        && job.releases.iter().all(|it| it.length == 24)
+        && is_measured_by(job)
 }
 
 /// Whether `job` measures it. The first such jobs had no counters, and measure only who can answer.

@@ -68,6 +68,11 @@ impl Interval {
         Self { value: factor * self.value, low: factor * self.low, high: factor * self.high }
     }
 
+    /// This and `other`, however their errors are related.
+    pub fn plus(self, other: Self) -> Self {
+        Self { value: self.value + other.value, low: self.low + other.low, high: self.high + other.high }
+    }
+
     /// Widened until it holds `other`.
     pub(crate) fn reaching(self, other: Self) -> Self {
         Self { low: self.low.min(other.low), high: self.high.max(other.high), ..self }

@@ -202,9 +202,10 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
 
 async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
     let series = job::find(&target.client(Role::Reader)?, &job).await?;
-    let releases = target.verifying_client().await?.reports(&series, range.into()).await?;
+    let (releases, not_out) = target.verifying_client().await?.reports(&series, range.into()).await?;
     let report = api::sum(
         &releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(),
+        &not_out,
         by.as_deref(),
         range.into(),
     )?;

@@ -12,7 +12,7 @@ mod selection;
 mod verified_log;
 mod verifying;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
     coverage::{Context, Logged},
+    lacks::Lack,
     report::{label, label_rows},
     sql::why_refused_by_any,
     sums::{SumError, sum},
@@ -277,6 +278,9 @@ pub struct LabelledRow {
     /// The places of those that are [only lower bounds](Self::is_lower_bound).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub measures_at_least: Vec<usize>,
+    /// What its numbers leave out. They are whole if it is nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lacks: BTreeSet<Lack>,
     /// About how many of its uploads were over even the wide caps, if there surely were some.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond_bounds: Option<u64>,

@@ -111,7 +111,8 @@ async fn sum(
 ) -> Result<Json<ReleaseReport>, Problem> {
     let query = SumQuery::parse(&query.unwrap_or_default())?;
     let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
-    query.of(verify.await.map_err(as_problem)?.iter().map(|(job, report)| (job, report))).map(Json)
+    let (reports, not_out) = verify.await.map_err(as_problem)?;
+    query.of(reports.iter().map(|(job, report)| (job, report)), &not_out).map(Json)
 }
 
 async fn held_back(

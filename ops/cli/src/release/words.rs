@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Coverage, Estimate, LabelledRow, Rate, ReleaseReport};
+use front::api::{Coverage, Estimate, LabelledRow, Lack, Rate, ReleaseReport};
 use protocol::Job;
 use query::Interval;
 use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term};
@@ -28,11 +28,9 @@ pub fn as_table(report: &ReleaseReport) -> String {
         let labels =
             (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
         let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
-            format!(
-                "{}{}",
-                at_least(found.is_some() && row.is_lower_bound(&it.formula)),
-                measure(&it.formula, *found, "")
-            )
+            let is_low = found.is_some() && row.is_lower_bound(&it.formula);
+            let star = star(found.is_some() && !is_low && is_partial(row));
+            format!("{}{}{star}", at_least(is_low), measure(&it.formula, *found, ""))
         });
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
         let rates = (0..rates.len()).map(|at| row.per_1000.get(at).map_or("unknown".into(), rate));
@@ -80,7 +78,9 @@ impl Comparison {
                 cells.push(output::with_margin(difference, 2.0, |it| format!("{it:+}")));
             }
             for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
-                cells.push(measure(&it.formula, new.zip(*old).map(|(new, old)| new.minus(old)), "+"));
+                let difference = new.zip(*old).map(|(new, old)| new.minus(old));
+                let star = star(difference.is_some() && (is_partial(before) || is_partial(after)));
+                cells.push(measure(&it.formula, difference, "+") + star);
             }
             let beyond =
                 before.beyond_bounds.into_iter().chain(after.beyond_bounds).reduce(u64::saturating_add);
@@ -127,6 +127,15 @@ fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<I
         .zip(&report.columns)
         .filter(|(_, column)| !column.is_part)
         .map(|(estimate, _)| estimate)
+}
+
+/// Whether it lacks something that other rows of its table may have.
+fn is_partial(row: &LabelledRow) -> bool {
+    [Lack::Cohorts, Lack::Values, Lack::Instalments].iter().any(|it| row.lacks.contains(it))
+}
+
+fn star(is_partial: bool) -> &'static str {
+    if is_partial { "*" } else { "" }
 }
 
 fn is_any_beyond(report: &ReleaseReport) -> bool {
@@ -220,8 +229,12 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
+    let starred = (!report.measures.is_empty() && report.every_row().any(is_partial)).then(|| {
+        "* is of the part that was released, and lacks some cohorts, values or instalments. The truth may be larger or smaller.".into()
+    });
     left_out
         .into_iter()
+        .chain(starred)
         .chain((missed > 0).then_some(partial))
         .chain(beyond)
         .chain(off_either_way(report))

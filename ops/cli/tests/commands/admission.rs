@@ -54,7 +54,7 @@ impl Stage {
     }
 
     /// A client for each front alone.
-    fn fronts(&self) -> Vec<Client> {
+    pub fn fronts(&self) -> Vec<Client> {
         let deployment = self.site.deployment();
         let client = |front| {
             Client::new(

@@ -23,7 +23,7 @@ use protocol::{CheckedJob, Domain, Job};
 use query::{Caveat, days::ByDay};
 use question::{Formula, Notes, Value};
 
-use super::{Rate, ReleaseReport, Selection, sum};
+use super::{Rate, ReleaseReport, ReleaseSummary, Selection, sum};
 use crate::engineers::{report::Columns, sums::asks_the_same};
 
 /// How a [`Table`] is written.
@@ -165,11 +165,13 @@ impl Export {
         Some(())
     }
 
-    /// The table. `None` if some release does not fit its job.
-    pub fn finish(mut self) -> Option<Table> {
+    /// The table, given the selected releases that are `not_out`. `None` if some release does not fit its job.
+    pub fn finish(mut self, not_out: &[ReleaseSummary]) -> Option<Table> {
         for alike in self.instalments.chunk_by(|one, next| asks_the_same(&one.0, &next.0)) {
             let releases: Vec<_> = alike.iter().map(|(job, release)| (job, release)).collect();
-            if let Ok(days) = sum(&releases, None, self.selection) {
+            let mut not_out = not_out.to_vec();
+            not_out.retain(|it| alike.iter().any(|(job, _)| job.id() == it.job));
+            if let Ok(days) = sum(&releases, &not_out, None, self.selection) {
                 self.table.add_rows(releases[0].0, &days)?;
             }
         }

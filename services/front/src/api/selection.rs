@@ -5,7 +5,7 @@ use protocol::{CheckedJob, Job, Slot, Slots};
 use query::days::{ByDay, MAX_DAYS_AGO};
 use transport::Problem;
 
-use super::{ReleaseReport, sum};
+use super::{ReleaseReport, ReleaseSummary, sum};
 
 /// Releases of one length from each job. They never overlap, so an export's rows can be summed.
 ///
@@ -24,7 +24,7 @@ pub struct Selection {
 pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result<ReleaseReport, Problem> {
     match SumQuery::parse(query) {
         _ if query.is_empty() => Ok(report),
-        Ok(query) if query.selection == Selection::default() => query.of([(job, &report)].into_iter()),
+        Ok(query) if query.selection == Selection::default() => query.of([(job, &report)].into_iter(), &[]),
         _ => Err(Problem::bad_request(
             "bad_query",
             "the only parameter is `by`, which lists dimensions with commas between",
@@ -50,12 +50,13 @@ impl SumQuery {
         Ok(Self { selection: Selection::parse(&pairs.join("&"))?, by })
     }
 
-    /// The sum of the selected `releases`.
+    /// The sum of the selected `releases`, of which the rest are `not_out`.
     pub fn of<'a>(
         &self,
         releases: impl Iterator<Item = (&'a CheckedJob, &'a ReleaseReport)>,
+        not_out: &[ReleaseSummary],
     ) -> Result<ReleaseReport, Problem> {
-        sum(&releases.collect::<Vec<_>>(), self.by.as_deref(), self.selection)
+        sum(&releases.collect::<Vec<_>>(), not_out, self.by.as_deref(), self.selection)
             .map_err(|why| Problem::bad_request("bad_query", why))
     }
 }

@@ -67,6 +67,8 @@ pub struct VerifiedRelease {
 struct Selected {
     jobs: Vec<VerifiedJob>,
     releases: Vec<ReleaseSummary>,
+    /// The others that it chose.
+    not_out: Vec<ReleaseSummary>,
 }
 
 /// Why there is no figure for what phones held back. It is shown beside verified numbers, so it has none of a front's words.
@@ -156,7 +158,7 @@ impl VerifyingClient {
         series: &str,
         selection: Selection,
     ) -> Result<(Table, Option<ReleaseSummary>), Error> {
-        let Selected { jobs, releases } = self.select(series, selection).await?;
+        let Selected { jobs, releases, not_out } = self.select(series, selection).await?;
         let mut export =
             Export::new(jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it)), selection);
         let unfit = || refused("it does not fit its job");
@@ -164,17 +166,18 @@ impl VerifyingClient {
         while let Some((job, report)) = fetched.try_next().await? {
             export.add(job, report).ok_or_else(unfit)?;
         }
-        Ok((export.finish().ok_or_else(unfit)?, releases.last().copied()))
+        Ok((export.finish(&not_out).ok_or_else(unfit)?, releases.last().copied()))
     }
 
-    /// The same releases, each with its job, for a [`sum`](super::sum).
+    /// The same releases, each with its job, and those that are not out, for a [`sum`](super::sum).
     pub async fn reports(
         &self,
         series: &str,
         selection: Selection,
-    ) -> Result<Vec<(CheckedJob, ReleaseReport)>, Error> {
-        let Selected { jobs, releases } = self.select(series, selection).await?;
-        self.fetch(&jobs, &releases).map_ok(|(job, report)| (job.clone(), report)).try_collect().await
+    ) -> Result<(Vec<(CheckedJob, ReleaseReport)>, Vec<ReleaseSummary>), Error> {
+        let Selected { jobs, releases, not_out } = self.select(series, selection).await?;
+        let reports = self.fetch(&jobs, &releases).map_ok(|(job, report)| (job.clone(), report));
+        Ok((reports.try_collect().await?, not_out))
     }
 
     async fn select(&self, series: &str, selection: Selection) -> Result<Selected, Error> {
@@ -190,15 +193,16 @@ impl VerifyingClient {
             return Err(Selection::no_such_length(&current).into());
         }
         releases.retain(|it| {
-            it.standing == ReleaseStanding::Released
-                && job_of(&jobs, it).is_some_and(|verified| selection.includes(&verified.job, it.slots))
+            job_of(&jobs, it).is_some_and(|verified| selection.includes(&verified.job, it.slots))
         });
         // A front that listed a release twice would double its numbers in every sum over the table.
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
         self.mark(&mut releases).await?;
+        let (releases, not_out): (Vec<_>, _) =
+            releases.into_iter().partition(|it| it.standing == ReleaseStanding::Released);
         refuse_overlaps(&*self.log.catalog().await, &releases)?;
-        Ok(Selected { jobs, releases })
+        Ok(Selected { jobs, releases, not_out })
     }
 
     fn fetch<'a>(

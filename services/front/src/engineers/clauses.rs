@@ -21,8 +21,12 @@ impl ReleaseReport {
         self.rows.iter().chain(&self.totals).chain(&self.left_out)
     }
 
-    /// Makes the job's result from rows that have each of the `notes`' measures.
-    pub(super) fn apply(&mut self, notes: &Notes) {
+    /// Makes the job's result from rows that have each of the `notes`' measures. A term that reads a dimension which the rows
+    /// are added up over is not NULL there, so it is `summed` for a row's labels instead.
+    pub(super) fn apply(&mut self, notes: &Notes, summed: impl Fn(&Term, &[Value]) -> Option<Interval>) {
+        let is_summed =
+            |term: &&Term| term.dimensions().any(|it| !self.dimensions.iter().any(|kept| kept == it));
+        let across: Vec<_> = notes.terms().filter(is_summed).collect();
         self.measures = notes.shown_measures();
         let order = self.order(notes);
         self.is_ordered = !order.is_empty();
@@ -37,9 +41,16 @@ impl ReleaseReport {
                 measure: &measure,
             };
             let passes = notes.having.as_ref().is_none_or(|test| released.passes(test));
-            let ranks: Vec<_> = order.iter().map(|(term, _)| Rank::of(term, released)).collect();
+            let work_out = |term| {
+                if across.contains(&term) { summed(term, &row.labels) } else { released.work_out(term) }
+            };
+            let rank = |term| match term {
+                &Term::Label(ref expr) => expr.value(&released, 0).map(|it| Rank::Label(it.into_owned())),
+                term => work_out(term).map(|it| Rank::Number(it.value)),
+            };
+            let ranks: Vec<_> = order.iter().map(|(term, _)| rank(term)).collect();
             let selected = row.measures.iter().zip(&notes.measures).filter(|(_, it)| !notes.is_hidden(it));
-            let derived = notes.derived.iter().map(|(_, term)| released.work_out(term));
+            let derived = notes.derived.iter().map(|(_, term)| work_out(term));
             row.measures = selected.map(|(found, _)| *found).chain(derived).collect();
             let is_low = |at: &usize| row.is_lower_bound(&self.measures[*at].formula);
             row.measures_at_least = (0..self.measures.len()).filter(is_low).collect();
@@ -80,15 +91,6 @@ impl ReleaseReport {
         let largest = Order { term: Some(Term::Count(0)), is_descending: true, ..Order::default() };
         let unsaid = (notes.order.is_empty() && notes.limit.is_some()).then_some(largest);
         notes.order.iter().cloned().chain(unsaid).filter_map(|it| Some((term(&it)?, it))).collect()
-    }
-}
-
-impl Rank {
-    fn of(term: &Term, row: Released<'_>) -> Option<Self> {
-        match term {
-            Term::Label(expr) => expr.value(&row, 0).map(|it| Self::Label(it.into_owned())),
-            term => row.work_out(term).map(|it| Self::Number(it.value)),
-        }
     }
 }
 

@@ -11,10 +11,8 @@ use query::{
 };
 use question::Value;
 
-use super::create::Neighbours;
 use crate::api::{Coverage, Denominator};
 
-const NAME: &str = "coverage";
 /// An older measurement says too little about who can answer.
 const FRESH_HOURS: u32 = 7 * 24;
 
@@ -36,8 +34,9 @@ pub struct Logged {
     context: Context,
     /// One for each day of the release, if its counts can be given by the phone-day.
     days: Vec<Source>,
-    /// The last that ends by the end of the release, so that its shares do not change with later days.
-    latest: Option<Source>,
+    /// For each day that the release touches, the last that ends by then, so that its shares do not change with later days.
+    /// There are none unless every day has one.
+    shares: Vec<Source>,
 }
 
 /// A charged release of a job that measures coverage.
@@ -55,6 +54,7 @@ impl Logged {
         let jobs = catalog.jobs().values().map(|logged| &*logged.job);
         let mut caveats = Vec::from_iter(Caveat::shared_limit(job, slots, jobs));
         caveats.extend(schema.into_iter().flat_map(|schema| Caveat::outgrown(job, schema)));
+        caveats.extend(Caveat::domains_off(job, schema));
         let earlier = Slots::starting(
             Slot(slots.start.0.saturating_sub(slots.len().next_multiple_of(24))),
             slots.len(),
@@ -68,16 +68,23 @@ impl Logged {
         let sources = if coverage::matters_to(job) { Source::around(catalog, slots) } else { Vec::new() };
         let of_day =
             |start: Slot| sources.iter().rfind(|it| it.entry.slots == Slots::starting(start, 24)).cloned();
+        let latest = |day: u32| {
+            let end = Day(day).slots().end.min(slots.end);
+            let ended = |it: &&Source| it.entry.slots.end <= end;
+            sources.iter().rfind(ended).filter(|it| end <= it.entry.slots.end.plus(FRESH_HOURS)).cloned()
+        };
+        let touched = (slots.start.day().0..).take(slots.days_touched() as usize);
         Self {
             context: Context { hours_missed, caveats, can_answer: None, coverage },
             days: slots.iter().step_by(24).map(of_day).collect::<Option<_>>().unwrap_or_default(),
-            latest: sources.last().filter(|it| slots.end <= it.entry.slots.end.plus(FRESH_HOURS)).cloned(),
+            shares: touched.map(latest).collect::<Option<_>>().unwrap_or_default(),
         }
     }
 
     /// The releases that [`with`](Self::with) wants.
     pub fn wanted(&self) -> Vec<ReleaseEntry> {
-        let mut entries: Vec<_> = self.days.iter().chain(&self.latest).map(|it| it.entry).collect();
+        let mut entries: Vec<_> = self.days.iter().chain(&self.shares).map(|it| it.entry).collect();
+        entries.sort_by_key(|it| (it.slots, it.job));
         entries.dedup();
         entries
     }
@@ -87,11 +94,11 @@ impl Logged {
         let census = |Source { job, entry, .. }: &Source| {
             Census::of(job, releases.iter().find(|it| (it.job, it.slots) == (entry.job, entry.slots))?)
         };
-        let Self { mut context, days, latest } = self;
-        if let Some((source, census)) = latest.as_ref().and_then(|it| Some((it, census(it)?))) {
-            context.can_answer = census.share(source.uploads);
-            context.coverage.has_schema = census.share_with_schema_of(job);
-        }
+        let Self { mut context, days, shares } = self;
+        let shares: Vec<_> = shares.iter().map(|it| (census(it), it.uploads)).collect();
+        context.can_answer = least(shares.iter().map(|(it, uploads)| it.as_ref()?.share(*uploads)));
+        context.coverage.has_schema =
+            least(shares.iter().map(|(it, _)| it.as_ref()?.share_with_schema_of(job)));
         let days =
             days.iter().map(|day| census(day).filter(|it| it.phone_days(None).is_some()).map(Arc::new));
         context.coverage.measure(days.collect::<Option<_>>().unwrap_or_default());
@@ -100,10 +107,10 @@ impl Logged {
 }
 
 impl Source {
-    /// Those that end within `slots`, or not long before their end, in order.
+    /// Those that end within `slots`, or not long before their start, in order.
     fn around(catalog: &Catalog, slots: Slots) -> Vec<Self> {
         let is_near = |entry: &&ReleaseEntry| {
-            (entry.slots.end..=entry.slots.end.plus(FRESH_HOURS.max(slots.len()))).contains(&slots.end)
+            entry.slots.end <= slots.end && slots.start < entry.slots.end.plus(FRESH_HOURS)
         };
         let is_whole = |entry: &&ReleaseEntry| {
             !catalog.draft_is_lost(entry) && admission::hours_missed(catalog, &entry.job, entry.slots) == 0
@@ -178,30 +185,4 @@ pub(super) fn least(shares: impl Iterator<Item = Option<Interval>>) -> Option<In
 pub(super) fn uploads_in(catalog: &Catalog, slots: Slots) -> u64 {
     let hours = catalog.uploads_until(slots.end, u64::MAX).take_while(|(slot, _)| *slot >= slots.start);
     hours.filter(|(slot, _)| *slot < slots.end).map(|(_, uploads)| uploads).fold(0, u64::saturating_add)
-}
-
-impl Neighbours {
-    /// The job that measures coverage, if `job` needs it and the deployment has none for its present schema that will go on.
-    /// It follows one for an earlier schema when that one's term ends.
-    pub(super) fn coverage_for(&self, job: &Job) -> Option<Arc<CheckedJob>> {
-        let schema: Schema = coverage::matters_to(job).then(|| (self.schema)())??;
-        let measuring = self.renewing.iter().filter(|it| coverage::is_measured_by(it));
-        let present = measuring.map(|it| (question::Notes::of(it).schema_size, it)).max_by_key(|it| it.0);
-        let (mut name, mut start) = (NAME.to_owned(), self.earliest.min(job.slots.start).max(self.now));
-        match present {
-            Some((size, _)) if size >= Some(schema.size()) => return None,
-            Some((_, earlier)) if earlier.slots.end < self.earliest => return None,
-            Some((_, earlier)) => (name, start) = (earlier.name.clone(), earlier.slots.end),
-            None => {
-                while name == job.name || self.jobs.iter().any(|it| it.name == name) {
-                    name.push('_');
-                }
-            }
-        }
-        // One that was retired cannot be logged again, but a first one can start a day later.
-        let days = (start.0.div_ceil(24)..).take(present.map_or(usize::MAX, |_| 1));
-        let mut terms = days
-            .map_while(|day| coverage::job(&name, Day(day).slots().start, &schema).check(self.trust()).ok());
-        terms.find(|term| !self.retired.contains(&term.id())).map(Arc::new)
-    }
 }

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use admission::Refusal;
 use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
+use configuration::Change;
 use ledger_client::Visibility;
 use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, Slot, Trust, decode};
 use query::Schema;
@@ -18,7 +19,9 @@ use transport::{Problem, StatusCode, read_body};
 use super::{
     BODY_TIMEOUT, Shared,
     auth::Caller,
-    compute, ledger_down, parse_document,
+    compute, ledger_down,
+    measuring::Measuring,
+    parse_document,
     publish::{LOG_TIMEOUT, not_witnessed},
 };
 use crate::{
@@ -98,8 +101,18 @@ pub(super) async fn log(
         shared.ledger.put_blob(Visibility::Public, list).await.map_err(ledger_down)?;
     }
     // This comes first, so that a request that fails in between and is repeated leaves the job with it.
-    if let Some(coverage) = shared.read(|catalog| Ok(shared.neighbours(catalog)))?.coverage_for(&job) {
-        _ = append(shared, &coverage, token).await?;
+    let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
+    if let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.coverage_for(&needy))).await? {
+        if !replaced.is_empty() {
+            shared.ledger.change(&Change::RetireJobs(replaced)).await.map_err(ledger_down)?;
+            shared.catch_up().await?;
+        }
+        // It conflicts if another was logged meanwhile. The job's own admission says whether that one will do.
+        if let Some(problem) =
+            append(shared, &job, token).await.err().filter(|it| it.status != StatusCode::CONFLICT)
+        {
+            return Err(problem);
+        }
     }
     append(shared, &job, token).await
 }
@@ -249,7 +262,8 @@ impl Neighbours {
     /// Takes `job`, which was admitted, as logged, and with it any that it needs.
     pub fn add(&mut self, job: Arc<CheckedJob>) {
         if let Some(coverage) = self.coverage_for(&job) {
-            self.add(coverage);
+            self.retire(&coverage.replaced);
+            self.add(coverage.job);
         }
         if self.jobs.iter().any(|logged| logged.id() == job.id()) {
             return;
@@ -275,9 +289,14 @@ impl Neighbours {
             ));
         }
         if let Some(coverage) = self.coverage_for(job) {
-            self.admit(&coverage)?;
             let mut with_it = self.clone();
-            with_it.add(coverage);
+            with_it.retire(&coverage.replaced);
+            with_it.admit(&coverage.job).map_err(|why| {
+                let detail =
+                    format!("{} (that is said of the job which would measure its coverage)", why.detail);
+                Problem { detail, ..why }
+            })?;
+            with_it.add(coverage.job);
             return with_it.admit(job);
         }
         let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();

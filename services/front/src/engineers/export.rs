@@ -17,7 +17,7 @@ use super::{
     room::Room,
     series::{Listed, Series},
 };
-use crate::api::{Export, Format, ReleaseReport, Selection, SumQuery};
+use crate::api::{Export, Format, ReleaseReport, ReleaseSummary, Selection, SumQuery};
 
 /// The file is made in memory. A single release may have more, if its [`Room`] allows.
 const MAX_ROWS: usize = 1_000_000;
@@ -30,9 +30,9 @@ pub(super) async fn export(
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
     let selection = Selection::parse(&query.unwrap_or_default())?;
     let begin = |jobs: &[Arc<CheckedJob>]| Export::new(jobs.iter().map(|it| &**it), selection);
-    let (export, room) =
+    let (export, not_out, room) =
         shared.fold(job, selection, begin, |export, job, report| export.add(job, report)).await?;
-    let file = compute(move || Ok((export.finish().ok_or_else(unfit)?.write(format), room))).await?.0;
+    let file = compute(move || Ok((export.finish(&not_out).ok_or_else(unfit)?.write(format), room))).await?.0;
     Ok(([(CONTENT_TYPE, format.media_type())], file).into_response())
 }
 
@@ -46,31 +46,38 @@ pub(super) async fn sum(
         all.push((job.clone(), report));
         Some(())
     };
-    let (reports, _room) = shared.fold(job, query.selection, |_| Vec::new(), keep).await?;
-    compute(move || Ok(Json(query.of(reports.iter().map(|(job, it)| (&**job, it)))?).into_response())).await
+    let (reports, not_out, _room) = shared.fold(job, query.selection, |_| Vec::new(), keep).await?;
+    compute(move || {
+        Ok(Json(query.of(reports.iter().map(|(job, it)| (&**job, it)), &not_out)?).into_response())
+    })
+    .await
 }
 
 impl Shared {
-    /// Adds each selected release of `series` that is out to what `begin` makes of its jobs.
+    /// Adds each selected release of `series` that is out to what `begin` makes of its jobs, and lists the others.
     async fn fold<T: Send + 'static>(
         &self,
         series: String,
         selection: Selection,
         begin: impl FnOnce(&[Arc<CheckedJob>]) -> T,
         add: fn(&mut T, &Arc<CheckedJob>, ReleaseReport) -> Option<()>,
-    ) -> Result<(T, Room), Problem> {
+    ) -> Result<(T, Vec<ReleaseSummary>, Room), Problem> {
         let (mut room, reader) = (Room::wait().await?, self.clone());
         let (jobs, releases) =
             compute(move || reader.read_series(&series, |_, series| select(series, selection))).await?;
         let (mut all, mut rows, mut domains_of) = (begin(&jobs), 0, HashMap::new());
+        let mut not_out = Vec::new();
         for release in releases {
-            let Ok(entry) = charged(release.standing.clone()) else { continue };
-            let Ok(blob) = self.numbers(&entry).await? else { continue };
-            let domains = match domains_of.get(&entry.job) {
+            let (id, blob) = match charged(release.standing.clone()) {
+                Ok(entry) => (entry.job, self.numbers(&entry).await?),
+                Err(standing) => (release.job.id(), Err(standing)),
+            };
+            let Ok(blob) = blob.map_err(|standing| not_out.push(release.summary(standing))) else { continue };
+            let domains = match domains_of.get(&id) {
                 Some(domains) => Arc::clone(domains),
                 None => Arc::new(self.domains(&release.job).await?),
             };
-            domains_of = HashMap::from([(entry.job, domains.clone())]);
+            domains_of = HashMap::from([(id, domains.clone())]);
             let context = self.context(&release).await?;
             (all, rows, room) = compute(move || {
                 let report = report(&release, &domains, &blob, context, |rows| {
@@ -87,7 +94,7 @@ impl Shared {
             })
             .await?;
         }
-        Ok((all, room))
+        Ok((all, not_out, room))
     }
 }
 

@@ -49,17 +49,17 @@ impl ReleaseReport {
 }
 
 impl<'a> Instalments<'a> {
-    /// Of the days that start in `wanted`. Those whose first instalment was before the first of the `releases` are left out.
+    /// Of the days that start in `wanted`. Those whose first instalment is outside the `period` of the releases are left out.
     pub fn new(
         by_day: ByDay,
         region: Option<usize>,
         releases: impl Iterator<Item = &'a ReleaseReport>,
+        period: Slots,
         wanted: Slots,
     ) -> Self {
         let releases: BTreeMap<_, _> = releases.map(|it| (it.slots.start.day(), it)).collect();
-        let (first, end) =
-            (releases.keys().next().map_or(0, |it| it.0), releases.keys().last().map_or(0, |it| it.0));
-        let days = (first.saturating_sub(1)..end).map(Day).filter(|day| wanted.contains(day.slots().start));
+        let [first, end] = [period.start, period.end].map(|it| it.day().0.saturating_sub(1));
+        let days = (first..end).map(Day).filter(|day| wanted.contains(day.slots().start));
         Self { by_day, region, releases, days: days.map(|day| (days::label(day), day)).collect() }
     }
 
@@ -195,7 +195,7 @@ mod tests {
         let reports: Vec<_> = (1..=MAX_DAYS_AGO).map(report).collect();
         assert!(reports.iter().all(|it| it.rows.len() == 1), "the late instalment is withheld");
         let releases: Vec<_> = reports.iter().map(|it| (job, it)).collect();
-        sum(&releases, Some(&[]), Selection { to: Some(24), ..Selection::default() }).unwrap()
+        sum(&releases, &[], Some(&[]), Selection { to: Some(24), ..Selection::default() }).unwrap()
     }
 
     #[test]

@@ -42,12 +42,11 @@ pub(super) async fn list(
     let reader = shared.clone();
     let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summarise = |Listed { job, slots, share, hours_missed, standing }| async move {
-        let standing = match charged(standing) {
+    let summarise = |release: Listed| async move {
+        Ok(release.summary(match charged(release.standing.clone()) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
-        };
-        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed })
+        }))
     };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }

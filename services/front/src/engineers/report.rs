@@ -7,7 +7,7 @@ use query::{
 };
 use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
 
-use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
+use crate::api::{Column, Context, Estimate, LabelledRow, Lack, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
@@ -92,12 +92,16 @@ pub fn label_rows(
                 .and(report.coverage.of_instalment(by_day, region.as_ref(), days_ago as u32))
                 .map(Total::interval);
         }
-        report.divide(&mut row, base, columns.by_day.is_none());
+        report.finish(
+            &mut row,
+            base,
+            &[(Lack::Hours, hours_missed > 0), (Lack::Instalments, columns.by_day.is_some())],
+        );
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
     report.withheld = (!job.is_opaque()).then(withheld);
-    report.apply(&columns.notes);
+    report.apply(&columns.notes, |_, _| None);
     Some(report)
 }
 
@@ -183,6 +187,7 @@ impl Columns {
                 .collect(),
             measures: self.notes.measures.iter().map(measure).collect(),
             measures_at_least: Vec::new(),
+            lacks: Default::default(),
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
             base: None,
@@ -248,27 +253,17 @@ impl ReleaseReport {
     }
 
     /// Sets the share of phones that can answer its `job`, from what is `measured`, and the caveats that go by shares.
-    pub(super) fn set_shares(&mut self, job: &Job, measured: Option<Interval>) {
+    fn set_shares(&mut self, job: &Job, measured: Option<Interval>) {
         self.can_answer = if coverage::matters_to(job) { measured } else { Some(coverage::ALL) };
         if !self.can_answer.is_some_and(coverage::is_nearly_all) {
             self.caveats.push(Caveat::OlderSdks);
         }
+        if self.caveats.contains(&Caveat::DomainsOff) {
+            self.can_answer = None;
+        }
         if self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
         }
-    }
-
-    /// Divides the counts of `row` by its `base`. They are then marked as lower bounds, unless the phones in that base are all.
-    pub(super) fn divide(&self, row: &mut LabelledRow, base: Option<Interval>, is_base_whole: bool) {
-        let lacks_old_phones = self.caveats.contains(&Caveat::OlderSdks);
-        let has_old_phones = lacks_old_phones && self.coverage.denominator == Denominator::CheckIns;
-        row.base = base.filter(|it| it.low > 0.0);
-        let rate = |count: Estimate| {
-            let interval = coverage::per_thousand(count.interval(), row.base?)?;
-            Some(Rate { interval, at_least: count.at_least || has_old_phones })
-        };
-        row.per_1000 = self.counts().filter_map(|at| rate(row.estimates[at])).collect();
-        row.estimates.iter_mut().for_each(|count| count.at_least |= lacks_old_phones || !is_base_whole);
     }
 
     /// The base of a row that counts by the time of the upload.

@@ -6,6 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use admission::hours_missed;
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, ReleaseStatus, Scheduled, Slot, Slots};
 
+use crate::api::{ReleaseStanding, ReleaseSummary};
+
 /// One job or more, oldest first.
 pub(super) struct Series<'a> {
     catalog: &'a Catalog,
@@ -20,6 +22,13 @@ pub(super) struct Listed {
     pub share: privacy::Fraction,
     pub hours_missed: u32,
     pub standing: ReleaseStatus,
+}
+
+impl Listed {
+    pub fn summary(&self, standing: ReleaseStanding) -> ReleaseSummary {
+        let &Self { slots, share, hours_missed, .. } = self;
+        ReleaseSummary { job: self.job.id(), slots, share, standing, hours_missed }
+    }
 }
 
 impl<'a> Series<'a> {

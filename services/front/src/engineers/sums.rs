@@ -5,16 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{CheckedJob, Day, Job, Slots};
+use protocol::{CheckedJob, Day, Job};
 use query::{Caveat, Estimator, Interval, Total, days};
-use question::{Notes, Value};
+use question::{Formula, Notes, Term, Value};
 
 use super::{
     coverage::least,
+    gaps::{Gaps, spanning},
     instalments::Instalments,
     report::{Columns, noisy},
 };
-use crate::api::{Coverage, LabelledRow, ReleaseReport, Selection};
+use crate::api::{Coverage, LabelledRow, Lack, ReleaseReport, ReleaseSummary, Selection};
 
 /// Why some releases cannot be added up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,9 +43,10 @@ struct Sum<'a> {
 }
 
 /// The sum of `releases`, which do not overlap, by the dimensions named in `by`, or else by all of them. If their job
-/// counts by the day of the event, it is of the days in `selection`.
+/// counts by the day of the event, it is of the days in `selection`. The other releases of that selection are `not_out`.
 pub fn sum(
     releases: &[(&CheckedJob, &ReleaseReport)],
+    not_out: &[ReleaseSummary],
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
@@ -59,12 +61,16 @@ pub fn sum(
     let (kept, summed): (Vec<_>, Vec<_>) = (0..first.dimensions.len()).partition(is_kept);
     let columns = Columns::of(job);
     let reports = || releases.iter().map(|(_, report)| *report);
-    let days = columns.by_day.map(|it| Instalments::new(it, columns.region, reports(), selection.starts()));
+    // A day's later instalments are no gap while they are still to come.
+    let asked = Selection { to: selection.to.filter(|_| columns.by_day.is_none()), ..selection };
+    let gaps = Gaps::new(reports().map(|it| it.slots).fold(first.slots, spanning), not_out, asked);
+    let slots = gaps.period;
+    let days =
+        columns.by_day.map(|it| Instalments::new(it, columns.region, reports(), slots, selection.starts()));
     let sums = add_up(releases, &columns, &kept, |row| days.as_ref().is_none_or(|it| it.wants(row)));
     let level = |labels: &[Value]| kept.len() - labels.len();
     let estimator = Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
 
-    let slots = Slots { start: first.slots.start, end: last.slots.end };
     let period = days.as_ref().map_or(Some(slots), Instalments::slots).ok_or(SumError::Nothing)?;
     let size = |dimensions: &[usize]| {
         let (dates, others): (Vec<_>, Vec<_>) =
@@ -75,10 +81,13 @@ pub fn sum(
     };
     let mut report = ReleaseReport {
         slots: period,
-        hours_missed: slots.len()
-            - reports().map(|it| it.slots.len() - it.hours_missed).sum::<u32>().min(slots.len()),
+        hours_missed: reports()
+            .map(|it| it.slots.len() - it.hours_missed)
+            .chain([gaps.hours()])
+            .fold(slots.len(), u32::saturating_sub),
+        can_answer: least(reports().map(|it| it.can_answer)),
         coverage: Coverage::sum(reports().map(|it| &it.coverage)),
-        caveats: Vec::new(),
+        caveats: gaps.caveats().collect(),
         dimensions: kept.iter().map(|at| first.dimensions[*at].clone()).collect(),
         rows: Vec::new(),
         totals: Vec::new(),
@@ -89,7 +98,7 @@ pub fn sum(
         let variances = reports().map(|it| it.columns[at].standard_deviation.powi(2));
         column.standard_deviation = variances.sum::<f64>().sqrt();
     }
-    for caveat in reports().flat_map(|it| &it.caveats).filter(|it| **it != Caveat::OlderSdks) {
+    for caveat in reports().flat_map(|it| &it.caveats) {
         if !report.caveats.contains(caveat) {
             report.caveats.push(caveat.clone());
         }
@@ -97,7 +106,7 @@ pub fn sum(
     if let Some(days) = &days {
         report.coverage.phone_days = days.phone_days();
     }
-    report.set_shares(job, least(reports().map(|it| it.can_answer)));
+    let lacks_hours = days.is_none() && (report.hours_missed > 0 || gaps.hours() > 0);
     let lacks_values = summed
         .iter()
         .any(|at| report.caveats.contains(&Caveat::Unlisted { column: first.dimensions[*at].clone() }));
@@ -119,8 +128,6 @@ pub fn sum(
         let completion = days.as_ref().map(|it| it.complete(&sum.rows, &kept));
         let cohorts = completion.as_ref().map_or(sum.rows.len() as u64, |it| it.cohorts);
         for (at, count) in row.estimates.iter_mut().enumerate() {
-            // A withheld cohort's count is unknown, and not zero.
-            count.at_least |= cohorts < whole || lacks_values;
             if let Some(withheld) =
                 completion.as_ref().and_then(|it| it.withheld).filter(|_| columns.is_in_result(at))
             {
@@ -132,14 +139,50 @@ pub fn sum(
             || report.coverage.base(region.and_then(|at| row.labels.get(at))).filter(|_| is_answered);
         let (base, is_whole) =
             completion.map_or_else(|| (by_upload(), true), |it| (it.phone_days, it.is_final));
-        report.divide(&mut row, base, is_whole);
+        // A withheld cohort's count is unknown, and not zero.
+        let lacks = [
+            (Lack::Hours, lacks_hours),
+            (Lack::Cohorts, cohorts < whole),
+            (Lack::Values, lacks_values),
+            (Lack::Instalments, !is_whole),
+        ];
+        report.finish(&mut row, base, &lacks);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     report.withheld = first.withheld.map(|_| size(&kept) - report.rows.len() as u64);
+    if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
+        report.caveats.push(Caveat::WithheldCohorts);
+    }
     // `HAVING` and `LIMIT` are about the job's own cohorts, and not about sums of several.
     let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
-    report.apply(&if summed.is_empty() { notes } else { Notes { having, limit, offset, ..notes } });
+    let notes = if summed.is_empty() { notes } else { Notes { having, limit, offset, ..notes } };
+    let additive = notes.derived.iter().map(|(_, term)| term).filter(|it| it.is_additive());
+    let mut weighted_by: Vec<_> = additive.flat_map(Term::dimensions).map(String::from).collect();
+    weighted_by.retain(|name| summed.iter().any(|at| first.dimensions[*at] == *name));
+    let finer = (!weighted_by.is_empty())
+        .then(|| sum(releases, not_out, Some(&[weighted_by, report.dimensions.clone()].concat()), selection))
+        .transpose()?;
+    let weighted = finer.as_ref().map(|it| add_measures(it, &report.dimensions)).unwrap_or_default();
+    report.apply(&notes, |term, labels| {
+        let is_it =
+            |formula: &Formula| matches!(formula, Formula::Arithmetic(it) if it == term && it.is_additive());
+        weighted.get(labels)?[finer.as_ref()?.measures.iter().position(|it| is_it(&it.formula))?]
+    });
     Ok(report)
+}
+
+/// The measures of the cohorts of `report`, added up by its dimensions that are `kept`. Their errors may all go one way.
+fn add_measures(report: &ReleaseReport, kept: &[String]) -> BTreeMap<Vec<Value>, Vec<Option<Interval>>> {
+    let mut sums = BTreeMap::new();
+    for row in report.every_row().filter(|row| row.labels.len() == report.dimensions.len()) {
+        let labels = row.labels.iter().zip(&report.dimensions).filter(|(_, name)| kept.contains(name));
+        let zeros = || vec![Some(Interval::exactly(0.0)); row.measures.len()];
+        let sum = sums.entry(labels.map(|(it, _)| it.clone()).collect()).or_insert_with(zeros);
+        for (sum, more) in sum.iter_mut().zip(&row.measures) {
+            *sum = sum.zip(*more).map(|(sum, more)| sum.plus(more));
+        }
+    }
+    sums
 }
 
 /// By the labels in the `kept` dimensions. Subtotals are of use only if those are all of them.

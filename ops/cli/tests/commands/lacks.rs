@@ -1,0 +1,181 @@
+//! A result says what it lacks, from whole phones through real aggregators. No job has noise.
+
+use std::fs;
+
+use deployment::{Options, Role};
+use front::api::{Lack, ReleaseReport, ReleaseStanding};
+use futures_util::future::join_all;
+use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
+use protocol::{Hash, Job, Slot, Slots};
+use query::Caveat;
+
+use crate::{
+    admission::{START, Stage},
+    defaults::served,
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
+    site::{PATIENCE, eventually, has_row},
+};
+
+/// A deployment that measures coverage.
+async fn start() -> Stage {
+    let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
+    log(&stage, query::coverage::job("coverage", START, &Schema::EXAMPLE.parse().unwrap())).await;
+    stage
+}
+
+/// Cohorts of fewer than three phones are withheld.
+async fn log(stage: &Stage, job: Job) -> Hash {
+    let exact = Job { budget: None, k: 3, ..job }.calibrated().unwrap();
+    persist(async || stage.api.create_job(&exact).await).await.summary.id
+}
+
+async fn create(stage: &Stage, name: &str, options: &str, what: &str) -> Hash {
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, {options}) {what}");
+    log(stage, query::compile(name, &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap()).await
+}
+
+/// In `slot`, a new phone checks in for each of these numbers of `warnings`. With the default `limits` it skips every job.
+async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform: &str, warnings: &[usize]) {
+    stage.advance_to(slot).await;
+    wait_until_offered(&stage.site, job).await;
+    let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
+    let config = Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), limits);
+    let phones = Phones { config: config.with_schema(Schema::EXAMPLE.parse().unwrap()), https, front };
+    let one = |count: &usize| {
+        let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
+        phone.describe(Columns::default().name("platform", platform).name("region", "BR")).unwrap();
+        (0..*count).for_each(|_| _ = phone.record(Warning::new(Columns::default())).unwrap());
+        // Only iPhones name domains here.
+        phone.name_domains(platform == "ios").unwrap();
+        phones.upload(phone, slot.time())
+    };
+    join_all(warnings.iter().map(one)).await;
+}
+
+/// Moves the clock past `end`, and waits until both fronts have settled every release of these jobs that ends by then.
+async fn settle(stage: &Stage, end: Slot, names: &[&str]) {
+    stage.advance_to(end.plus(2)).await;
+    for (front, name) in stage.fronts().iter().flat_map(|front| names.iter().map(move |name| (front, name))) {
+        persist(async || {
+            let releases = front.releases(name).await?;
+            anyhow::ensure!(
+                releases.iter().all(|it| it.slots.end > end || it.standing.is_final()),
+                "{releases:?}"
+            );
+            Ok(())
+        })
+        .await;
+    }
+}
+
+fn read(stage: &Stage, command: &str) -> ReleaseReport {
+    serde_json::from_str(&eventually(|| stage.site.run(&format!("release {command} --json")))).unwrap()
+}
+
+/// The first row's first count, whether it is a lower bound, and what the row lacks.
+fn first(report: &ReleaseReport) -> (i64, bool, Vec<Lack>) {
+    let row = &report.rows[0];
+    (row.estimates[1].value, row.estimates[1].at_least, row.lacks.iter().copied().collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_keeps_each_cohorts_weight_and_has_no_other_arithmetic_on_what_it_adds_up_over() {
+    let stage = start().await;
+    let what = "region, platform, COUNT(*) * IF(platform = 'ios', 20, 5) AS users, \
+                IF(platform = 'ios', COUNT(*), 0) AS iphones, COUNT(*) + IF(platform = 'ios', 1, 2) AS other, \
+                COUNT(*) * IF(region = 'BR', 2, 3) AS by_region FROM check_ins GROUP BY 1, 2 ORDER BY users";
+    let job = create(&stage, "users", "days = 1", what).await;
+    check_in(&stage, START, job, Limits::for_tests(), "ios", &[0; 4]).await;
+    check_in(&stage, START, job, Limits::for_tests(), "android", &[0; 3]).await;
+    settle(&stage, START.plus(24), &["users"]).await;
+    for by in ["region", ""] {
+        let sum = read(&stage, format!("sum users --by {by}").trim_end());
+        let values: Vec<_> = sum.rows[0].measures.iter().map(|it| it.map(|it| it.value)).collect();
+        assert_eq!(values, [Some(95.0), Some(4.0), None, Some(14.0)]);
+        assert_eq!(
+            sum,
+            serde_json::from_str(&served(&stage, &format!("/api/jobs/users/sum?by={by}")).await).unwrap()
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rate_in_a_sum_is_marked_if_it_lacks_a_withheld_cohort() {
+    let stage = start().await;
+    let what = "platform, COUNTIF(warnings_seen > 0) / COUNT(*) AS warned FROM check_ins GROUP BY 1";
+    let job = create(&stage, "warned", "days = 2", what).await;
+    for (day, iphones) in [(START, 2), (START.plus(24), 4)] {
+        check_in(&stage, day, job, Limits::for_tests(), "android", &[0, 0, 0, 1]).await;
+        check_in(&stage, day, job, Limits::for_tests(), "ios", &vec![1; iphones]).await;
+    }
+    settle(&stage, START.plus(48), &["warned"]).await;
+    for (days, is_partial) in [("--to 2030-01-02", true), ("--from 2030-01-02", false), ("--hours 24", true)] {
+        let command = format!("sum warned {days} --by");
+        let (sum, table) = (read(&stage, &command), stage.site.ok(&format!("release {command}")));
+        assert_eq!(sum.caveats.contains(&Caveat::WithheldCohorts), is_partial, "{sum:?}");
+        assert_eq!(first(&sum).2, Vec::from_iter(is_partial.then_some(Lack::Cohorts)));
+        assert_eq!([table.contains("%)*"), table.contains("* is of the part")], [is_partial; 2], "{table}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_of_two_days_lacks_the_phones_that_skipped_it_on_the_first() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 4, releases = '2d'", "COUNT(*) AS n FROM warnings").await;
+    check_in(&stage, START, job, Limits::default(), "ios", &[1; 6]).await;
+    for day in 0..4 {
+        check_in(&stage, START.plus(24 * day), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    }
+    settle(&stage, START.plus(96), &["coverage", "n"]).await;
+    let [early, late] = ["get n 1", "get n 2"].map(|it| read(&stage, it));
+    assert_eq!([&early, &late].map(|it| it.can_answer.unwrap().value), [1.0 / 3.0, 1.0]);
+    assert_eq!([first(&early), first(&late)], [(6, true, vec![Lack::Phones]), (6, false, vec![])]);
+    assert_eq!([early.caveats, late.caveats], [vec![Caveat::OlderSdks], vec![]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_tests_a_domain_lacks_the_phones_that_name_none() {
+    let stage = start().await;
+    create(&stage, "plain", "days = 1", "COUNT(*) AS n, COUNTIF(sender = 'group') AS m FROM warnings").await;
+    let what = "COUNT(*) AS n, COUNTIF(link_domain = 'example.com') AS m FROM warnings";
+    let job = create(&stage, "domain", "days = 1", what).await;
+    for platform in ["ios", "android"] {
+        check_in(&stage, START.plus(12), job, Limits::for_tests(), platform, &[1; 3]).await;
+    }
+    settle(&stage, START.plus(24), &["coverage", "plain", "domain"]).await;
+    assert_eq!(first(&read(&stage, "get plain")), (6, false, vec![]));
+    for report in ["get domain", "sum domain"].map(|it| read(&stage, it)) {
+        assert_eq!(first(&report), (3, true, vec![Lack::Phones]));
+        assert!(report.rows[0].per_1000.iter().all(|it| it.at_least));
+        assert_eq!((report.can_answer, report.caveats), (None, vec![Caveat::DomainsOff]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_lacks_the_hours_of_a_lost_release() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 5", "COUNT(*) AS n FROM warnings").await;
+    check_in(&stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    settle(&stage, START.plus(24), &["coverage", "n"]).await;
+    check_in(&stage, START.plus(30), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    assert_eq!(first(&read(&stage, "sum n")), (3, false, vec![]), "days to come were not asked for");
+    assert_eq!(first(&read(&stage, "sum n --to 2030-01-03")), (3, true, vec![Lack::Hours]));
+
+    let group = || stage.cluster.with_role(Role::Aggregator);
+    group().for_each(|it| it.kill());
+    group().for_each(|it| fs::remove_dir_all(it.data_folder()).unwrap());
+    group().for_each(|it| it.start().unwrap());
+    stage.cluster.wait_until_ready(PATIENCE).await.unwrap();
+    settle(&stage, START.plus(48), &["coverage", "n"]).await;
+    assert_eq!(stage.api.releases("n").await.unwrap()[1].standing, ReleaseStanding::Lost);
+
+    let sum = read(&stage, "sum n --to 2030-01-03");
+    assert!(first(&sum).1 && sum.rows[0].lacks.contains(&Lack::Hours), "{sum:?}");
+    assert_eq!((sum.slots, sum.hours_missed), (Slots::starting(START, 48), 0));
+    assert_eq!(sum.caveats[0], Caveat::MissingReleases { standing: "lost".into(), hours: 24 });
+    let path = format!("/api/jobs/n/sum?to={}", START.0 + 48);
+    assert_eq!(sum, serde_json::from_str(&served(&stage, &path).await).unwrap());
+    assert!(stage.site.ok("release sum n").contains("hours whose releases are lost"));
+    assert!(has_row(&stage.site.ok("release sum n"), "at least 3 ± 0 at least 3"));
+}

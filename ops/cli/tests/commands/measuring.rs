@@ -1,0 +1,73 @@
+//! Which job measures coverage, as the schema grows and whatever else is logged.
+
+use std::fs;
+
+use deployment::Options;
+use front::api::JobState;
+use protocol::{Job, Slot, Slots};
+use query::Schema;
+use question::Notes;
+
+use crate::{
+    admission::{START, Stage},
+    running::persist,
+    site::eventually,
+};
+
+/// Creates a job with the default options. Returns the first day and the schema's size of each unretired job that measures it.
+async fn measured_by(stage: &Stage, name: &str) -> Vec<(u32, i64)> {
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3) COUNT(*) AS n FROM warnings";
+    fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+    eventually(|| stage.site.run(&format!("job create {name}.sql")));
+    let has_it = async || stage.api.jobs().await.ok().filter(|all| all.iter().any(|it| it.name == name));
+    let mut found = Vec::new();
+    for it in persist(async || has_it().await.ok_or("a front is behind")).await {
+        if it.name == "coverage" && it.state != JobState::Retired {
+            let size =
+                Notes::of(&persist(async || stage.api.job(it.id).await).await.job).schema_size.unwrap();
+            found.push(((it.slots.start.0 - START.0) / 24, size - schema().size()));
+        }
+    }
+    found
+}
+
+fn schema() -> Schema {
+    Schema::EXAMPLE.parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_newest_schema_takes_the_place_of_those_that_wait_to_be_measured() {
+    let stage = Stage::start(Options::default()).await;
+    assert_eq!(measured_by(&stage, "first").await, [(0, 0)]);
+    for growth in 1..=6 {
+        let grown = Schema::EXAMPLE.replace("to = 64", &format!("to = {}", 64 + growth));
+        fs::write(stage.site.path("grown.toml"), grown).unwrap();
+        eventually(|| stage.site.run("schema apply grown.toml"));
+        for front in stage.fronts() {
+            let has_it =
+                async || front.schema_or(None).await.ok().filter(|it| it.size() == schema().size() + growth);
+            persist(async || has_it().await.ok_or("it is behind")).await;
+        }
+        if growth == 2 {
+            stage.advance_to(START.plus(1)).await;
+        }
+        let expected = if growth == 1 { vec![(0, 1)] } else { vec![(0, 1), (28, growth)] };
+        assert_eq!(measured_by(&stage, &format!("after-{growth}")).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_of_that_shape_at_the_end_of_time_is_not_taken_for_the_one_that_measures() {
+    let stage = Stage::start(Options::default()).await;
+    let like = query::coverage::job("parked", START, &schema());
+    let notes = Notes { schema_size: None, ..Notes::of(&like) }.text();
+    let parked = Job { slots: Slots::starting(Slot(u32::MAX / 24 * 24 - 72), 24), notes, ..like };
+    let budget = Some(privacy::Budget { epsilon: 0.1, delta: 1e-13 });
+    let question = r#"{"from":"check_ins","sample":{}}"#.into();
+    let parked =
+        Job { budget, question, dimensions: Vec::new(), counters: Vec::new(), max_cohorts: 1, ..parked };
+    let parked = parked.calibrated().unwrap();
+    persist(async || stage.api.create_job(&parked).await).await;
+    assert_eq!(measured_by(&stage, "plain").await, [(0, 0)]);
+    stage.cluster.check_alive().unwrap();
+}

@@ -1,0 +1,76 @@
+//! What a row lacks, and the marks that its numbers get for it. Every row of every release and sum comes through here. No I/O.
+
+use query::{Caveat, Interval, coverage};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
+
+/// Something that a row's numbers leave out, or may, and that their intervals do not cover. Its counts are then lower
+/// bounds, and its rates, averages and percentiles are of the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lack {
+    /// In which phones did not answer, or whose release is not out.
+    Hours,
+    /// That were withheld, and belong in this sum.
+    Cohorts,
+    /// That the schema gained after the job was made.
+    Values,
+    /// That skip the job, or hold back from it.
+    Phones,
+    /// Of a day, which are still to come or were not measured.
+    Instalments,
+    /// That bounds cut off. Only the counts that have those bounds lack them.
+    Events,
+}
+
+impl Lack {
+    /// What every row lacks, in a result that has `caveat`.
+    fn of(caveat: &Caveat) -> Option<Self> {
+        match caveat {
+            Caveat::Bounded => Some(Self::Events),
+            Caveat::OlderSdks | Caveat::DomainsOff | Caveat::MayHoldBack | Caveat::SharedLimit => {
+                Some(Self::Phones)
+            }
+            // Only some rows lack these, or one column does.
+            Caveat::Unlisted { .. }
+            | Caveat::WithheldCohorts
+            | Caveat::MissingReleases { .. }
+            | Caveat::PartialUploads
+            | Caveat::Outgrown { .. } => None,
+            // These say what would follow if the schema had grown, and most jobs always have them.
+            Caveat::OlderApps | Caveat::MayBeOutgrown => None,
+        }
+    }
+}
+
+impl ReleaseReport {
+    /// Gives `row` what it lacks, which is its `own` and what the caveats say, and divides its counts by its `base`.
+    pub(super) fn finish(&self, row: &mut LabelledRow, base: Option<Interval>, own: &[(Lack, bool)]) {
+        let own = own.iter().copied().chain([(Lack::Events, row.beyond_bounds.is_some())]);
+        let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
+        row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
+        row.base = base.filter(|it| it.low > 0.0);
+        let is_low = row.lacks.iter().any(|it| self.is_in_base(*it));
+        let rate = |count: Estimate| {
+            let interval = coverage::per_thousand(count.interval(), row.base?)?;
+            Some(Rate { interval, at_least: count.at_least || is_low })
+        };
+        row.per_1000 = self.counts().filter_map(|at| rate(row.estimates[at])).collect();
+        let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
+        row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
+    }
+
+    /// Whether a base has the phones whose events the counts `lack`, so that counts for each 1,000 are too low as well.
+    fn is_in_base(&self, lack: Lack) -> bool {
+        match lack {
+            Lack::Cohorts | Lack::Values => true,
+            // Phones with an older SDK skip the job that measures phone-days, too.
+            Lack::Phones => {
+                let has_days = |it: &Caveat| Lack::of(it) == Some(Lack::Phones) && *it != Caveat::OlderSdks;
+                self.coverage.denominator == Denominator::CheckIns || self.caveats.iter().any(has_days)
+            }
+            Lack::Hours | Lack::Instalments | Lack::Events => false,
+        }
+    }
+}
