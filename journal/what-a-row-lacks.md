@@ -11,6 +11,7 @@ A number was whole unless one of several places marked it, and each marked only 
 | **A set on each row, made in one place** | Chosen |
 
 `engineers/lacks.rs` makes that set from the result's caveats and from what a sum knows of the row. Its match over caveats is exhaustive, so a new one does not compile until it says what rows lack. "At least" on counts and on counts for each 1,000 follows from the set,
-arithmetic takes it from the counts, and tables put a `*` on other numbers. So counts with missed hours or `shared_limit` say "at least" too.
+arithmetic takes it from the counts, and tables put a `*` on other numbers. So counts with missed hours say "at least" too.
 
-`older_apps` and `may_be_outgrown` put nothing in the set. Nearly every job on check-ins has the first for life, and a mark that is always there is not read.
+`older_apps`, `may_be_outgrown` and `shared_limit` put nothing in the set. Nearly every job on check-ins has the first for life, and a mark that is always there is not read.
+With `shared_limit` in it, every count of the demo said "at least".

@@ -106,11 +106,12 @@ browse("models are compared by rate, with the front's own intervals", async (pag
   await see(page, /So far it has cost a phone at most ε \d/);
   const shown = await rowOf(page, "All phones").getByRole("cell").allInnerTexts();
   const [old, young, change] = shown.map((text) => text.replaceAll("−", "-").match(/-?[\d.]+(?=%)/g).map(Number));
+  const rounding = shown.map((text) => (text.includes(".") ? 0.051 : 0.501));
   for (const [at, numbers] of [old, young].entries()) {
     const { value, low, high } = rows[at].measures[0];
-    [value, low, high].forEach((rate, end) => assert.ok(Math.abs(100 * rate - numbers[end]) <= 0.051, shown));
+    [value, low, high].forEach((rate, end) => assert.ok(Math.abs(100 * rate - numbers[end]) <= rounding[at], shown));
   }
-  assert.ok(Math.abs(change[0] - (young[0] - old[0])) <= 0.16 && change[1] < change[0] && change[0] < change[2], shown);
+  assert.ok(Math.abs(change[0] - (young[0] - old[0])) <= rounding[0] + rounding[1] + rounding[2] && change[1] < change[0] && change[0] < change[2], shown);
 });
 
 browse("the domains behind the warnings are listed, commonest first", async (page) => {

@@ -110,7 +110,8 @@ async fn a_rate_in_a_sum_is_marked_if_it_lacks_a_withheld_cohort() {
         check_in(&stage, day, job, Limits::for_tests(), "ios", &vec![1; iphones]).await;
     }
     settle(&stage, START.plus(48), &["warned"]).await;
-    for (days, is_partial) in [("--to 2030-01-02", true), ("--from 2030-01-02", false), ("--hours 24", true)] {
+    for (days, is_partial) in [("--to 2030-01-02", true), ("--from 2030-01-02", false), ("--hours 24", true)]
+    {
         let command = format!("sum warned {days} --by");
         let (sum, table) = (read(&stage, &command), stage.site.ok(&format!("release {command}")));
         assert_eq!(sum.caveats.contains(&Caveat::WithheldCohorts), is_partial, "{sum:?}");

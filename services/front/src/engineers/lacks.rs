@@ -29,17 +29,15 @@ impl Lack {
     fn of(caveat: &Caveat) -> Option<Self> {
         match caveat {
             Caveat::Bounded => Some(Self::Events),
-            Caveat::OlderSdks | Caveat::DomainsOff | Caveat::MayHoldBack | Caveat::SharedLimit => {
-                Some(Self::Phones)
-            }
+            Caveat::OlderSdks | Caveat::DomainsOff | Caveat::MayHoldBack => Some(Self::Phones),
             // Only some rows lack these, or one column does.
             Caveat::Unlisted { .. }
             | Caveat::WithheldCohorts
             | Caveat::MissingReleases { .. }
             | Caveat::PartialUploads
             | Caveat::Outgrown { .. } => None,
-            // These say what would follow if the schema had grown, and most jobs always have them.
-            Caveat::OlderApps | Caveat::MayBeOutgrown => None,
+            // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
+            Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }
     }
 }
