@@ -41,11 +41,11 @@ impl ReleaseReport {
                 measure: &measure,
             };
             let passes = notes.having.as_ref().is_none_or(|test| released.passes(test));
-            let work_out = |term| {
+            let work_out = |term: &Term| {
                 if across.contains(&term) { summed(term, &row.labels) } else { released.work_out(term) }
             };
-            let rank = |term| match term {
-                &Term::Label(ref expr) => expr.value(&released, 0).map(|it| Rank::Label(it.into_owned())),
+            let rank = |term: &Term| match term {
+                Term::Label(expr) => expr.value(&released, 0).map(|it| Rank::Label(it.into_owned())),
                 term => work_out(term).map(|it| Rank::Number(it.value)),
             };
             let ranks: Vec<_> = order.iter().map(|(term, _)| rank(term)).collect();
