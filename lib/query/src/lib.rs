@@ -17,6 +17,7 @@
 //! ```
 
 mod aggregate;
+mod amounts;
 mod budget;
 mod caveats;
 mod chances;
@@ -40,6 +41,7 @@ mod noise;
 mod nulls;
 mod numbers;
 mod options;
+mod paired;
 mod parse;
 mod plan;
 mod sampling;
