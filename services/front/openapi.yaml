@@ -754,7 +754,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
+              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }

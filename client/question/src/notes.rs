@@ -74,6 +74,9 @@ pub struct Notes {
     /// How many are skipped before those.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub offset: Option<u64>,
+    /// The revision of the compiler that made the job, if the first one could have made it wrongly.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub compiler: Option<u32>,
 }
 
 /// One term of an `ORDER BY`.
@@ -191,6 +194,12 @@ impl Notes {
         }
         let (measures, derived, having, order, limit, offset) = Default::default();
         Self { measures, derived, having, order, limit, offset, ..notes }
+    }
+
+    /// These notes, fresh from the compiler, with what their SQL leaves open taken from those of a `logged` job.
+    pub fn logged_as(self, logged: Self) -> Self {
+        let owner = if self.owner.is_empty() { logged.owner } else { self.owner };
+        Self { owner, renewal_of: logged.renewal_of, compiler: logged.compiler, ..self }
     }
 
     /// The measures that a release shows: those that were selected, and then the derived numbers.

@@ -25,7 +25,7 @@ pub use crate::{
         by_seniority, can_renew, check_with_renewals, coming_terms, is_retired, next_term, renewals_due,
         renewing, term_to_resume, terms_of,
     },
-    size::{TooLarge, check_size},
+    size::{MAX_DIMENSIONS, TooLarge, check_size},
 };
 
 /// Why a job cannot join others.

@@ -8,7 +8,7 @@ use protocol::{CheckedJob, Domain, Job, Layout, MAX_ENTRY_BYTES, MAX_RECORD_BYTE
 /// Keeps an offer within the size of an entry, however small its jobs are.
 const MAX_JOBS: usize = 1024;
 /// More than any question needs. It bounds the work of checking a job, which has a step for each dimension.
-const MAX_DIMENSIONS: usize = 16;
+pub const MAX_DIMENSIONS: usize = 16;
 /// A new phone's view holds every job's entry. The other half is for their proofs, and for builds, keys and models.
 const MAX_ENTRIES_BYTES: usize = MAX_VIEW_BYTES / 2;
 /// A phone keeps the entries of its view and the jobs' lists.

@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 
+use question::Expr;
 use sqlparser::ast::{Expr as Sql, Spanned};
 
 use crate::error::{Result, SqlError};
@@ -14,6 +15,7 @@ use crate::error::{Result, SqlError};
 const TOTAL: usize = 4 << 20;
 /// For each node that is made, beside a unit for each byte of its text.
 pub(crate) const NODE: usize = 128;
+const COPIED_NODE: usize = 32;
 
 /// What is left.
 pub(crate) struct Budget(Cell<usize>);
@@ -28,9 +30,21 @@ impl Budget {
         self.spend(NODE + sql.to_string().len(), sql)
     }
 
+    /// Pays for a copy of `expr`, which was made of `sql`.
+    pub fn copy(&self, expr: &Expr, sql: &Sql) -> Result<()> {
+        self.spend(COPIED_NODE * size(expr), sql)
+    }
+
+    /// A failure takes all that is left, so that trying another way fails at once too.
     pub fn spend(&self, units: usize, on: &Sql) -> Result<()> {
-        let left = self.0.get().checked_sub(units).ok_or_else(|| SqlError::too_large(on.span()))?;
+        let left = self.0.take().checked_sub(units).ok_or_else(|| SqlError::too_large(on.span()))?;
         self.0.set(left);
         Ok(())
     }
+}
+
+/// The nodes of `expr`, with a node for every few values that it lists.
+pub(crate) fn size(expr: &Expr) -> usize {
+    let of = |node: &Expr| if let Expr::In(_, values) = node { 1 + values.len() / 8 } else { 1 };
+    expr.nodes().into_iter().map(of).sum()
 }

@@ -32,6 +32,8 @@ pub enum Caveat {
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
     /// sure that those are still the whole ranges.
     MayBeOutgrown,
+    /// A compiler that misread some SQL made the job, and it has a part that such SQL would have become.
+    MayBeMiscompiled,
     /// The schema has widened a column that the job sums, averages, takes a percentile of or puts through a function. Names are numbered from 0.
     Outgrown {
         /// Its name.
@@ -65,6 +67,7 @@ impl Caveat {
             .chain(can_run_out(job).then_some(Self::MayHoldBack))
             .chain(loses_rows.then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
+            .chain(crate::revision::may_be_miscompiled(job).then_some(Self::MayBeMiscompiled))
             .collect()
     }
 
@@ -154,6 +157,12 @@ impl Caveat {
                  cuts the newer values. Its arithmetic is wrong for them too."
                     .into()
             }
+            Self::MayBeMiscompiled => {
+                "May be miscompiled: the compiler that made this job misread BETWEEN with an end that can be NULL, \
+                 backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. If its \
+                 SQL has one of those, its numbers may be wrong. Replace the job."
+                    .into()
+            }
             Self::Unlisted { column } => format!(
                 "Unlisted values: the schema has gained values of {column} since this job was made. Rows that have them are \
                  in none of its cohorts, so a sum of cohorts is a lower bound. Replace the job."
@@ -196,6 +205,7 @@ impl fmt::Display for Caveat {
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
+            Self::MayBeMiscompiled => f.write_str("may_be_miscompiled"),
             Self::Unlisted { column } => write!(f, "unlisted:{column}"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }

@@ -19,6 +19,7 @@ use crate::{
     numbers::Numbers,
     options::{MAX_GROUPS, Options},
     parse,
+    revision::stamped,
     sampling::Draft,
     select::{Key, Selection},
 };
@@ -134,7 +135,9 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         calibrate(job, table.name, noise, schema)
     };
     let hint = "change the options; docs/jobs.md lists their limits";
-    fitting(calibrated.map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))?)
+    fitting(stamped(
+        calibrated.map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))?,
+    ))
 }
 
 /// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.

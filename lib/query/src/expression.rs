@@ -34,6 +34,8 @@ pub(crate) struct Table<'a> {
 pub(crate) struct Typed {
     pub expr: Expr,
     pub values: Values,
+    /// Whether its names stand for numbers.
+    pub is_fraction: bool,
 }
 
 impl<'a> Table<'a> {
@@ -110,7 +112,7 @@ impl<'a> Table<'a> {
 
     pub fn value(self, sql: &Sql) -> Result<Typed> {
         self.budget.visit(sql)?;
-        let constant = |value, values| Ok(Typed { expr: Expr::Value(value), values });
+        let constant = |value, values| Ok(Typed::new(Expr::Value(value), values));
         if let Some(name) = text(sql) {
             return constant(Value::Name(name.into()), Values::Names(vec![name.into()]));
         }
@@ -124,7 +126,7 @@ impl<'a> Table<'a> {
         }
         if let Some(Column { name, values, .. }) = self.column_named_by(sql)? {
             self.budget.spend(names_in(values), sql)?;
-            return Ok(Typed { expr: Expr::column(name), values: values.clone() });
+            return Ok(Typed::new(Expr::column(name), values.clone()));
         }
         let (name, operands) = applied(sql).unwrap_or_default();
         match (sql, name.as_str(), &operands[..]) {
@@ -149,13 +151,13 @@ impl<'a> Table<'a> {
                 self.case(sql, vec![(self.test(test)?, then)], Some(otherwise))
             }
             (_, "IF", _) => Err(unsupported(sql, "write IF(test, value, other value)")),
-            (_, "CAST AS INT64" | "CAST AS FLOAT64", [inner])
+            (_, "CAST AS INT64" | "CAST AS FLOAT64" | "CAST AS NUMERIC", [inner])
                 if let Ok(whole @ Typed { values: Values::Range { .. }, .. }) = self.value(inner) =>
             {
                 Ok(whole)
             }
             _ => match self.test_by_phones(sql)? {
-                Some(expr) => Ok(Typed { expr, values: Values::Range { from: 0, to: 1 } }),
+                Some(expr) => Ok(Typed::new(expr, Values::Range { from: 0, to: 1 })),
                 None => self.tabulated(sql),
             },
         }
@@ -163,7 +165,7 @@ impl<'a> Table<'a> {
 
     /// A test that holds unless `sql` is NULL, and is NULL itself if so.
     pub fn known(self, sql: &Sql) -> Result<Expr> {
-        self.value(sql).map(|Typed { expr, values }| is_known(expr, &values))
+        self.value(sql).map(|Typed { expr, values, .. }| is_known(expr, &values))
     }
 
     fn case<'s>(
@@ -174,13 +176,14 @@ impl<'a> Table<'a> {
     ) -> Result<Typed> {
         let otherwise = otherwise.filter(|sql| !is_null(sql));
         cases.extend(otherwise.map(|result| (Expr::ONE, result)));
-        let (mut compiled, mut all) = (Vec::new(), None);
+        let (mut compiled, mut all, mut is_fraction) = (Vec::new(), None, true);
         for (test, sql) in cases {
             if is_null(sql) {
                 compiled.push((true_when(test), null()));
                 continue;
             }
             let result = self.value(sql)?;
+            is_fraction &= result.is_fraction;
             self.budget.spend(all.as_ref().map_or(0, names_in), sql)?;
             let mixed = || {
                 let hint = "give only names that are listed, or only whole numbers of a modest range";
@@ -190,7 +193,8 @@ impl<'a> Table<'a> {
             compiled.push((true_when(test), result.expr));
         }
         let always_null = || SqlError::new(whole.span(), "this is always NULL", "give it a result");
-        Ok(Typed { expr: Expr::Case(compiled), values: all.ok_or_else(always_null)? })
+        Typed { expr: Expr::Case(compiled), values: all.ok_or_else(always_null)?, is_fraction }
+            .sortable(whole)
     }
 
     fn test(self, sql: &Sql) -> Result<Expr> {
@@ -242,6 +246,8 @@ impl<'a> Table<'a> {
                 if self.is_operand(expr) && number(low).and(number(high)).is_some() =>
             {
                 let operand = self.value(expr)?;
+                // Each end may need an operand of its own.
+                self.budget.copy(&operand.expr, sql)?;
                 let (low, high) = (operand.bound(low, f64::ceil)?, operand.bound(high, f64::floor)?);
                 Ok(negated_if(*negated, between(&operand.expr, operand.values.ends(), Some(low), Some(high))))
             }
@@ -253,7 +259,7 @@ impl<'a> Table<'a> {
             Sql::IsNotFalse(inner) => Ok(never_null(self.test(inner)?.negated()).negated()),
             // A schema has no type for truth, so a column of 0 and 1 serves as one.
             Sql::Identifier(_) | Sql::CompoundIdentifier(_) => match self.value(sql)? {
-                Typed { expr, values: Values::Range { from: 0, to: 1 } } => {
+                Typed { expr, values: Values::Range { from: 0, to: 1 }, .. } => {
                     Ok(Expr::In(expr.into(), vec![Value::Integer(1)]))
                 }
                 _ => {
@@ -308,6 +314,10 @@ impl<'a> Table<'a> {
 }
 
 impl Typed {
+    pub fn new(expr: Expr, values: Values) -> Self {
+        Self { expr, values, is_fraction: false }
+    }
+
     /// A value must be in the schema, or a misspelt one would quietly match nothing.
     fn declared(&self, sql: &Sql) -> Result<Value> {
         let name = || text(sql).ok_or_else(|| self.wrong_type(sql, "a name in quotes"));

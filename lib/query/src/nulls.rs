@@ -2,7 +2,7 @@
 
 use question::{Expr, Row, Value};
 
-use crate::{Column, Values, narrowing::passing};
+use crate::{Column, Values, budget::size, narrowing::passing};
 
 /// Of the rows that are tried, times the size of the expression.
 const MAX_WORK: u64 = 1 << 22;
@@ -23,7 +23,7 @@ pub(crate) fn is_ever_null<'a>(
     }
     let work = read
         .iter()
-        .fold(expr.nodes().len() as u64, |work, it| work.saturating_mul(it.values.size().saturating_add(1)));
+        .fold(size(expr) as u64, |work, it| work.saturating_mul(it.values.size().saturating_add(1)));
     if work > MAX_WORK || read.iter().any(|it| it.values == Values::Domains) {
         return true;
     }

@@ -14,6 +14,10 @@ const MAX_BYTES: usize = 32 << 10;
 /// These two bound the depth of an expression, and so the stack that it takes. `Budget` bounds the time and the memory.
 const MAX_WORDS: usize = 600;
 const MAX_NESTING: usize = 24;
+/// In one clause. Each is compared with the others, and a job has room for fewer.
+const MAX_ITEMS: usize = 128;
+/// What may follow a backslash. The tokenizer reads these as BigQuery does, and drops the backslash from most others.
+const ESCAPES: &str = "abfnrt\\?\"'`";
 
 const OPENING: &str = "a job begins SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)";
 const SHAPE: &str = "a job is SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (...) columns, counts FROM table \
@@ -231,10 +235,19 @@ impl Reader {
             return Err(too_long(Span::empty()));
         }
         let sql = plain_lines(sql);
-        let mut tokens =
-            Tokenizer::new(&BigQueryDialect, &sql).tokenize_with_location().map_err(|error| {
-                SqlError::new(point(error.location), lower_first(&error.message), "look for a missing quote")
-            })?;
+        let tokenize = |unescape| {
+            Tokenizer::new(&BigQueryDialect, &sql).with_unescape(unescape).tokenize_with_location().map_err(
+                |error| {
+                    SqlError::new(
+                        point(error.location),
+                        lower_first(&error.message),
+                        "look for a missing quote",
+                    )
+                },
+            )
+        };
+        check_literals(&tokenize(false)?)?;
+        let mut tokens = tokenize(true)?;
         tokens.retain(|each| !matches!(each.token, Token::Whitespace(_)));
         let is_word = |each: &&TokenWithSpan| {
             !matches!(each.token, Token::Comma | Token::Number(..) | Token::SingleQuotedString(_))
@@ -311,6 +324,10 @@ impl Reader {
         }
         let mut all = vec![read(self)?];
         while self.take(",") && !self.sees(closer) {
+            if all.len() == MAX_ITEMS {
+                let message = format!("a clause may list at most {MAX_ITEMS} things");
+                return Err(SqlError::new(self.here(), message, "ask several smaller questions"));
+            }
             all.push(read(self)?);
         }
         Ok(all)
@@ -369,6 +386,33 @@ impl Reader {
             }
         })
     }
+}
+
+/// Refuses the literals that the tokenizer would misread. These `tokens` still have their escapes.
+fn check_literals(tokens: &[TokenWithSpan]) -> Result<()> {
+    for (at, TokenWithSpan { token, span }) in tokens.iter().enumerate() {
+        match (token, tokens.get(at + 1).map(|next| &next.token)) {
+            (Token::SingleQuotedString(text) | Token::DoubleQuotedString(text), _) => {
+                let mut rest = text.chars();
+                while rest.any(|it| it == '\\') {
+                    if let Some(other) = rest.next().filter(|it| !ESCAPES.contains(*it)) {
+                        let hint = r"write the character itself, or double the backslash, as in LIKE '%\\_%'";
+                        return Err(SqlError::new(
+                            *span,
+                            format!("the escape \\{other} is not supported"),
+                            hint,
+                        ));
+                    }
+                }
+            }
+            (Token::Number(..), Some(word @ Token::Word(_))) => {
+                let hint = "write only digits, or put a space between a number and a word";
+                return Err(SqlError::new(*span, format!("{token}{word} is not a number"), hint));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// `sqlparser` gives a position only at the end of its message.

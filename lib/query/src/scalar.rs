@@ -6,6 +6,8 @@ use Scalar::{Bool, Error, Null, Number, Text};
 
 /// No function makes a longer text, so that none can take much memory.
 const MAX_TEXT_BYTES: usize = 256;
+/// Up to here, a float holds every whole number.
+pub(crate) const EXACT: f64 = (1u64 << 53) as f64;
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum Scalar {
@@ -25,6 +27,15 @@ pub(crate) fn function(name: &str) -> Option<Function> {
         let (test, not) = (function(test)?, function("NOT")?);
         return Some(Box::new(move |operands| not(&[test(operands)])));
     }
+    if name == "BETWEEN" {
+        let at_most = function("<=")?;
+        return Some(Box::new(move |operands| match operands {
+            [a, low, high] => {
+                any_is(false, [[low, a], [a, high]].map(|it| at_most(&it.map(Scalar::clone))).into_iter())
+            }
+            _ => Error,
+        }));
+    }
     if let Some(function) = choosing(name) {
         return Some(Box::new(function));
     }
@@ -35,10 +46,21 @@ pub(crate) fn function(name: &str) -> Option<Function> {
     Some(Box::new(move |operands| match function(operands) {
         _ if operands.contains(&Error) => Error,
         _ if operands.contains(&Null) && !takes_null => Null,
-        Some(Number(number)) if !number.is_finite() => Error,
+        Some(Number(number)) if number.is_nan() || number.abs() >= EXACT => Error,
         Some(Text(text)) if text.len() > MAX_TEXT_BYTES => Error,
         result => result.unwrap_or(Error),
     }))
+}
+
+/// About how many bytes of text the operation called `name` goes through.
+pub(crate) fn work(name: &str, operands: &[Scalar]) -> usize {
+    let lengths = operands.iter().map(|it| if let Text(text) = it { text.len() } else { 0 });
+    match (name, operands) {
+        ("LIKE" | "NOT LIKE" | "REPLACE", [Text(text), .., Text(last)]) => {
+            (1 + text.len()) * (1 + last.len())
+        }
+        _ => lengths.sum(),
+    }
 }
 
 /// `None` is an error.
@@ -103,8 +125,8 @@ fn of_numbers(name: &str) -> Option<Partial> {
         "*" => of!([Number(a), Number(b)] => Number(a * b)),
         "/" | "IEEE_DIVIDE" => of!([Number(a), Number(b)] => Number(a / b)),
         "SAFE_DIVIDE" => of!([Number(_), Number(0.0)] => Null, [Number(a), Number(b)] => Number(a / b)),
-        "DIV" => of!([Number(a), Number(b)] => Number((a / b).trunc())),
-        "MOD" => of!([Number(a), Number(b)] => Number(a % b)),
+        "DIV" => of!([a, b] => Number(a.whole()?.checked_div(b.whole()?)? as f64)),
+        "MOD" => of!([a, b] => Number(a.whole()?.checked_rem(b.whole()?)? as f64)),
         "POW" | "POWER" => of!([Number(a), Number(b)] => Number(libm::pow(*a, *b))),
         "SQRT" => of!([Number(a)] => Number(a.sqrt())),
         "LN" => of!([Number(a)] => Number(libm::log(*a))),
@@ -184,7 +206,6 @@ fn comparing(name: &str) -> Option<Partial> {
         "<=" => of!([a, b] => Bool(a.compare(b)?.is_le())),
         ">" => of!([a, b] => Bool(a.compare(b)?.is_gt())),
         ">=" => of!([a, b] => Bool(a.compare(b)?.is_ge())),
-        "BETWEEN" => of!([a, low, high] => Bool(a.compare(low)?.is_ge() & a.compare(high)?.is_le())),
         "LEAST" => |all| extreme(all, Ordering::Less),
         "GREATEST" => |all| extreme(all, Ordering::Greater),
         "RANGE_BUCKET" => of! {
@@ -222,6 +243,13 @@ impl Scalar {
             Null | Bool(_) => self.clone(),
             Number(number @ (0.0 | 1.0)) => Bool(*number == 1.0),
             _ => Error,
+        }
+    }
+
+    fn whole(&self) -> Option<i64> {
+        match self {
+            Number(number) if number.fract() == 0.0 && number.abs() < EXACT => Some(*number as i64),
+            _ => None,
         }
     }
 

@@ -49,6 +49,10 @@ impl<'a> Selection<'a> {
             Self { items, names: Vec::new(), roles: roles(items, table), keys: Vec::new(), rollup: false };
         (0..items.len()).try_for_each(|at| selection.add(at, table))?;
         selection.group(groups, table)?;
+        if let Some(excess) = selection.keys.get(admission::MAX_DIMENSIONS) {
+            let message = admission::TooLarge::Dimensions.to_string();
+            return Err(SqlError::new(excess.at, message, "ask several smaller questions"));
+        }
         Ok(selection)
     }
 
@@ -94,7 +98,7 @@ impl<'a> Selection<'a> {
     pub fn label(&self, sql: &Sql, table: Table<'_>) -> Result<(Expr, Values)> {
         let keys = (0..self.items.len()).filter(|at| self.roles[*at] == Role::Key);
         let aliases: Vec<_> = keys.map(|at| (self.names[at].as_str(), &self.items[at].expression)).collect();
-        let Typed { expr, values } = Table { aliases: &aliases, ..table }.value(sql)?;
+        let Typed { expr, values, .. } = Table { aliases: &aliases, ..table }.value(sql)?;
         let name =
             |part: &Expr| self.keys.iter().find(|key| key.value.expr == *part).map(|key| key.name.clone());
         let ungrouped = || {

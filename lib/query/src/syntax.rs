@@ -44,7 +44,8 @@ pub(crate) fn applied(sql: &Sql) -> Option<(String, Vec<&Sql>)> {
         Sql::Cast { kind: CastKind::Cast | CastKind::SafeCast, expr, data_type, format: None } => {
             let name = match data_type.to_string().to_uppercase().as_str() {
                 "INT64" | "INT" | "INTEGER" | "BIGINT" | "SMALLINT" => "CAST AS INT64",
-                "FLOAT64" | "NUMERIC" | "DECIMAL" | "BIGNUMERIC" => "CAST AS FLOAT64",
+                "FLOAT64" => "CAST AS FLOAT64",
+                "NUMERIC" | "DECIMAL" | "BIGNUMERIC" => "CAST AS NUMERIC",
                 "STRING" => "CAST AS STRING",
                 "BOOL" | "BOOLEAN" => "CAST AS BOOL",
                 _ => return None,
@@ -121,6 +122,6 @@ pub(crate) fn is_null(sql: &Sql) -> bool {
     matches!(bare(sql), Sql::Value(it) if it.value == Value::Null)
 }
 
-fn unnamed(argument: &FunctionArg) -> Option<&Sql> {
+pub(crate) fn unnamed(argument: &FunctionArg) -> Option<&Sql> {
     if let FunctionArg::Unnamed(FunctionArgExpr::Expr(sql)) = argument { Some(sql) } else { None }
 }

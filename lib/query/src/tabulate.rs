@@ -2,26 +2,30 @@
 //!
 //! A column has few values, so the compiler works out the result for each, and phones get a `CASE`.
 
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+
 use question::{Expr, Value};
 use sqlparser::ast::{BinaryOperator, Expr as Sql, Spanned};
 
 use crate::{
     Column, Values,
     aggregate::is_aggregate,
+    budget::Budget,
     error::{Result, SqlError},
     expression::{Table, Typed, is_known, is_literal, null},
     parse::{call, decimal, text, unsupported},
-    scalar::{self, Scalar},
+    scalar::{self, EXACT, Scalar},
     syntax::{applied, is_null, truth},
 };
 
 const HINT: &str = "docs/jobs.md lists the functions that a job may use";
+pub(crate) const NO_DECIMALS: &str = "fractions are not exact here; keep to whole numbers, with DIV and MOD";
 /// Of all the columns that one expression reads, taken together.
 const MAX_VALUES: u64 = 1 << 20;
 /// A phone may test each of them for each row.
 const MAX_STEPS: usize = 256;
-/// Up to here, a float holds every whole number.
-const EXACT: f64 = (1u64 << 53) as f64;
+/// So many bytes of SQL, or of the texts that it makes, cost a unit of the budget each time that they are gone through.
+const BYTES_PER_UNIT: usize = 32;
 /// The result for a name that the schema gains later.
 const LATER: &str = "(not in the schema)";
 
@@ -39,6 +43,9 @@ struct Tabulation<'a, 's> {
     columns: Vec<&'a Column>,
     /// Of a value for each of those.
     function: scalar::Function,
+    /// The [work](scalar::work) that it has done and not yet paid for.
+    unpaid: Rc<Cell<usize>>,
+    budget: &'a Budget,
 }
 
 impl<'a> Table<'a> {
@@ -71,8 +78,8 @@ impl<'a> Table<'a> {
     }
 
     fn tree(self, sql: &Sql) -> Result<Tree<'a>> {
-        let mut columns = Vec::new();
-        let function = self.function(sql, &mut columns)?;
+        let (mut columns, unpaid) = (Vec::new(), Rc::default());
+        let function = self.function(sql, &mut columns, &unpaid)?;
         let size = |more| {
             columns.iter().fold(1, |size: u64, it| size.saturating_mul(it.values.size().saturating_add(more)))
         };
@@ -82,13 +89,18 @@ impl<'a> Table<'a> {
         if size(0) > MAX_VALUES || columns.iter().any(is_huge) {
             return Err(refusal(sql, "is of a column with too many values", "write the buckets with CASE"));
         }
-        self.budget.spend((size(1) as usize).saturating_mul(sql.to_string().len()) / 32, sql)?;
+        self.budget.spend((size(1) as usize).saturating_mul(sql.to_string().len()) / BYTES_PER_UNIT, sql)?;
         self.tabulated.borrow_mut().extend(columns.iter().map(|it| it.name.clone()));
-        Tabulation { sql, columns, function }.tree(&mut Vec::new())
+        Tabulation { sql, columns, function, unpaid, budget: self.budget }.tree(&mut Vec::new())
     }
 
     /// Adds those that `sql` reads to `columns`.
-    fn function(self, sql: &Sql, columns: &mut Vec<&'a Column>) -> Result<scalar::Function> {
+    fn function(
+        self,
+        sql: &Sql,
+        columns: &mut Vec<&'a Column>,
+        unpaid: &Rc<Cell<usize>>,
+    ) -> Result<scalar::Function> {
         self.budget.visit(sql)?;
         let literal = (decimal(sql).map(Scalar::Number).or(truth(sql).map(Scalar::Bool)))
             .or(text(sql).map(|it| Scalar::Text(it.into())))
@@ -97,7 +109,7 @@ impl<'a> Table<'a> {
             return Ok(Box::new(move |_| literal.clone()));
         }
         if let Some((table, meant)) = self.alias_for(sql) {
-            return table.function(meant, columns);
+            return table.function(meant, columns, unpaid);
         }
         if let Some(column) = self.column_named_by(sql)? {
             if column.values == Values::Domains {
@@ -116,10 +128,16 @@ impl<'a> Table<'a> {
         }
         let (name, operands) =
             applied(sql).filter(|(_, it)| !it.is_empty()).ok_or_else(|| unsupported(sql, HINT))?;
-        let operation = scalar::function(&name).ok_or_else(|| unsupported(sql, HINT))?;
+        let hint = if name == "CAST AS NUMERIC" { NO_DECIMALS } else { HINT };
+        let operation = scalar::function(&name).ok_or_else(|| unsupported(sql, hint))?;
         self.check_spelling(&name, &operands)?;
+        let owed = unpaid.clone();
+        let operation = move |operands: &[Scalar]| {
+            owed.update(|owed| owed + scalar::work(&name, operands));
+            operation(operands)
+        };
         let operands =
-            operands.into_iter().map(|it| self.function(it, columns)).collect::<Result<Vec<_>>>()?;
+            operands.into_iter().map(|it| self.function(it, columns, unpaid)).collect::<Result<Vec<_>>>()?;
         Ok(Box::new(move |values| match &operands[..] {
             [a] => operation(&[a(values)]),
             [a, b] => operation(&[a(values), b(values)]),
@@ -194,12 +212,18 @@ impl<'a> Tabulation<'a, '_> {
     }
 
     fn result(&self, values: &[Scalar]) -> Result<Tree<'a>> {
-        match (self.function)(values) {
-            Scalar::Error if values.contains(&Scalar::Null) => Ok(Tree::Result(Scalar::Null)),
+        let (result, each) = ((self.function)(values), self.columns.iter().zip(values));
+        self.budget.spend(self.unpaid.take() / BYTES_PER_UNIT, self.sql)?;
+        match result {
+            // The schema allows no such row.
+            Scalar::Error if each.clone().any(|(column, it)| *it == Scalar::Null && !column.optional) => {
+                Ok(Tree::Result(Scalar::Null))
+            }
             Scalar::Error => {
-                let each = self.columns.iter().zip(values);
                 let each: Vec<_> = each
-                    .map(|(column, it)| format!(" if {} is {}", column.name, it.text().unwrap_or_default()))
+                    .map(|(column, it)| {
+                        format!(" if {} is {}", column.name, it.text().unwrap_or("NULL".into()))
+                    })
                     .collect();
                 let hint =
                     "look for a division by zero, a missing argument, or a name where a number belongs";
@@ -244,18 +268,15 @@ impl Tree<'_> {
         {
             let (from, to) = (*from as i64, *to as i64);
             let expr = self.expr(&|it| Some(Value::Integer(it.number()? as i64)), &Value::Integer(to + 1));
-            return Ok(Typed { expr, values: Values::Range { from, to } });
+            return Ok(Typed::new(expr, Values::Range { from, to }));
         }
         let fractions: Vec<_> = numbers.into_iter().map(Scalar::Number).collect();
         let mut names = Vec::new();
         for name in fractions.iter().chain(results).filter_map(Scalar::text) {
             names.extend((!names.contains(&name)).then_some(name));
         }
-        if !fractions.is_empty() && !names.is_sorted() {
-            return Err(refusal(sql, "is not a whole number", "round it with FLOOR, or divide with DIV"));
-        }
         let expr = self.expr(&|it| it.text().map(Value::Name), &Value::Name(LATER.into()));
-        Ok(Typed { expr, values: Values::Names(names) })
+        Typed { expr, values: Values::Names(names), is_fraction: !fractions.is_empty() }.sortable(sql)
     }
 
     /// A value that the schema gains `later` is in no cohort, as if the column were grouped by itself.
@@ -275,6 +296,17 @@ impl Tree<'_> {
         Expr::Case(
             steps.iter().map(|(test, it)| (test.clone(), it.expr(value, later))).chain(others).collect(),
         )
+    }
+}
+
+impl Typed {
+    /// Refuses fractions whose names, which are sorted as text, would be in another order than their numbers.
+    pub fn sortable(self, sql: &Sql) -> Result<Self> {
+        let (true, Values::Names(names)) = (self.is_fraction, &self.values) else { return Ok(self) };
+        match BTreeSet::from_iter(names).iter().map(|name| name.parse::<f64>().ok()).is_sorted() {
+            true => Ok(self),
+            false => Err(refusal(sql, "is not a whole number", "round it with FLOOR, or divide with DIV")),
+        }
     }
 }
 

@@ -9,11 +9,14 @@ use crate::{
     Values,
     aggregate::{Aggregate, Wanted, default_name, has_settings, is_aggregate},
     budget::NODE,
+    coalesce::coalesce,
     error::{Result, SqlError},
     expression::{Table, is_named},
+    nulls::may_be_null,
     parse::{call, decimal, integer, unsupported},
     select::{Role, Selection},
-    syntax::{applied, bare, is_null, nodes, truth},
+    syntax::{applied, bare, is_null, nodes, truth, unnamed},
+    tabulate::NO_DECIMALS,
 };
 
 const HINT: &str = "on aggregates use +, -, *, /, SAFE_DIVIDE, DIV, ROUND, TRUNC, FLOOR, CEIL, ABS, SQRT, LN, LEAST, \
@@ -30,11 +33,21 @@ pub(crate) struct Terms<'a> {
     open: Vec<usize>,
     is_in_clause: bool,
     depth: usize,
+    /// How many sums have been met so far whose values may all be NULL.
+    sums_of_optional: usize,
 }
 
 impl<'a> Terms<'a> {
     pub fn new(table: Table<'a>, selection: &'a Selection<'a>) -> Self {
-        Self { table, selection, aggregates: Vec::new(), open: Vec::new(), is_in_clause: false, depth: 0 }
+        Self {
+            table,
+            selection,
+            aggregates: Vec::new(),
+            open: Vec::new(),
+            is_in_clause: false,
+            depth: 0,
+            sums_of_optional: 0,
+        }
     }
 
     /// Adds the selected item at this place. It has no term if it is just an aggregate.
@@ -148,8 +161,18 @@ impl<'a> Terms<'a> {
             ("ROUND" | "TRUNC", [_, places]) if integer(places).is_none() => {
                 return Err(unsupported(places, "give a whole number of decimals"));
             }
-            // A released number is NULL where the noise hides it. That is not zero, or any other constant.
-            ("COALESCE" | "IFNULL", [inner, other]) if decimal(other).is_some() => return self.term(inner),
+            ("COALESCE" | "IFNULL", [inner, other]) if let Some(otherwise) = decimal(other) => {
+                let inner = if otherwise == 0.0 { self.term(inner) } else { self.tested_for_null(inner) }?;
+                // Each part is repeated at most once for each operation that it is inside.
+                inner.nodes().into_iter().try_for_each(|part| self.pay_for_copy(part, sql))?;
+                return Ok(coalesce(inner, otherwise, self.selection.rollup));
+            }
+            ("IS NULL", [inner]) => return Ok(IsNull.of([self.tested_for_null(inner)?])),
+            // Noise moves an aggregate far more than rounding does.
+            ("CAST AS NUMERIC", [inner]) if self.selection.is_of_aggregates(inner) => {
+                return self.term(inner);
+            }
+            ("CAST AS NUMERIC", _) => return Err(unsupported(sql, NO_DECIMALS)),
             _ => {}
         }
         let terms = operands.iter().map(|it| self.term(it)).collect::<Result<Vec<_>>>()?;
@@ -181,7 +204,6 @@ impl<'a> Terms<'a> {
             ("<=", [a, b]) | (">=", [b, a]) => both(AtMost, a, b),
             ("=", [a, b]) => both(Equal, a, b),
             ("<>", [a, b]) => Not.of([both(Equal, a, b)]),
-            ("IS NULL", [_]) => IsNull.of(terms),
             ("NOT", [_]) => Not.of(terms),
             ("AND", [_, _]) => And.of(terms),
             ("OR", [_, _]) => Or.of(terms),
@@ -195,7 +217,7 @@ impl<'a> Terms<'a> {
             }
             // These repeat their first operand.
             (_, [a, rest @ ..]) => {
-                (0..rest.len() * a.nodes().len()).try_for_each(|_| self.table.budget.spend(NODE, sql))?;
+                rest.iter().try_for_each(|_| self.pay_for_copy(a, sql))?;
                 match (name, rest) {
                     ("BETWEEN", [low, high]) => And.of([both(AtMost, low, a), both(AtMost, a, high)]),
                     ("IN", [b, more @ ..]) => {
@@ -207,6 +229,22 @@ impl<'a> Terms<'a> {
             }
             _ => return Err(unsupported(sql, HINT)),
         })
+    }
+
+    fn pay_for_copy(&self, term: &Term, sql: &Sql) -> Result<()> {
+        term.nodes().into_iter().try_for_each(|node| match node {
+            Term::Label(expr) => self.table.budget.copy(expr, sql),
+            _ => self.table.budget.spend(NODE, sql),
+        })
+    }
+
+    /// The term of `sql`, unless it has a sum that SQL would make NULL for want of values. A counter is 0 then.
+    fn tested_for_null(&mut self, sql: &Sql) -> Result<Term> {
+        let (before, term) = (self.sums_of_optional, self.term(sql)?);
+        let hint = "test COUNT of the same values";
+        (self.sums_of_optional == before)
+            .then_some(term)
+            .ok_or_else(|| SqlError::new(sql.span(), "a SUM of no values is 0 here, and not NULL", hint))
     }
 
     /// A quotient of two counts is a rate, whose sides count the same rows, even if it is written `100 * a / NULLIF(b, 0)`.
@@ -242,8 +280,13 @@ impl<'a> Terms<'a> {
         let inner = match self.item_meant_by(sql) {
             Some(item) => &self.selection.items[item].expression,
             None => match applied(sql).as_ref().map(|(name, operands)| (name.as_str(), &operands[..]))? {
-                ("()" | "CAST AS FLOAT64", [inner]) => *inner,
-                ("COALESCE" | "IFNULL", [inner, other]) if decimal(other).is_some() => *inner,
+                ("()" | "CAST AS FLOAT64" | "CAST AS NUMERIC", [inner]) => *inner,
+                ("COALESCE" | "IFNULL", [inner, other]) if decimal(other) == Some(0.0) => *inner,
+                ("COALESCE" | "IFNULL", [inner, other])
+                    if decimal(other).is_some() && is_aggregate(inner) && !self.is_sum_of_optional(inner) =>
+                {
+                    *inner
+                }
                 ("NULLIF", [inner, zero]) if is_divisor && decimal(zero) == Some(0.0) => *inner,
                 ("*", [inner, factor] | [factor, inner]) if decimal(factor).is_some() => {
                     factors.extend(decimal(factor));
@@ -257,6 +300,7 @@ impl<'a> Terms<'a> {
 
     fn aggregate(&mut self, sql: &Sql, function: &Function) -> Result<Term> {
         let name = default_name(sql).unwrap_or_default();
+        self.sums_of_optional += usize::from(self.is_sum_of_optional(sql));
         let parts = match self.table.aggregate(function) {
             Ok(parts) => parts,
             Err(refusal) => {
@@ -292,6 +336,15 @@ impl<'a> Terms<'a> {
             });
         }
         Ok(sum.unwrap_or(Term::Null))
+    }
+
+    fn is_sum_of_optional(&self, sql: &Sql) -> bool {
+        let Sql::Function(function) = sql else { return false };
+        let is_optional =
+            |name: &str| self.table.schema.columns(self.table.name).any(|it| it.name == name && it.optional);
+        let summed =
+            call(function).ok().filter(|_| is_named(function, &["SUM"])).and_then(|it| unnamed(it.first()?));
+        summed.is_some_and(|it| self.table.value(it).is_ok_and(|it| may_be_null(&it.expr, &is_optional)))
     }
 
     fn want(&mut self, aggregate: Aggregate, name: String, sql: &Sql) -> Term {

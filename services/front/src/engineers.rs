@@ -20,6 +20,7 @@ pub(crate) mod sql;
 pub(crate) mod sums;
 mod transparency;
 mod trial;
+mod turns;
 
 use std::{
     collections::HashSet,
@@ -41,7 +42,7 @@ use serde::de::DeserializeOwned;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 use transport::{Problem, read_body};
 
-use self::series::Series;
+use self::{series::Series, turns::Turns};
 use crate::{
     api::{Role, Time},
     blobs::Blobs,
@@ -58,6 +59,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 static COMPUTING: Semaphore = Semaphore::const_new(2);
 /// How many of those may compile and plan. That takes seconds, and any reader can ask for it without end.
 static PLANNING: Semaphore = Semaphore::const_new(1);
+/// A caller has one place in the queue for that, however many plans they ask for at once.
+static IN_LINE_TO_PLAN: Turns = Turns::new(1);
 /// How many requests may be asking the ledger or the groups a short question. Each takes a connection there.
 static ASKING: Semaphore = Semaphore::const_new(16);
 
@@ -178,9 +181,10 @@ async fn compute<T: Send + 'static>(
 
 /// [`compute`], for compiling and planning, which always leave a turn to other work.
 async fn compute_plan<T: Send + 'static>(
+    caller: &auth::Caller,
     work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
-    let turn = PLANNING.acquire().await;
+    let turn = (IN_LINE_TO_PLAN.wait(caller).await, PLANNING.acquire().await);
     compute(move || {
         let _turn = turn;
         work()
@@ -457,11 +461,31 @@ mod tests {
     #[tokio::test]
     async fn plans_that_queue_up_leave_a_turn_to_other_work() {
         let (releases, held): (Vec<_>, Vec<_>) = (0..8).map(|_| std::sync::mpsc::channel::<()>()).unzip();
-        let mut plans = join_all(held.into_iter().map(|held| compute_plan(move || Ok(held.recv()))));
+        let reader = auth::Caller("reader".into());
+        let mut plans = join_all(held.into_iter().map(|held| compute_plan(&reader, move || Ok(held.recv()))));
         assert!((&mut plans).now_or_never().is_none());
         let other = tokio::time::timeout(Duration::from_secs(30), compute(|| Ok(()))).await;
         drop(releases);
         plans.await;
         assert!(other.is_ok(), "other work waited for the plans");
+    }
+
+    #[tokio::test]
+    async fn a_plan_waits_for_only_one_of_another_callers() {
+        static PLANNED: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+        static GATE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let closed = GATE.lock().await;
+        let mut plans = join_all(["greedy", "greedy", "greedy", "modest"].map(async |name| {
+            let work = move || {
+                let _open = GATE.blocking_lock();
+                PLANNED.lock().unwrap().push(name);
+                Ok(())
+            };
+            compute_plan(&auth::Caller(name.into()), work).await
+        }));
+        assert!((&mut plans).now_or_never().is_none());
+        drop(closed);
+        plans.await;
+        assert_eq!(*PLANNED.lock().unwrap(), ["greedy", "modest", "greedy", "greedy"]);
     }
 }

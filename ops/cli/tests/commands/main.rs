@@ -43,6 +43,7 @@ mod running;
 mod sdk;
 mod sdk_libraries;
 mod site;
+mod slow_callers;
 mod slow_clients;
 mod stock_witnesses;
 mod transparency;

@@ -277,6 +277,8 @@ function cohorts({ job, release, metric, series, filter, by }) {
       aside("If the schema gained tables, columns or values that this job reads, phones whose app lacks them are left out, or count as having none of the new values, until it is updated."),
     caveats(release, "may_be_outgrown").length > 0 &&
       aside("If the schema has widened a column that this job sums, averages or takes a percentile of, the job cuts the newer values."),
+    caveats(release, "may_be_miscompiled").length > 0 &&
+      complaint("The compiler that made this job misread BETWEEN with an end that can be NULL, backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. If its SQL has one of those, its numbers may be wrong. Replace the job."),
     job.dimensions.length > 0 &&
       !(release.report.coverage?.has_schema?.value >= 0.99) &&
       aside("A sum of cohorts has only the values that this job lists. It leaves out any that the schema has gained since, and phones whose app lacks a column that the job groups by."),

@@ -312,11 +312,8 @@ impl JobReport {
     /// chooses only what the SQL leaves open: the start, the owner, and which term this one renews.
     pub fn verified_against(self, query: &Query, schema: &Schema, trust: &Trust) -> Result<Self, Error> {
         let report = self.verified(&query.name, trust)?;
-        let Notes { owner, renewal_of, .. } = Notes::of(&report.job);
         let own = query::compile(&query.name, &query.sql, schema, report.job.slots.start).map(|mut job| {
-            let notes = Notes::of(&job);
-            let owner = if notes.owner.is_empty() { owner } else { notes.owner };
-            job.notes = Notes { owner, renewal_of, ..notes }.text();
+            job.notes = Notes::of(&job).logged_as(Notes::of(&report.job)).text();
             move_long_lists_out(&mut job);
             job
         });

@@ -8,16 +8,20 @@ use std::{
 
 use axum::{
     extract::{Request, State},
-    http::header::{AUTHORIZATION, WWW_AUTHENTICATE},
+    http::header::{AUTHORIZATION, CACHE_CONTROL, WWW_AUTHENTICATE},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use configuration::Access;
 use ledger_client::Ledger;
 use protocol::Hash;
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 use transport::{HeaderMap, Problem, StatusCode};
 
+use super::turns::Turns;
 use crate::{
     api::Role,
     oidc::{Person, SignIn},
@@ -27,6 +31,10 @@ use crate::{
 /// The longest that a front cut off from the ledger goes on accepting a token, which may have been revoked.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often the token of a request that is under way is checked again.
+const RECHECK_EVERY: Duration = Duration::from_millis(250);
+/// Each such request holds its body while it waits.
+static POSTING: Turns = Turns::new(32);
 
 /// What a route does once the front has been cut off from the ledger for that long.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,13 +60,23 @@ pub(super) async fn require(
     mut request: Request,
     next: Next,
 ) -> Response {
-    match tokens.check(request.headers(), needed, in_doubt).await {
-        Ok((caller, person)) => {
-            request.extensions_mut().insert(caller);
-            request.extensions_mut().insert(person);
-            next.run(request).await
-        }
-        Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
+    let refusal = |problem: Problem| ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response();
+    let headers = request.headers().clone();
+    let (caller, person) = match tokens.check(&headers, needed, in_doubt).await {
+        Ok(known) => known,
+        Err(problem) => return refusal(problem),
+    };
+    let _turn = match (!request.method().is_safe()).then(|| POSTING.take(&caller)).transpose() {
+        Ok(turn) => turn,
+        Err(problem) => return problem.into_response(),
+    };
+    request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(person);
+    tokio::select! {
+        biased;
+        problem = tokens.lapse(&headers, needed, in_doubt) => refusal(problem),
+        // Some caches would give this answer to callers who have no token.
+        answer = next.run(request) => ([(CACHE_CONTROL, "no-store")], answer).into_response(),
     }
 }
 
@@ -88,6 +106,16 @@ impl Tokens {
                 Ok((Caller(person.name.clone()), Some(person)))
             }
             None => Ok((self.check_own(shown, needed, in_doubt).await?, None)),
+        }
+    }
+
+    /// Waits until the token is revoked, expires or loses its role. A caller chooses how long a request takes to arrive.
+    async fn lapse(&self, headers: &HeaderMap, needed: Role, in_doubt: InDoubt) -> Problem {
+        loop {
+            sleep(RECHECK_EVERY).await;
+            if let Err(problem) = self.check(headers, needed, in_doubt).await {
+                return problem;
+            }
         }
     }
 

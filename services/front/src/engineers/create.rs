@@ -20,6 +20,7 @@ use super::{
     auth::Caller,
     compute, ledger_down, parse_document,
     publish::{LOG_TIMEOUT, not_witnessed},
+    turns::Turns,
 };
 use crate::{
     api::{JobReport, looks_like_id, move_long_lists_out},
@@ -34,6 +35,8 @@ const MAX_UNFINISHED_JOBS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bounds the memory that jobs on their way in can take.
 pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
+/// So that one caller's slow bodies cannot take all of those turns.
+static SENDING: Turns = Turns::new(1);
 
 /// What a job would join: the jobs that still count, as of one state of the log.
 #[derive(Clone)]
@@ -60,8 +63,9 @@ pub(super) async fn from_json(
     Extension(person): Extension<Option<Person>>,
     body: Body,
 ) -> Result<Json<JobReport>, Problem> {
-    let _turn = ARRIVING.acquire().await;
+    let (sending, _turn) = (SENDING.wait(&caller).await, ARRIVING.acquire().await);
     let body = read_body(body, MAX_JOB_BYTES, BODY_TIMEOUT).await?;
+    drop(sending);
     log(&shared, compute(move || Ok(owned_by(person, parse_document(&body)?))).await?, &caller).await
 }
 

@@ -2,7 +2,7 @@
 //! as other jobs' releases come out.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, State},
 };
 use protocol::{AttestedRelease, Catalog, CheckedJob, Job, Release, ReleaseEntry, Slot, Slots, decode};
@@ -11,7 +11,7 @@ use question::Question;
 use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, compute_plan, coverage::uploads_in, releases::unfit};
+use super::{Shared, auth::Caller, compute, compute_plan, coverage::uploads_in, releases::unfit};
 
 /// How many periods back to look for one whose releases are all out.
 const PERIODS_TRIED: usize = 3;
@@ -40,6 +40,7 @@ static MEASURING: Semaphore = Semaphore::const_new(2);
 /// For the job that ran in the slot before `end`, in its last whole period until then.
 pub(super) async fn estimate(
     State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Path((job, end)): Path<(String, String)>,
 ) -> Result<Json<HeldBack>, Problem> {
     let unknown = || Problem::not_found("unknown_release", "the job does not run until that slot");
@@ -64,7 +65,7 @@ pub(super) async fn estimate(
     drop(turn);
     let schema = shared.schema().await?;
     let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
-    compute_plan(move || forecast(&job, &schema).map_err(unplannable)).await.map(Json)
+    compute_plan(&caller, move || forecast(&job, &schema).map_err(unplannable)).await.map(Json)
 }
 
 /// For a job whose share is not measured.

@@ -79,7 +79,7 @@ impl Neighbours {
 }
 
 impl Shared {
-    async fn prospect(&self, mut query: Query, Caller(token): Caller) -> Result<Prospect, Problem> {
+    async fn prospect(&self, mut query: Query, caller: Caller) -> Result<Prospect, Problem> {
         if query.after.len() > MAX_JOBS_BEFORE {
             return Err(Problem::bad_request(
                 "bad_json",
@@ -90,14 +90,15 @@ impl Shared {
             (Arc::new(self.schema().await?), self.read(|catalog| Ok(self.neighbours(catalog)))?);
         // Each job takes a turn of its own, so that other requests get theirs, and the work ends if the caller hangs up.
         for earlier in std::mem::take(&mut query.after) {
-            let (schema, token) = (schema.clone(), token.clone());
-            neighbours = compute_plan(move || {
+            let (schema, token) = (schema.clone(), caller.0.clone());
+            neighbours = compute_plan(&caller, move || {
                 neighbours.take(earlier, &schema, &token)?;
                 Ok(neighbours)
             })
             .await?;
         }
-        compute_plan(move || prospect(&query, &schema, &neighbours, &token)).await
+        let token = caller.0.clone();
+        compute_plan(&caller, move || prospect(&query, &schema, &neighbours, &token)).await
     }
 }
 
@@ -139,18 +140,16 @@ fn compile(
     neighbours: &Neighbours,
     token: &str,
 ) -> Result<(Job, bool), SqlError> {
-    let starting = |earliest, owner: &str, renewal_of| {
-        let job = query::compile(&query.name, &query.sql, schema, earliest)?;
-        let notes = Notes::of(&job);
-        let owner = if notes.owner.is_empty() { owner.into() } else { notes.owner };
-        Ok(Job { notes: Notes { owner, renewal_of, ..notes }.text(), ..job })
-    };
+    let starting = |earliest| query::compile(&query.name, &query.sql, schema, earliest);
     for twin in neighbours.jobs.iter().filter(|it| it.name == query.name && it.slots.end > neighbours.now) {
-        let Notes { owner, renewal_of, .. } = Notes::of(twin);
-        let Ok(job) = starting(twin.slots.start, &owner, renewal_of) else { continue };
+        let Ok(mut job) = starting(twin.slots.start) else { continue };
+        job.notes = Notes::of(&job).logged_as(Notes::of(twin)).text();
         if prepare(job.clone(), neighbours.trust()).is_ok_and(|(same, _)| same.id() == twin.id()) {
             return Ok((job, true));
         }
     }
-    Ok((starting(neighbours.earliest, token, None)?, false))
+    let job = starting(neighbours.earliest)?;
+    let notes = Notes::of(&job);
+    let owner = if notes.owner.is_empty() { token.into() } else { notes.owner };
+    Ok((Job { notes: Notes { owner, ..notes }.text(), ..job }, false))
 }
