@@ -73,19 +73,20 @@ fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
     // A service has no address or user name, and its tokens are for the API alone.
     let is_for_api =
         config.api_audience.as_ref().is_some_and(|api| listed(&claims["aud"]).iter().any(|it| it == api));
-    let name = claims.get(name_claim).or(claims.get("sub").filter(|_| is_for_api));
-    let name = name.and_then(Value::as_str).filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()));
+    let is_nameless = claims[name_claim].is_null() || claims[name_claim] == "";
+    let named_by = if is_nameless && is_for_api { "sub" } else { name_claim };
+    let name = claims[named_by].as_str().filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()));
     let name = name.ok_or_else(|| {
         unauthorized(
             "wrong_token",
             format!("the token has no usable `{name_claim}`; have the provider add it"),
         )
     })?;
-    // Some providers let people type in any address, and only mark it as unverified.
-    if name_claim == "email" && (claims["email_verified"] == false || claims["email_verified"] == "false") {
+    if let Some(claim) = [named_by, groups_claim].into_iter().find(|claim| is_unverified(claims, claim)) {
+        let said = claims[claim].as_str().unwrap_or(name);
         return Err(unauthorized(
             "wrong_token",
-            format!("the provider has not verified that you are {name}"),
+            format!("the provider has not verified that you are {said}"),
         ));
     }
     let groups = listed(&claims[groups_claim]);
@@ -100,6 +101,14 @@ fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
         Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail)
     })?;
     Ok(Person { name: name.to_owned(), role: *role })
+}
+
+/// Some providers let people type in any `email` or `phone_number`, and only mark it. Any mark but a plain yes is a no.
+fn is_unverified(claims: &Value, claim: &str) -> bool {
+    let is_yes = |mark: &Value| {
+        ["true", "1"].iter().any(|yes| mark.to_string().trim_matches('"').eq_ignore_ascii_case(yes))
+    };
+    !claims[claim].is_null() && claims.get(format!("{claim}_verified")).is_some_and(|mark| !is_yes(mark))
 }
 
 /// A list of one may be given as that one.
@@ -129,6 +138,42 @@ mod tests {
             toml::from_str(blocks.into_iter().find(|it| it.contains(host)).unwrap()).unwrap();
         let config = serde_json::from_value(settings["fronts"]["oidc"].clone()).unwrap();
         person(&claims, &config).map(|it| (it.name, it.role)).map_err(|problem| problem.to_string())
+    }
+
+    fn name_under(name_claim: &str, groups_claim: &str, claims: &Value) -> Option<String> {
+        let config = json!({
+            "issuer": "https://a.example", "client_id": "console", "api_audience": "api",
+            "name_claim": name_claim, "groups_claim": groups_claim, "roles": { "zoe": "publisher" },
+        });
+        person(claims, &serde_json::from_value(config).unwrap()).ok().map(|it| it.name)
+    }
+
+    #[test]
+    fn an_unverified_claim_gives_neither_a_role_nor_a_name() {
+        let (yes, no) = (json!([true, "true", "True", 1]), json!([false, "false", "False", 0, null, ""]));
+        for (marks, is_verified) in [(yes, true), (no, false)] {
+            for (mark, claim) in listed(&marks).iter().flat_map(|it| [(it, "email"), (it, "phone_number")]) {
+                let claims =
+                    json!({ "sub": "1", "groups": "zoe", claim: "zoe", format!("{claim}_verified"): mark });
+                assert_eq!(name_under("sub", claim, &claims).is_some(), is_verified, "a role for {claims}");
+                assert_eq!(
+                    name_under(claim, "groups", &claims).is_some(),
+                    is_verified,
+                    "a name for {claims}"
+                );
+                assert!(name_under("sub", "groups", &claims).is_some(), "nothing rests on it in {claims}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_service_needs_no_address() {
+        let service = json!({ "aud": "api", "sub": "export", "groups": "zoe", "email_verified": false });
+        for email in [None, Some(Value::Null), Some("".into())] {
+            let mut claims = service.clone();
+            claims.as_object_mut().unwrap().extend(email.map(|it| ("email".into(), it)));
+            assert_eq!(name_under("email", "groups", &claims).as_deref(), Some("export"), "{claims}");
+        }
     }
 
     #[test]
