@@ -326,3 +326,41 @@ browse("arithmetic on a lower bound says so", async (page) => {
   await see(page.locator("details"), "at least 700");
   assert.equal(await page.getByText("at least 900").count(), 0);
 });
+
+browse("a rounded number keeps its decimals, though its interval has no width", async (page) => {
+  const arithmetic = { apply: ["round", [{ count: 1 }, { number: 1 }]] };
+  const row = (integer, value) => ({
+    labels: [{ integer }],
+    estimates: [500, 900].map((it) => ({ value: it, low: it - 100, high: it + 100 })),
+    measures: [{ value, low: value, high: value }],
+  });
+  const [rows, measures] = [[row(3, 0.6), row(4, 0.9)], [{ name: "rounded", arithmetic }]];
+  const columns = ["uploads", "warnings"].map((name) => ({ name, standard_deviation: 50 }));
+  const rounded = { ...job, dimensions: [job.dimensions[0]], notes: JSON.stringify({ derived: [["rounded", arithmetic]] }) };
+  await serve(page, rounded, (start) => ({ ...report(start), dimensions: ["model_version"], columns, rows, measures }));
+  await page.goto(link);
+  await page.getByText("As a table").click();
+  for (const table of [".result", ".breakdown", "details table"]) {
+    assert.match(await page.locator(table).innerText(), /0\.6 \(0\.6\sto\s0\.6\).*0\.9 \(0\.9\sto\s0\.9\)/s);
+  }
+  assert.match(await page.locator(".breakdown").innerText(), /\+0\.3 \(0\.3\sto\s0\.3\)/);
+});
+
+browse("rates with different denominators never share a chart", async (page) => {
+  const covered = (start) => {
+    const [denominator, value] = Number(start) >= START + 6 * 109 ? ["check_ins", 1_000_000] : ["phone_days", 100_000];
+    const plain = report(start);
+    return { ...plain, rows: plain.rows.map((row) => ({ ...row, base: { value } })), coverage: { check_ins: 1_000_000, denominator } };
+  };
+  const drawn = async (unit) => {
+    await see(page.getByRole("heading", { name: /in each release/ }), unit);
+    await page.locator(".chart svg").waitFor();
+    return page.locator(".chart .point circle").count();
+  };
+  await serve(page, job, covered);
+  await page.goto(link);
+  assert.equal(await drawn("check-ins"), 2 * 2);
+  await see(page.locator(".legend"), "other denominator");
+  await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 108));
+  assert.equal(await drawn("phone-days"), 2 * (48 - 3 - 2));
+});

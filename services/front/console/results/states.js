@@ -3,11 +3,22 @@
 import { h } from "../dom.js";
 import { number } from "../words.js";
 
+/** It drops only the error of floating point. */
+const EXACT = new Intl.NumberFormat("en", { maximumSignificantDigits: 13, maximumFractionDigits: 9, roundingPriority: "lessPrecision" });
+const MAX_DECIMALS = 9;
+/** A number with more is taken not to have been rounded. */
+const MAX_ROUNDED_DECIMALS = 4;
+
 const STATES = {
   released: ["released", "released", ""],
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
   unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
   no_estimate: ["withheld", "no estimate", "Nothing shows how many phones these counts are from."],
+  other_denominator: [
+    "withheld",
+    "other denominator",
+    "Rates by the phone-day and by the check-in cannot be compared. Choose this release to see those of its kind.",
+  ],
   open: ["pending", "pending", "Its window has not closed. It comes out about an hour after the window ends."],
   pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it, or it lacks endorsers that this front demands."],
   lost: [
@@ -93,10 +104,17 @@ export function chip(state) {
 export function figures({ value, low, high, margin, withheld, isRate, atLeast }) {
   if (margin !== undefined) return [`${atLeast ? "at least " : ""}${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
   const scale = isRate ? 100 : 1;
-  // Enough decimals to give the interval's width two digits.
-  const decimals = Math.max(0, Math.min(isRate ? 3 : 6, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));
+  const decimals = decimalsFor(scale * value, scale * low, scale * high);
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
   return [(atLeast ? "at least " : "") + words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})`];
+}
+
+/** Enough to give the interval's width two digits. A number that the job has rounded keeps all that it has. */
+function decimalsFor(value, low, high) {
+  const own = d3.max([value, low, high], (it) => EXACT.format(it).split(".")[1]?.length ?? 0);
+  if (EXACT.format(low) === EXACT.format(high)) return own;
+  const needed = Math.max(0, Math.min(MAX_DECIMALS, 1 - Math.floor(Math.log10(high - low))));
+  return own <= MAX_ROUNDED_DECIMALS ? Math.max(own, needed) : needed;
 }
 
 export function inWords(total) {

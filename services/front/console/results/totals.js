@@ -25,16 +25,15 @@ export function summedBy(job, wanted) {
   return (isSampled(job) || parsed(job.notes).derived) && kept.length < wanted.length ? `?by=${kept.join(",")}` : "";
 }
 
-/** What can be charted: the job's rates, averages and percentiles, its counts, its uploads, and its counts for each 1,000. */
-export function metrics(job, releases = []) {
+/** What can be charted: the job's rates, averages and percentiles, its counts, its uploads, and its counts for each 1,000 of one `denominator`. */
+export function metrics(job, denominator) {
   const { measures: written = [], derived = [], parts = [] } = parsed(job.notes);
   // As in `notes.rs`, a job that was logged with more than SQL can ask for has no measures.
   const measures = written.length > 48 || written.some(({ percentile }) => percentile?.buckets.length > 16) ? [] : written;
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 }));
-  const units = new Set(releases.map(({ report }) => report?.coverage?.denominator).filter(Boolean));
-  const unit = [...units].map((it) => it.replace("_", "-")).join(" or ");
+  const unit = denominator?.replace("_", "-");
   const selected = counts.length > 0 ? counts.filter(({ name }) => !parts.includes(name)) : [{ name: "uploads", column: 0 }];
-  const perThousand = ({ name, column }, rate) => ({ name: `${name}_per_1000`, words: `${spaced(name)} per 1,000 ${unit}`, unit, column, rate });
+  const perThousand = ({ name, column }, rate) => ({ name: `${name}_per_1000`, words: `${spaced(name)} per 1,000 ${unit}`, unit, denominator, column, rate });
   return [
     ...derived.map(([name, arithmetic]) => ({ name, measure: { name, arithmetic } })),
     ...measures.filter(({ name }) => !parts.includes(name)).map((measure) => ({ name: measure.name + (measure.hourly ? "_per_1000" : ""), measure, isRate: isRate(measure) })),
@@ -92,6 +91,7 @@ const subtotalIn = ({ totals }, wanted) =>
 
 function inReport(job, release, metric, wanted) {
   const { report, sums } = release;
+  if (metric.denominator && metric.denominator !== report.coverage.denominator) return { state: "other_denominator" };
   if (metric.measure?.hourly && report.hours_missed > 0) return { state: "no_estimate" };
   const subtotal = subtotalIn(report, wanted);
   const rows = subtotal ? [subtotal] : report.rows.filter((row) => matches(row.labels.map(label), wanted));

@@ -66,8 +66,10 @@ export async function load(series, { summary, job: logged }, query, fetched) {
 }
 
 function choices(job, releases, query) {
+  const newestOut = releases.findLast(({ report }) => report);
+  const release = releases.find(({ slots }) => String(slots.start) === query.get("at")) ?? newestOut ?? releases.at(-1);
   // A rate comes first if the job has one, since a model that runs on more phones has more of every count.
-  const offered = metrics(job, releases);
+  const offered = metrics(job, (release.report ?? newestOut?.report)?.coverage?.denominator);
   const metric = offered.find(({ name }) => name === query.get("count")) ?? offered[0];
   const all = job.dimensions.map(({ column: name }, at) => ({ name, at, values: valuesOf(job, at, releases) }));
   const model = all.find(({ name }) => name === "model_version");
@@ -93,9 +95,5 @@ function choices(job, releases, query) {
   });
 
   const by = dimensions.find(({ name }) => name === query.get("by")) ?? dimensions[0];
-  const release =
-    releases.find(({ slots }) => String(slots.start) === query.get("at")) ??
-    releases.findLast(({ report }) => report) ??
-    releases.at(-1);
   return { metrics: offered, metric, model, dimensions, filter, series, by, release };
 }
