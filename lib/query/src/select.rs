@@ -50,7 +50,7 @@ impl<'a> Selection<'a> {
         (0..items.len()).try_for_each(|at| selection.add(at, table))?;
         selection.group(groups, table)?;
         if let Some(excess) = selection.keys.get(admission::MAX_DIMENSIONS) {
-            let message = admission::TooLarge::Dimensions.to_string();
+            let message = format!("the job would be refused: {}", admission::TooLarge::Dimensions);
             return Err(SqlError::new(excess.at, message, "ask several smaller questions"));
         }
         Ok(selection)

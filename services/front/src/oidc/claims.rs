@@ -142,7 +142,7 @@ mod tests {
 
     fn name_under(name_claim: &str, groups_claim: &str, claims: &Value) -> Option<String> {
         let config = json!({
-            "issuer": "https://a.example", "client_id": "console", "api_audience": "api",
+            "issuer": "https://a.example", "client_id": "console", "api_audience": "api", "scope": "openid",
             "name_claim": name_claim, "groups_claim": groups_claim, "roles": { "zoe": "publisher" },
         });
         person(claims, &serde_json::from_value(config).unwrap()).ok().map(|it| it.name)
