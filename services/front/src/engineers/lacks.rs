@@ -36,6 +36,8 @@ impl Lack {
             | Caveat::MissingReleases { .. }
             | Caveat::PartialUploads
             | Caveat::Outgrown { .. } => None,
+            // Its numbers may be wrong either way.
+            Caveat::MayBeMiscompiled => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
             Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }
