@@ -36,8 +36,8 @@ struct Sealed {
 #[derive(Clone, Default)]
 pub struct History {
     current: Configuration,
-    /// Set while the current version is from a later release.
-    newer_format: Option<u32>,
+    /// Set while the last version that named the current one could not be opened.
+    unreadable: Option<Unreadable>,
     /// Every version that has taken effect.
     versions: HashSet<Hash>,
     parts: HashMap<Hash, Vec<u8>>,
@@ -91,13 +91,11 @@ impl History {
                 self.parts.extend(key.decrypt(part).map(|text| (id, text)));
             }
             Entry::Config(version) if version.previous == Some(self.current.version) => {
-                if version.format > FORMAT {
-                    (self.current.document, self.newer_format) = (Document::default(), Some(version.format));
-                } else if let Some(document) = self.open(key, version) {
-                    (self.current.document, self.newer_format) = (document, None);
-                } else {
-                    return;
-                }
+                (self.current.document, self.unreadable) = match self.open(key, version) {
+                    Ok(document) => (document, None),
+                    Err(why @ Unreadable::Newer(_)) => (Document::default(), Some(why)),
+                    Err(why) => return self.unreadable = Some(why),
+                };
                 self.current.version = id;
                 self.versions.insert(id);
             }
@@ -110,14 +108,19 @@ impl History {
         self.current.withdraw(withdrawal);
     }
 
-    /// As the log has it. The document is empty if there is none yet, or if it is [unreadable](Self::require_readable).
+    /// As the log has it. The document is empty if there is none yet, and means nothing unless it is [readable](Self::require_readable).
     pub fn current(&self) -> &Configuration {
         &self.current
     }
 
-    /// Fails if a later release wrote the current version.
+    /// Fails if the log has a later version than this process can open.
     pub fn require_readable(&self) -> Result<(), Unreadable> {
-        self.newer_format.map_or(Ok(()), |format| Err(Unreadable::Newer(format)))
+        self.unreadable.clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether the log has no version at all, not even one that cannot be opened.
+    pub fn is_empty(&self) -> bool {
+        !self.current.exists() && self.unreadable.is_none()
     }
 
     /// Whether `version` is the current one, or once was.
@@ -125,13 +128,20 @@ impl History {
         self.versions.contains(version)
     }
 
-    fn open(&self, key: &Key, version: &ConfigEntry) -> Option<Document> {
-        let Sealed { schema, start, rest, .. } = decode(&key.decrypt(version)?).ok()?;
+    fn open(&self, key: &Key, version: &ConfigEntry) -> Result<Document, Unreadable> {
+        fn malformed(why: impl ToString) -> Unreadable {
+            Unreadable::Malformed(why.to_string())
+        }
+        if version.format > FORMAT {
+            return Err(Unreadable::Newer(version.format));
+        }
+        let sealed = key.decrypt(version).ok_or(Unreadable::WrongKey)?;
+        let Sealed { schema, start, rest, .. } = decode(&sealed).map_err(malformed)?;
         let joined = |ids: &[Hash]| {
             let parts: Option<Vec<_>> = ids.iter().map(|id| self.parts.get(id).map(Vec::as_slice)).collect();
-            parts.map(|parts| parts.concat())
+            parts.map(|parts| parts.concat()).ok_or_else(|| malformed("the log lacks a part of it"))
         };
-        let document = serde_json::from_slice(&[&start[..], &joined(&rest)?].concat()).ok()?;
-        Some(Document { schema: String::from_utf8(joined(&schema)?).ok()?, ..document })
+        let document = serde_json::from_slice(&[&start[..], &joined(&rest)?].concat()).map_err(malformed)?;
+        Ok(Document { schema: String::from_utf8(joined(&schema)?).map_err(malformed)?, ..document })
     }
 }

@@ -61,6 +61,12 @@ pub enum Unreadable {
     /// A later release wrote it.
     #[error("the configuration has format {0}, and this program knows only {FORMAT}; upgrade `tally`")]
     Newer(u32),
+    /// It was encrypted under another secret.
+    #[error(
+        "the logged configuration does not open with the `peer_seed` in ledger.toml; put back the one that the deployment was \
+         made with, from any copy of a ledger machine's folder, and restart it"
+    )]
+    WrongKey,
     /// It is not what it should be.
     #[error("the configuration is malformed: {0}")]
     Malformed(String),

@@ -105,7 +105,7 @@ async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
 
 /// Gives a log that is known to be whole the first version, from this replica's file, if it has none.
 pub(crate) fn log_first_version(node: &Node, draft: &mut State, directory: &Directory) {
-    if !draft.config.current().exists()
+    if draft.config.is_empty()
         && let Some(first) = node.config.first_version(draft, directory)
     {
         // Withdrawals that the log has are not logged again.

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
+use configuration::Unreadable;
 use register::{Keepers, List, Name, Owner, ProcessId, Read, TakeOver};
 use tokio::{
     sync::Notify,
@@ -92,6 +93,7 @@ impl Leading {
     async fn take_over(&self, node: &Node) -> Result<Holder, Deposed> {
         self.cosigning.miss_a_turn().await;
         loop {
+            stop_if_shut_out(node, node.read_copy(|state| state.config.require_readable())).await;
             let waiting = "the ledger has a new leader, which waits to hear what its witnesses hold: see that they are up";
             node.explain(Obstacle::Waiting(waiting.to_owned()));
             // First, so that the keepers have all that the witnesses show, and one who cannot reach those outbids nobody.
@@ -119,6 +121,7 @@ impl Leading {
             };
             match self.reconcile(node, &list, &mut claims).await {
                 Ok((mut draft, replaced)) => {
+                    stop_if_shut_out(node, draft.config.require_readable()).await;
                     node.change_copy(|copy| replaced.inspect(|from| _ = copy.splice(*from, Vec::new())));
                     draft.adopt(&old.head);
                     draft.adopt(&last);
@@ -200,5 +203,13 @@ impl Leading {
                 _ => duty.done(),
             }
         }
+    }
+}
+
+/// A proposer with the wrong `peer_seed` hears no sound peer either, so it would outbid their holder for ever.
+async fn stop_if_shut_out(node: &Node, configuration: Result<(), Unreadable>) {
+    if configuration == Err(Unreadable::WrongKey) || node.shut_out.get().is_some() {
+        node.explain(Obstacle::Refusing(node.shut_out.get_or_init(|| Unreadable::WrongKey).to_string()));
+        std::future::pending().await
     }
 }

@@ -22,6 +22,7 @@ mod configuring;
 mod cosign;
 mod duty;
 mod election;
+mod fitness;
 mod following;
 mod head;
 mod health;

@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     sync::{
-        Arc, Mutex, RwLock,
+        Arc, Mutex, OnceLock, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -52,6 +52,8 @@ pub(crate) struct Node {
     /// This proposer's file.
     pub config: Config,
     pub config_key: Arc<configuration::Key>,
+    /// Set once the keepers have shown it a configuration that does not open with that key.
+    pub shut_out: OnceLock<configuration::Unreadable>,
     pub peers: Vec<Peer>,
     /// The keepers of the ledger's registers.
     pub seats: Vec<witness_client::Seat>,
@@ -129,6 +131,7 @@ async fn serve(config: Config) -> Result<()> {
         never = following::follow_all(&node) => match never {},
         never = node.keep_electing() => match never {},
         never = Box::pin(leading.run(&node, lead)) => match never {},
+        never = crate::fitness::stand_aside_while_unfit(&node) => match never {},
         never = blobs::keep_repairing(&node) => match never {},
         never = crate::segments::run(&node) => match never {},
         never = probing::keep_probing(&node) => match never {},
@@ -162,6 +165,7 @@ impl Node {
             clock,
             config: config.clone(),
             config_key,
+            shut_out: OnceLock::new(),
             peers: Peer::all(config),
             seats: config.seats()?,
             changing: Arc::default(),

@@ -11,7 +11,10 @@ use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{election::Standing, node::Node, retired_on_offer, settled_lineup, slots_ahead, state::State};
+use crate::{
+    election::Standing, fitness::fault, node::Node, retired_on_offer, settled_lineup, slots_ahead,
+    state::State,
+};
 
 const ALL_DRAINED: &str =
     "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
@@ -73,8 +76,10 @@ impl Status {
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.read(pause_warning).ok().flatten();
         let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
-        let problems = retired
+        let problems = node
+            .read_copy(|state| fault(node, state))
             .into_iter()
+            .chain(retired)
             .chain(paused)
             .chain(drained)
             .chain(expiring)
@@ -112,6 +117,8 @@ pub(crate) fn part_of(node: &Node) -> replica::Status {
     let (Standing { leader, ballot, obstacle, is_in_touch, .. }, config) = (node.standing(), &node.config);
     let waiting_for = if node.disk.borrow().hangs {
         Some("its disk, which hangs".to_owned())
+    } else if node.read_copy(|state| fault(node, state)).is_some() {
+        Some("its operator".to_owned())
     } else if !is_in_touch {
         Some(obstacle.map_or("a leader with a quorum".to_owned(), |why| format!("a quorum ({why})")))
     } else if !node.hears_a_majority() {
@@ -148,9 +155,6 @@ fn is_all_drained(state: &State) -> bool {
 }
 
 fn config_warning(node: &Node, state: &State) -> Option<String> {
-    if let Err(why) = state.config.require_readable() {
-        return Some(why.to_string());
-    }
     let config = state.configuration().ok()?;
     (node.config.own_endorsers(config)? != config.document.endorsers).then(|| {
         "it ignores the [endorsers] in ledger.toml, which differ from the configuration's; see `tally config show`, \

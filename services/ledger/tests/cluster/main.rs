@@ -8,3 +8,4 @@ mod offers;
 mod proposers;
 mod rig;
 mod witnesses;
+mod wrong_seed;
