@@ -2,7 +2,7 @@
 //!
 //! Every request carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
 //! A front's writes have daily quotas (`ledger/src/quotas.rs`), past which the answer is 429.
-//! A replica that cannot answer says 503, and the next is tried.
+//! A replica that cannot answer says 503, and the next is tried. So it is after any refusal that may be that replica's alone.
 //!
 //! | Request | Answer |
 //! |---|---|
@@ -181,7 +181,7 @@ impl Ledger {
     async fn blob_size(&self, shelf: Visibility, hash: &Hash) -> Result<Option<usize>, LedgerError> {
         let path = format!("/v1/blobs/{}/{hash}", shelf.name());
         let answer = self.0.call(Method::HEAD, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
-        if answer.status == StatusCode::NOT_FOUND {
+        if answer.status == StatusCode::NOT_FOUND && answer.holds_for_all() {
             return Ok(None);
         }
         let said = answer.ok()?.headers.get(BLOB_SIZE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
@@ -209,7 +209,7 @@ impl Ledger {
     async fn read_blob(&self, path: &str, hash: &Hash, size: usize) -> Result<Option<Bytes>, LedgerError> {
         let timeout = BLOB_READ_TIMEOUT + Duration::from_secs((size / BLOB_BYTES_PER_SECOND) as u64);
         let answer = self.0.call(Method::GET, path, Bytes::new(), timeout).await?;
-        if answer.status == StatusCode::NOT_FOUND {
+        if answer.status == StatusCode::NOT_FOUND && answer.holds_for_all() {
             return Ok(None);
         }
         let blob = answer.ok()?.body;

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use http::{
     HeaderMap, HeaderValue, Method, Request, StatusCode,
-    header::{AUTHORIZATION, HOST},
+    header::{AUTHORIZATION, CONTENT_TYPE, HOST},
 };
 use rustls::ClientConfig;
 use tokio_rustls::TlsConnector;
@@ -198,6 +198,22 @@ impl Client {
 }
 
 impl Response {
+    /// Whether any sound replica would have answered alike. If not, the refusal may be this machine's alone: it may have an
+    /// old file that lacks our token, an old release that lacks the route, or a proxy before it.
+    pub fn holds_for_all(&self) -> bool {
+        if !self.status.is_client_error() {
+            return !self.status.is_server_error();
+        }
+        // By the header, since the answer to a `HEAD` has no body.
+        self.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == Problem::CONTENT_TYPE)
+            && match self.status {
+                StatusCode::UNAUTHORIZED => {
+                    Problem::from_answer(self.status, &self.body).code == "revoked_token"
+                }
+                status => status != StatusCode::REQUEST_TIMEOUT,
+            }
+    }
+
     /// This answer if its status is 2xx, and otherwise the server's reason.
     pub fn ok(self) -> Result<Self, Problem> {
         if self.status.is_success() { Ok(self) } else { Err(Problem::from_answer(self.status, &self.body)) }

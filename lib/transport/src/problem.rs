@@ -30,6 +30,8 @@ struct Document {
 }
 
 impl Problem {
+    pub(crate) const CONTENT_TYPE: &str = "application/problem+json";
+
     /// A refusal with any status.
     pub fn new(status: StatusCode, code: impl Into<String>, detail: impl ToString) -> Self {
         Self { status, code: code.into(), detail: detail.to_string() }
@@ -73,7 +75,7 @@ impl From<Problem> for http::Response<bytes::Bytes> {
         let json = serde_json::to_vec(&document).expect("strings and numbers always encode");
         let mut response = Self::new(json.into());
         *response.status_mut() = status;
-        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(Problem::CONTENT_TYPE));
         response
     }
 }

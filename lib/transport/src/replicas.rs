@@ -37,9 +37,9 @@ impl Replicas {
         &self.addresses
     }
 
-    /// Tries the address that last worked, and moves on after an error, a timeout or a 503, at most
-    /// once round. Each try has the whole `timeout`. If none works, a 503 is returned in preference to
-    /// an error, because it says why.
+    /// Tries the address that last worked, and moves on until one gives an answer that [holds for all](Response::holds_for_all),
+    /// at most once round. Each try has the whole `timeout`. If none does, a 503 is returned first, since a later try may
+    /// succeed there, and any other refusal in preference to an error, because it says why.
     pub async fn call(
         &self,
         method: Method,
@@ -52,18 +52,21 @@ impl Replicas {
         for index in (first..count).chain(0..first) {
             match self.client.call(method.clone(), &self.addresses[index], path, body.clone(), timeout).await
             {
-                Ok(response) if response.status != StatusCode::SERVICE_UNAVAILABLE => {
+                Ok(response) if response.holds_for_all() => {
                     if index != first {
                         self.preferred.store(index, Relaxed);
                     }
                     return Ok(response);
                 }
-                Err(_) if matches!(best, Some(Ok(_))) => {}
-                outcome => best = Some(outcome),
+                outcome => best = best.into_iter().chain([outcome]).max_by_key(worth),
             }
             // Noted at once, so that other calls gain by it even if this one is dropped.
             let _ = self.preferred.compare_exchange(index, (index + 1) % count, Relaxed, Relaxed);
         }
         best.unwrap_or_else(|| Err(CallError::Invalid("no address is configured".to_owned())))
     }
+}
+
+fn worth(outcome: &Result<Response, CallError>) -> Option<bool> {
+    outcome.as_ref().ok().map(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE)
 }

@@ -98,6 +98,11 @@ impl Callers {
         self.0.extend(others.0);
     }
 
+    /// The hashes by which it knows anyone.
+    pub fn hashes(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
     /// The hashes by which it knows `party`.
     pub fn hashes_of(&self, party: Party) -> impl Iterator<Item = &str> {
         self.0.iter().filter(move |(_, holder)| **holder == party).map(|(hash, _)| &**hash)

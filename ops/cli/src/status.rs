@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 use witness_client::Heard;
 
-use self::causes::{Findings, has_full_disk};
+use self::causes::{Findings, has_full_disk, refuses_token};
 use crate::{
     output::{self, date, period, say, table},
     target::Folder,
@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
     let up: Vec<_> =
         nodes.iter().zip(&answers).filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?))).collect();
     let Trust { deployment: name, ledger: policy, .. } = deployment.trust()?;
-    let any_answers = !up.is_empty() || answers.iter().any(has_full_disk);
+    let any_answers = !up.is_empty() || answers.iter().any(|it| has_full_disk(it) || refuses_token(it));
     ensure!(any_answers, "no node of {name} answers; start it with `tally up{}`", args.folder.option());
 
     let wrong_clocks = clocks::wrong_clocks(&up);
@@ -58,7 +58,13 @@ pub async fn run(args: Args) -> Result<()> {
         .map(|(node, answer)| match answer {
             Ok(status) => line(node, status, &up, wrong_clocks.get(&node.name)),
             Err(error) => {
-                let state = if has_full_disk(answer) { "disk full" } else { "down" };
+                let state = if has_full_disk(answer) {
+                    "disk full"
+                } else if refuses_token(answer) {
+                    "refusing"
+                } else {
+                    "down"
+                };
                 let note = Some(last_words(&deployment, node).unwrap_or_else(|| error.to_string()));
                 Line { name: node.name.clone(), state: state.to_owned(), note, ..Line::default() }
             }

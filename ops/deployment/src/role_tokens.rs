@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use configuration::Configuration;
 use platform::replace_file;
 use protocol::Hash;
-use transport::{Party, RoleToken};
+use transport::{Callers, Party, RoleToken};
 
 use crate::{Deployment, Operator, Role, extend::Editing, files::edit, folder::OPERATOR, read_toml};
 
@@ -49,7 +49,7 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     Ok(fs::rename(deployment.token_path(NEXT_OPERATOR), deployment.token_path(OPERATOR))?)
 }
 
-/// Has every folder accept only the tokens in use. The ledger revokes the old operator's, so that no old file brings it back.
+/// Has every folder accept only the tokens in use. The ledger revokes the old ones, so that no old file brings them back.
 pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
     let editing = Editing::when_free(deployment).await?;
     let is_switched = !deployment.token_path(NEXT_OPERATOR).exists();
@@ -57,15 +57,19 @@ pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
     let (token, mut old) = (deployment.operator_token()?, BTreeSet::<Hash>::new());
     for node in editing.topology.nodes().iter().filter(|node| node.role == Role::Ledger) {
         let file: ledger::Config = read_toml(&deployment.machine(&node.machine).config(node.role))?;
-        old.extend(file.callers.hashes_of(Party::Operator).filter_map(|hash| hash.parse::<Hash>().ok()));
+        old.extend(hashes(&file.callers));
     }
-    old.remove(&Hash::of(token.shown_to(Party::Ledger).reveal().as_bytes()));
+    let old = &old - &hashes(&token.callers_of(Party::Ledger));
     let revoke = |config: &mut Configuration| {
         config.revoked.extend(&old);
         Ok(())
     };
     deployment.configure(revoke).await?;
     configure(deployment, &editing, &token, None)
+}
+
+fn hashes(callers: &Callers) -> BTreeSet<Hash> {
+    callers.hashes().filter_map(|hash| hash.parse().ok()).collect()
 }
 
 /// Both arguments are operator's tokens, from which each role's is derived.

@@ -1,6 +1,7 @@
 //! Starting a proposer, and what its tasks share.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::{
         Arc, Mutex, OnceLock, RwLock,
@@ -11,6 +12,7 @@ use std::{
 
 use anyhow::Result;
 use platform::{Clock, SteadyClock};
+use protocol::GroupId;
 use tokio::{
     sync::{mpsc, watch},
     task::spawn_blocking,
@@ -61,6 +63,8 @@ pub(crate) struct Node {
     pub changing: Arc<tokio::sync::Mutex<()>>,
     /// While this proposer leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
+    /// While it leads: why each group that has just given no key has not.
+    pub key_failures: watch::Sender<BTreeMap<GroupId, String>>,
     /// They answer nobody's questions, so the leader says how they are.
     pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
@@ -169,6 +173,7 @@ impl Node {
             peers: Peer::all(config),
             seats: config.seats()?,
             changing: Arc::default(),
+            key_failures: watch::Sender::default(),
             stalled: watch::Sender::default(),
             stock_witnesses: leading.cosigning.stock_witnesses(),
             requests: AtomicU64::new(0),

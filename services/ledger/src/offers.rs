@@ -18,11 +18,12 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use transport::{CallError, Client, Method, Problem, Replicas, StatusCode};
+use transport::{CallError, Client, Method, Problem, Replicas};
 
 use crate::{
     Config, Group,
     chips::{self, Chips},
+    complaints::MAX_QUOTED,
     node::{Node, Unavailable},
     plan::{Admission, Answers, Waits, may_quote, plan},
     state::{Command, State},
@@ -67,6 +68,7 @@ impl Offering {
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
         let stays_until = self.failed_at.borrow().map(|at| at + GIVE_WAY_EVERY);
+        node.key_failures.send_replace(BTreeMap::new());
         let desk = Desk { stays_until, ..Desk::default() };
         loop {
             if let Err(error) = self.follow_configuration(node, &desk).await {
@@ -121,11 +123,15 @@ impl Offering {
                 _ => {}
             }
             failing = failure.is_some();
+            node.key_failures.send_modify(|all| match &failure {
+                Some(error) => _ = all.insert(id, format!("{:.MAX_QUOTED$}", error.to_string())),
+                None => _ = all.remove(&id),
+            });
             let may_give_way = desk.stays_until.is_none_or(|until| until <= Instant::now());
-            match failure.filter(|error| may_give_way && is_silence(error)) {
-                Some(silence) => {
+            match failure.filter(|error| may_give_way && may_be_ours(error)) {
+                Some(error) => {
                     self.failed_at.send_replace(Some(Instant::now()));
-                    duty.failed(format_args!("group {id}: {silence}"));
+                    duty.failed(format_args!("group {id}: {error}"));
                 }
                 None => duty.done(),
             }
@@ -142,7 +148,8 @@ impl Offering {
         desk: &Desk,
     ) -> Result<()> {
         let (body, day) = (Bytes::from(encode(request)), request.slots.start.day());
-        let answer = group.call(Method::POST, KEYS_PATH, body.clone(), ASK_TIMEOUT).await?.ok()?;
+        let answer = group.call(Method::POST, KEYS_PATH, body.clone(), ASK_TIMEOUT).await?;
+        let answer = if answer.holds_for_all() { answer.ok()? } else { answer.ok().map_err(Unheard)? };
         let (mut key, place): (Key, _) = (decode(&answer.body)?, (day, id));
         let is_accepted = |key: &Key| {
             node.read(|state| may_quote(&state.catalog, state.endorsers(), key.chip, day)).unwrap_or(false)
@@ -183,11 +190,16 @@ impl Offering {
     }
 }
 
-/// Whether no replica that could speak for the group answered. One that is cut off from its peers answers 503.
-fn is_silence(error: &anyhow::Error) -> bool {
-    error.is::<CallError>()
-        || error.downcast_ref::<Problem>().is_some_and(|it| it.status == StatusCode::SERVICE_UNAVAILABLE)
+/// Whether another proposer might be given the key: no replica that could speak for the group heard us, or knew our token.
+/// One that is cut off from its peers answers 503.
+fn may_be_ours(error: &anyhow::Error) -> bool {
+    error.is::<CallError>() || error.is::<Unheard>()
 }
+
+/// The refusal that stands for those of all a group's replicas, none of which judged the request.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct Unheard(Problem);
 
 /// Plans again whenever the log grows, a slot begins or a group shows a new key or chip, and now and then while an offer waits.
 async fn keep_planning(

@@ -55,7 +55,7 @@ impl Status {
         let stalled = obstacle.or(node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader));
         let look = |state: &State| {
             let published = state.head.published.as_ref().map(|published| (published.size, published.time));
-            let lacks = || lacking(state, |_| true);
+            let lacks = || lacking(node, state, |_| true);
             (published, stalled.clone().or_else(lacks))
         };
         let (published, waiting_for) =
@@ -65,7 +65,7 @@ impl Status {
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let is_whole = |state: &State| {
             let is_due = |group: &GroupId| !only_waits(state, *group, state.endorsers());
-            lacking(state, is_due).is_none()
+            lacking(node, state, is_due).is_none()
         };
         let is_offer_whole =
             stalled.is_none() && replica.waiting_for.is_none() && node.read(is_whole) == Ok(true);
@@ -75,6 +75,8 @@ impl Status {
         let drained = (node.read(is_all_drained) == Ok(true)).then(|| ALL_DRAINED.to_owned());
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.read(pause_warning).ok().flatten();
+        let unplanned = node.read(|state| tomorrow_warning(node, state)).ok().flatten();
+        let unplanned = unplanned.filter(|_| replica.role == Role::Leader && stalled.is_none());
         let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
         let problems = node
             .read_copy(|state| fault(node, state))
@@ -83,6 +85,7 @@ impl Status {
             .chain(paused)
             .chain(drained)
             .chain(expiring)
+            .chain(unplanned)
             .chain(ignored)
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
@@ -184,6 +187,24 @@ fn pause_warning(state: &State) -> Option<String> {
     })
 }
 
+/// Offers are logged a day ahead, so whatever stops them shows here a day before phones meet it.
+fn tomorrow_warning(node: &Node, state: &State) -> Option<String> {
+    let (catalog, config, now) = (&state.catalog, state.configuration().ok()?, state.slot()?);
+    let midnight = now.day().slots().end;
+    catalog.current_offer(now).filter(|_| catalog.current_offer(midnight).is_none())?;
+    let run = catalog.trust().days_per_token.run_of(midnight.day());
+    let why = if config.document.issuer.as_ref().is_some_and(|issuer| !issuer.keys.contains_key(&run)) {
+        "the issuer has sent no key for it".to_owned()
+    } else {
+        let has_key =
+            |group: &GroupId| catalog.keys().any(|key| key.group == *group && key.slots.contains(midnight));
+        let group = config.undrained_groups().map(|(id, _)| id).min_by_key(has_key)?;
+        unendorsed(state, group, midnight, state.endorsers())
+            .unwrap_or_else(|| why_not_offered(node, state, group, midnight))
+    };
+    Some(format!("tomorrow has no offer yet: {why}"))
+}
+
 fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
     let when = match days {
         0 => "have run out, so phones send nothing".to_owned(),
@@ -195,7 +216,7 @@ fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
 }
 
 /// Of the undrained groups, the offer need name only those that are due.
-fn lacking(state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
+fn lacking(node: &Node, state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
@@ -218,7 +239,7 @@ fn lacking(state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
     if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
         return Some(
             unendorsed(state, group, now, state.endorsers())
-                .unwrap_or_else(|| why_not_offered(state, group, now)),
+                .unwrap_or_else(|| why_not_offered(node, state, group, now)),
         );
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
@@ -250,7 +271,7 @@ fn unendorsed(state: &State, group: GroupId, now: Slot, endorsers: &Endorsers) -
     Some(format!("group {group} is not offered, because {lack}: ask the endorsers to run `tally endorse`"))
 }
 
-fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
+fn why_not_offered(node: &Node, state: &State, group: GroupId, now: Slot) -> String {
     let keys = state.catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
     let is_logged = |reader| state.catalog.builds().values().any(|build| build.measurement == reader);
     let has_key = state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
@@ -268,6 +289,12 @@ fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
                 "group {group} is ready, and waits for a day that is not on offer yet: see `tally group list`"
             )
         }
-        None => format!("group {group} has given no usable key for today: see that its aggregators are up"),
+        None => {
+            let failure = node.key_failures.borrow().get(&group).map(|why| format!(" ({why})"));
+            format!(
+                "group {group} has given no usable key{}: see that its aggregators are up",
+                failure.unwrap_or_default()
+            )
+        }
     }
 }

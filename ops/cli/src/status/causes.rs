@@ -9,7 +9,7 @@ use anyhow::Result;
 use deployment::{FrontStatus, Node, NodeStatus, Role};
 use ledger::{Missing, Why};
 use protocol::GroupId;
-use transport::Problem;
+use transport::{Problem, StatusCode};
 
 use crate::run::DISK_FULL;
 
@@ -18,6 +18,8 @@ const SILENT_SECONDS: u64 = 120;
 const BUSY_HOUR_RECEIPTS: u64 = 600;
 /// An idle log is cosigned every five minutes, so a node that lacks two checkpoints in a row is not following it.
 const BEHIND_SECONDS: u64 = 10 * 60;
+const OWN_TOKEN_REVOKED: &str =
+    "this folder's operator's token was rotated away; use the newest copy of `admin/`";
 
 /// All that `tally status` has learnt.
 pub struct Findings<'a> {
@@ -32,8 +34,13 @@ pub struct Findings<'a> {
 impl<'a> Findings<'a> {
     /// A sentence for each thing that is wrong, causes before symptoms.
     pub fn causes(&self) -> Vec<String> {
+        // Nodes then say nothing of themselves, so every other finding would be a guess.
+        if self.answers.iter().filter_map(refusal).any(|problem| problem.code == "revoked_token") {
+            return vec![OWN_TOKEN_REVOKED.to_owned()];
+        }
         [
             Vec::from_iter(self.unknown_group()),
+            Vec::from_iter(self.other_tokens()),
             Vec::from_iter(self.wrong_clocks()),
             Vec::from_iter(self.full_disks()),
             Vec::from_iter(self.hung_disks()),
@@ -66,6 +73,14 @@ impl<'a> Findings<'a> {
         let known = self.groups();
         let unknown = self.leader(None)?.weights.keys().find(|group| !known.contains(group))?;
         Some(deployment::lacks_group(*unknown))
+    }
+
+    fn other_tokens(&self) -> Option<String> {
+        let names = list(self.all().filter(|(_, answer)| refuses_token(answer)).map(|(node, _)| &node.name))?;
+        Some(format!(
+            "this folder's tokens are unknown to {names}; if it is the newest copy of `admin/`, run `tally machine update` \
+             there, and restart"
+        ))
     }
 
     fn wrong_clocks(&self) -> Option<String> {
@@ -118,7 +133,11 @@ impl<'a> Findings<'a> {
         };
         let replicated = self.groups().into_iter().filter(|group| !self.is_shard(*group));
         let replicated = [None].into_iter().chain(replicated.map(Some));
-        replicated.filter(|group| self.leader(*group).is_none()).map(describe).collect()
+        // One that refuses our token may be the leader.
+        let is_hidden = |group| {
+            self.all().any(|(node, it)| node.role.is_replicated() && node.group == group && refuses_token(it))
+        };
+        replicated.filter(|group| self.leader(*group).is_none() && !is_hidden(*group)).map(describe).collect()
     }
 
     fn no_writer(&self) -> Option<String> {
@@ -329,8 +348,15 @@ impl<'a> Findings<'a> {
 }
 
 pub fn has_full_disk(answer: &Result<NodeStatus>) -> bool {
-    let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Problem>());
-    problem.is_some_and(|problem| problem.code == DISK_FULL)
+    refusal(answer).is_some_and(|problem| problem.code == DISK_FULL)
+}
+
+pub fn refuses_token(answer: &Result<NodeStatus>) -> bool {
+    refusal(answer).is_some_and(|problem| problem.status == StatusCode::UNAUTHORIZED)
+}
+
+fn refusal(answer: &Result<NodeStatus>) -> Option<&Problem> {
+    answer.as_ref().err()?.downcast_ref()
 }
 
 fn see(alert: &str, what: String) -> String {

@@ -113,6 +113,48 @@ async fn a_leader_that_reaches_only_an_aggregator_without_a_quorum_passes_the_le
     assert_offers_go_on(|port| Some(Process::serve(port, Router::new().fallback(refuse)))).await;
 }
 
+#[tokio::test]
+async fn a_leader_whose_token_a_group_refuses_passes_the_lead_on() {
+    let strangers = transport::RoleToken::generate().callers_of(Party::Aggregator);
+    let routes = strangers.guard(&[Party::Ledger], Router::new().route(KEYS_PATH, post(async || ())));
+    assert_offers_go_on(|port| Some(Process::serve(port, routes))).await;
+}
+
+#[tokio::test]
+async fn while_tomorrow_has_no_offer_the_leader_says_why_its_group_gives_no_key() {
+    let (mut cluster, port) = (Cluster::new(), Port::reserve());
+    cluster.is_configured = true;
+    cluster.groups = vec![Group { id: GroupId(0), weight: None, addresses: vec![port.address.clone()] }];
+    let (group, cluster) = (start_group(&cluster, &port, 0, 0), cluster.started());
+    publish_the_build(&cluster).await;
+    cluster.log(&cluster.ledger(), |log| keys(log, Slot::at(START).plus(24)).len() == 1).await;
+
+    drop(group);
+    let refuse = async || transport::Problem::bad_request("sick", "some words of its own");
+    let _sick = Process::serve(&port, Router::new().fallback(refuse));
+    cluster.set_clock(START + 86_400, 1.0);
+    eventually("the cause", async || {
+        let problems = cluster.status(cluster.leader().await).await?.problems;
+        problems
+            .into_iter()
+            .find(|it| it.contains("tomorrow has no offer") && it.contains("some words of its own"))
+    })
+    .await;
+}
+
+async fn publish_the_build(cluster: &Cluster) {
+    let endorse = |signer: endorsing::Signer| {
+        Entry::Endorsement(signer.endorse(
+            &cluster.trust,
+            [Subject::Build(BUILD)].into(),
+            Slot::at(START).day(),
+        ))
+    };
+    let [one, another, _] = crate::rig::endorsers().map(endorse);
+    let build = Build { measurement: BUILD, commit: "first".into(), compilers: Vec::new() };
+    cluster.append(&[Entry::Build(build), one, another]).await;
+}
+
 /// Each replica reaches the group at an address of its own. At the leader's it finds `instead`.
 async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
     let (mut cluster, ports) = (Cluster::new(), [(); 3].map(|()| Port::reserve()));
@@ -129,12 +171,7 @@ async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
     ways[leader] = instead(&ports[leader]);
 
     let now = Slot::at(START);
-    let endorse = |signer: endorsing::Signer| {
-        Entry::Endorsement(signer.endorse(&cluster.trust, [Subject::Build(BUILD)].into(), now.day()))
-    };
-    let [one, another, _] = crate::rig::endorsers().map(endorse);
-    let build = Build { measurement: BUILD, commit: "first".into(), compilers: Vec::new() };
-    cluster.append(&[Entry::Build(build), one, another]).await;
+    publish_the_build(&cluster).await;
     cluster.log(&cluster.ledger(), |log| keys(log, now).len() == 1).await;
     cluster.set_clock(START + 86_400, 1.0);
     cluster.log(&cluster.ledger(), |log| keys(log, now.plus(48)).len() == 1).await;
