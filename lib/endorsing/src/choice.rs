@@ -11,18 +11,22 @@ const REPLACE_BELOW_DAYS: u32 = 5;
 
 /// The ids of a few logged endorsements that give each of `subjects` a quorum on `day`, as far as any can.
 ///
+/// An app may know none of the endorsers who came after the first ones. So for each of those, one more than the quorum is named.
+///
 /// A phone downloads and verifies an endorsement only when its offer first names it. So this keeps to those that
 /// are named already, although endorsers log newer ones every week. It replaces them shortly before they expire, and
 /// one a day, so that no check-in has to carry several.
 pub fn choose(catalog: &Catalog, endorsers: &Endorsers, subjects: &BTreeSet<Subject>, day: Day) -> Vec<Hash> {
     let named = worth_keeping(catalog, day);
+    let newcomers = endorsers.keys.values().filter(|key| !catalog.trust().chip_endorsers.includes(key));
+    let wanted = endorsers.quorum + newcomers.count();
 
     let mut signers: BTreeMap<Subject, BTreeSet<EndorserKey>> =
         subjects.iter().map(|subject| (*subject, BTreeSet::new())).collect();
     let mut chosen = BTreeSet::new();
     loop {
         let helps = |endorsement: &CheckedEndorsement, subject: &Subject, so_far: &BTreeSet<EndorserKey>| {
-            so_far.len() < endorsers.quorum
+            so_far.len() < wanted
                 && !so_far.contains(&endorsement.endorser)
                 && endorsement.covers(*subject, day)
         };

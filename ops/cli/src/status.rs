@@ -85,6 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
         wrong_clocks: &wrong_clocks,
         missing: missing.as_deref().unwrap_or_default(),
         witness_quorum: policy.quorum,
+        endorsers: &deployment.endorsers(),
     }
     .causes();
     let back = deployment::written_off_but_back(&deployment, &nodes, &answers).unwrap_or_default();

@@ -41,6 +41,9 @@ pub struct NodeStatus {
     /// The groups that a ledger replica has on offer now.
     #[serde(default)]
     pub weights: BTreeMap<GroupId, Weight>,
+    /// Who vouches for that offer, and for tomorrow's.
+    #[serde(default)]
+    pub signers: [endorsing::NamedSigners; 2],
     /// What the deployment lacks, as this node sees it, though the node itself may be serving.
     #[serde(rename = "waiting_for")]
     pub note: Option<String>,

@@ -5,6 +5,7 @@ use std::{
     sync::atomic::Ordering::Relaxed,
 };
 
+use endorsing::NamedSigners;
 use ledger_client::Visibility;
 use platform::ClockReading;
 use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
@@ -32,6 +33,9 @@ pub struct Status {
     pub clock: ClockReading,
     /// The groups that phones are offered now.
     pub weights: BTreeMap<GroupId, Weight>,
+    /// Who vouches for what is offered now, and for what is offered tomorrow.
+    #[serde(default)]
+    pub signers: [NamedSigners; 2],
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
@@ -111,6 +115,7 @@ impl Status {
             log_size,
             witnessed_time,
             weights,
+            signers: node.read(signers).ok().flatten().unwrap_or_default(),
         }
     }
 }
@@ -151,6 +156,12 @@ pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
     let look =
         |state: &State| endorsing::first_to_expire(&state.catalog, state.endorsers(), state.slot()?.day());
     node.read(look).ok()?
+}
+
+fn signers(state: &State) -> Option<[NamedSigners; 2]> {
+    let (catalog, now) = (&state.catalog, state.slot()?);
+    let offers = [now, now.day().slots().end].map(|slot| catalog.current_offer(slot));
+    Some(offers.map(|offer| offer.map(|offer| NamedSigners::of(offer, catalog)).unwrap_or_default()))
 }
 
 fn is_all_drained(state: &State) -> bool {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use deployment::{FrontStatus, Node, NodeStatus, Role};
 use ledger::{Missing, Why};
-use protocol::GroupId;
+use protocol::{Endorsers, GroupId};
 use transport::{Problem, StatusCode};
 
 use crate::run::DISK_FULL;
@@ -29,6 +29,8 @@ pub struct Findings<'a> {
     pub wrong_clocks: &'a BTreeMap<String, String>,
     pub missing: &'a [Missing],
     pub witness_quorum: usize,
+    /// Those of `public/endorsers.toml`.
+    pub endorsers: &'a Result<Endorsers>,
 }
 
 impl<'a> Findings<'a> {
@@ -58,6 +60,7 @@ impl<'a> Findings<'a> {
             self.fronts_cut_off(),
             self.groups_behind(),
             Vec::from_iter(self.no_offer()),
+            Vec::from_iter(self.unendorsed_offer()),
             self.reported_by(&[Role::Relay]),
             Vec::from_iter(self.uploads_stopped()),
             Vec::from_iter(self.overdue_releases()),
@@ -276,6 +279,20 @@ impl<'a> Findings<'a> {
             .as_deref()
             .unwrap_or("the ledger has one, which it has not passed on yet");
         Some(see("TallyNoOffer", format!("there is no offer for phones at {names}: {why}")))
+    }
+
+    /// The ledger goes by the configuration's endorsers, and phones by their own.
+    fn unendorsed_offer(&self) -> Option<String> {
+        let app = match self.endorsers {
+            Ok(app) => app,
+            Err(why) => return Some(format!("{why:#}")),
+        };
+        let mut days = self.leader(None)?.signers.iter().zip(["today", "tomorrow"]);
+        let (lack, day) = days.find_map(|(signers, day)| Some((signers.require(app).err()?, day)))?;
+        Some(format!(
+            "phones with public/endorsers.toml refuse {day}'s offer, because {lack}: see that its endorsers have signed, and \
+             are in [endorsers] in `tally config show`"
+        ))
     }
 
     fn uploads_stopped(&self) -> Option<String> {

@@ -294,3 +294,20 @@ fn both_apps_are_served_while_an_endorser_is_replaced() {
         }
     }
 }
+
+/// The newcomer signs last, so its endorsement lasts longest.
+#[test]
+fn the_first_app_is_served_whenever_two_of_its_endorsers_are_listed_and_have_signed() {
+    let mut world = World::new(&[OLD]);
+    let app = endorsing::policy_of(&world.endorsers);
+    world.endorse(2, &[OLD]);
+    (world.now, world.endorsers[0]) = (hour(24), Signer::new(&[0xe4; 32]));
+    world.endorse(0, &[OLD]);
+    let mut all_four = app.clone();
+    all_four.keys.insert("newcomer".into(), world.endorsers[0].key());
+    for listed in [all_four, endorsing::policy_of(&world.endorsers)] {
+        let (build, day) = (Subject::Build(OLD), world.now.day());
+        let named = endorsing::choose(&world.catalog, &listed, &[build].into(), day);
+        assert_eq!(app.require(build, day, named.iter().map(|id| &world.catalog.endorsements()[id])), Ok(()));
+    }
+}
