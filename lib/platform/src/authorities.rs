@@ -22,7 +22,11 @@ pub fn read_authorities(path: &Path) -> Result<RootCertStore> {
 
 /// TLS that trusts the certificate authorities in a PEM file, and no others.
 pub fn tls_client(authorities: &Path) -> Result<Arc<ClientConfig>> {
-    let roots = read_authorities(authorities)?;
+    tls_client_of(read_authorities(authorities)?)
+}
+
+/// The same for authorities that have been read already.
+pub fn tls_client_of(roots: RootCertStore) -> Result<Arc<ClientConfig>> {
     // The operator is at the other end, so a post-quantum exchange would hide nothing from him. Uploads carry their own.
     let mut provider = default_provider();
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);

@@ -2,6 +2,7 @@
 //!
 //! No aggregator links this crate. They take their time from the witnesses, not from a host.
 
+mod addresses;
 mod authorities;
 mod clock;
 mod folder;
@@ -14,7 +15,8 @@ mod registers;
 mod seed;
 mod steady;
 
-pub use authorities::{read_authorities, system_authorities, tls_client};
+pub use addresses::read_addresses;
+pub use authorities::{read_authorities, system_authorities, tls_client, tls_client_of};
 pub use clock::{Clock, real_ms};
 pub use folder::{DataFolder, create_folder, remove_unfinished, replace_file};
 pub use logging::init_logging;

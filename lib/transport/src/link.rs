@@ -11,10 +11,13 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
 use tokio_rustls::TlsConnector;
 
-use crate::{PeerCertificate, Response, body::collect, connect, proxy};
+use crate::{PeerCertificate, Response, body::collect, proxy, whereabouts};
 
 pub(crate) struct Link {
     sender: SendRequest<Full<Bytes>>,
@@ -34,10 +37,12 @@ pub(crate) enum Failure {
 
 impl Link {
     pub async fn open(address: &str, tls: Option<&TlsConnector>, heeds_proxy: bool) -> io::Result<Self> {
+        // A machine that has moved has a certificate for its new host.
+        let address = &whereabouts(address);
         if heeds_proxy && let Some(proxy) = proxy::for_address(address, tls.is_some())? {
             return Self::secured(proxy::tunnel(&proxy, address).await?, address, tls).await;
         }
-        let socket = connect(address).await?;
+        let socket = TcpStream::connect(address).await?;
         // Dialling a closed local port can, rarely, pick that very port to dial from. Keeping such a
         // socket would stop the port's server from starting.
         if socket.local_addr()? == socket.peer_addr()? {

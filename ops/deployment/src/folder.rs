@@ -176,7 +176,7 @@ impl Deployment {
     }
 
     fn read_addresses(&self, name: &str) -> Result<Vec<String>> {
-        Ok(read(&self.path.join(name))?.split_whitespace().map(str::to_owned).collect())
+        platform::read_addresses(&self.path.join(name))
     }
 
     fn read_seed(&self, name: &str) -> Result<Seed> {

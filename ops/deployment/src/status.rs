@@ -55,6 +55,8 @@ pub struct NodeStatus {
     /// Whatever else the node knows to be wrong, in words.
     #[serde(default)]
     pub problems: Vec<String>,
+    /// Why a ledger replica's probes go unanswered.
+    pub probe_failure: Option<String>,
     /// The logged builds whose binaries a ledger replica lacks.
     #[serde(default)]
     pub missing_builds: Vec<Hash>,

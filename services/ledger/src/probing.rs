@@ -5,7 +5,6 @@ mod sending;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    fs,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -19,6 +18,7 @@ use platform::Clock;
 use probe::{Answers, FLOOR_PATH, Pace, Target, groups_to_probe};
 use protocol::{Catalog, GroupId, Slot, View, decode, encode};
 use tlog::{Ed25519, Policy};
+use tokio::sync::watch;
 use transport::{Client, Method, Problem};
 
 use crate::{Config, node::Node};
@@ -33,6 +33,8 @@ const VIEW_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_FAST_HOUR: Duration = Duration::from_secs(15);
 /// What it is taken to last under a test's clock that is only moved by hand.
 const SKIPPED_HOUR: Duration = Duration::from_secs(1);
+/// So many failures in a row are more than an hour has room for.
+const FAILURES_THAT_DELAY: u32 = 6;
 
 pub(crate) struct Prober {
     /// Or why the files that name them cannot be used.
@@ -41,6 +43,8 @@ pub(crate) struct Prober {
     test_clock: Option<Clock>,
     test_hour: Option<Duration>,
     answers: Mutex<BTreeMap<GroupId, Answers>>,
+    /// For each group whose last probe failed: how many have in a row, and why that one did.
+    failing: watch::Sender<BTreeMap<GroupId, (u32, String)>>,
 }
 
 struct Entrances {
@@ -56,6 +60,7 @@ impl Prober {
             test_clock: config.clock_plan.is_some().then(|| clock.clone()),
             test_hour: config.probe_hour_ms.map(Duration::from_millis),
             answers: Mutex::default(),
+            failing: watch::Sender::default(),
         }
     }
 
@@ -66,6 +71,30 @@ impl Prober {
             "it cannot probe the groups, so releases may come a day late ({why:#}); copy public/relays.txt, or public/fronts.txt \
              if that is empty, to {PROBES_FILE} in its folder, and public/ca.pem to {PROBES_CA_FILE}, and restart it"
         ))
+    }
+
+    /// For `tally status` too.
+    pub fn failure(&self) -> Option<String> {
+        let failing = self.failing.borrow();
+        let (group, (_, why)) = failing.iter().find(|(_, (count, _))| *count >= FAILURES_THAT_DELAY)?;
+        Some(format!("its probes of group {group} fail, so releases may come a day late: {why}"))
+    }
+
+    fn note(&self, group: GroupId, outcome: Result<()>) {
+        self.failing.send_modify(|failing| match (outcome, failing.remove(&group)) {
+            (Ok(()), None) => {}
+            (Ok(()), Some(_)) => tracing::info!("group {group} answers probes again"),
+            (Err(why), before) => {
+                let (why, (count, last)) = (format!("{why:#}"), before.unwrap_or_default());
+                // The first reason may be a passing one, such as a view that is a moment old.
+                if why != last {
+                    tracing::warn!(
+                        "group {group}'s open slots will stay open until it answers probes: {why}"
+                    );
+                }
+                failing.insert(group, (count.saturating_add(1), why));
+            }
+        });
     }
 
     pub fn pace(&self) -> Pace {
@@ -125,10 +154,10 @@ impl Prober {
 
 impl Entrances {
     fn read() -> Result<Self> {
-        let list = fs::read_to_string(PROBES_FILE).with_context(|| format!("cannot read {PROBES_FILE}"))?;
-        let addresses: Vec<_> = list.split_whitespace().map(String::from).collect();
+        let addresses = platform::read_addresses(Path::new(PROBES_FILE))?;
         ensure!(!addresses.is_empty(), "{PROBES_FILE} is empty");
-        Ok(Self { client: Client::tls(platform::tls_client(Path::new(PROBES_CA_FILE))?), addresses })
+        let authorities = platform::system_authorities(Some(Path::new(PROBES_CA_FILE)))?;
+        Ok(Self { client: Client::tls(platform::tls_client_of(authorities)?), addresses })
     }
 }
 
@@ -136,8 +165,7 @@ impl Entrances {
 pub(crate) async fn keep_probing(node: &Node) -> Infallible {
     let prober = &node.prober;
     let Ok(entrances) = &prober.entrances else { return std::future::pending().await };
-    let (mut probes, mut under_way, mut failing) =
-        (FuturesUnordered::new(), BTreeSet::new(), BTreeMap::new());
+    let (mut probes, mut under_way) = (FuturesUnordered::new(), BTreeSet::new());
     let mut turns = BTreeMap::<GroupId, usize>::new();
     loop {
         // Once the floor has reached the present slot, more answers would show nothing.
@@ -146,7 +174,9 @@ pub(crate) async fn keep_probing(node: &Node) -> Infallible {
                 groups_to_probe(catalog, now).into_iter().filter(|group| prober.floor(*group) < now),
             )
         });
-        for group in wanted.unwrap_or_default().into_iter().filter(|group| under_way.insert(*group)) {
+        let wanted = wanted.unwrap_or_default();
+        prober.failing.send_modify(|failing| failing.retain(|group, _| wanted.contains(group)));
+        for group in wanted.into_iter().filter(|group| under_way.insert(*group)) {
             let turn = *turns.entry(group).and_modify(|turn| *turn += 1).or_default();
             probes.push(async move { (group, prober.check_in(node, entrances, turn, group).await) });
         }
@@ -157,18 +187,7 @@ pub(crate) async fn keep_probing(node: &Node) -> Infallible {
                 Some(ended) = probes.next() => ended,
             };
             under_way.remove(&group);
-            match outcome {
-                Ok(()) if failing.remove(&group).is_some() => {
-                    tracing::info!("group {group} answers probes again")
-                }
-                // The first reason may be a passing one, such as a view that is a moment old.
-                Err(why) if failing.insert(group, format!("{why:#}")) != Some(format!("{why:#}")) => {
-                    tracing::warn!(
-                        "group {group}'s open slots will stay open until it answers probes: {why:#}"
-                    )
-                }
-                _ => {}
-            }
+            prober.note(group, outcome);
         }
     }
 }

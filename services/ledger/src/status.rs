@@ -43,6 +43,8 @@ pub struct Status {
     pub is_offer_whole: bool,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
+    /// Why its probes go unanswered, if they do.
+    pub probe_failure: Option<String>,
     /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
     #[serde(default)]
     pub missing_builds: BTreeSet<Hash>,
@@ -100,6 +102,7 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
+            probe_failure: node.prober.failure(),
             missing_builds: node
                 .read(|state| missing_builds(node, state))
                 .ok()

@@ -63,6 +63,7 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.unendorsed_offer()),
             self.reported_by(&[Role::Relay]),
             Vec::from_iter(self.uploads_stopped()),
+            self.said_by(&[Role::Ledger], |status| status.probe_failure.as_slice()),
             Vec::from_iter(self.overdue_releases()),
             // These warn of what is to come, so they must not hide an outage.
             self.reported_by(&[Role::Witness, Role::Keeper, Role::Ledger, Role::Aggregator]),
@@ -224,11 +225,15 @@ impl<'a> Findings<'a> {
         roles.into_iter().filter_map(describe).collect()
     }
 
-    /// Replicas often have the same problem, which is then said once.
     fn reported_by(&self, roles: &[Role]) -> Vec<String> {
+        self.said_by(roles, |status| &status.problems)
+    }
+
+    /// Replicas often have the same problem, which is then said once.
+    fn said_by(&self, roles: &[Role], problems: fn(&NodeStatus) -> &[String]) -> Vec<String> {
         let mut reports: Vec<(&String, Vec<&str>)> = Vec::new();
         for (node, status) in roles.iter().flat_map(|role| self.up(*role)) {
-            for problem in &status.problems {
+            for problem in problems(status) {
                 match reports.iter_mut().find(|(known, _)| *known == problem) {
                     Some((_, names)) => names.push(&node.name),
                     None => reports.push((problem, vec![&node.name])),

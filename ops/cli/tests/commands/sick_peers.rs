@@ -1,0 +1,36 @@
+//! One machine of three has an old or damaged file. The others serve, and `tally status` names it.
+
+use std::fs;
+
+use crate::{
+    site::eventually,
+    stage::{Stage, until_status_blames},
+};
+
+#[test]
+fn phones_and_the_operator_go_round_the_first_replicas_when_those_have_retired_tokens() {
+    let stage = Stage::serving("");
+    let backups = [("ledger-1", "ledger.toml"), ("aggregator-0-1", "aggregator-host.json")]
+        .map(|(name, file)| (name, file, fs::read_to_string(stage.file(name, file)).unwrap()));
+    ["add", "switch", "retire"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("status");
+    backups.iter().for_each(|(name, file, text)| stage.restart_with(name, file, text));
+    until_status_blames(&stage.site, &["ledger-1, aggregator-0-1", "tally machine update"]);
+
+    // A process that starts tries the first replica first.
+    for name in ["ledger-2", "ledger-3", "front-1", "issuer-1"] {
+        stage.cluster.process(name).unwrap().restart().unwrap();
+    }
+    stage.insist("token revoke publisher");
+    for _ in 0..4 {
+        stage.skip_hours(12);
+        let now = stage.now();
+        eventually(|| {
+            let status =
+                stage.runtime.block_on(stage.cluster.status(stage.cluster.process("front-1").unwrap()));
+            status.ok().filter(|it| it.witnessed_time >= Some(now - 60)).ok_or("time stands still".into())
+        });
+    }
+    stage.check_in();
+    assert!(!stage.is_ready("ledger-1"));
+}

@@ -1,0 +1,97 @@
+//! A deployment that serves phones, whose clock and processes a test controls.
+
+use std::{fs, path::PathBuf};
+
+use deployment::{Binaries, Cluster, Service};
+use platform::{ClockPlan, real_ms};
+use protocol::Day;
+use tokio::runtime::Runtime;
+use transport::{Bytes, Client, Method};
+
+use crate::{
+    newcomers::Newcomers,
+    running::{open, persist},
+    site::{PATIENCE, Site, TALLY, eventually},
+};
+
+const FIRST_DAY: Day = Day(21_915);
+
+pub struct Stage {
+    pub cluster: Cluster,
+    pub site: Site,
+    pub runtime: Runtime,
+    phones: Newcomers,
+}
+
+impl Stage {
+    /// It is noon, and `tally status` passes. `options` are for `tally init`.
+    pub fn serving(options: &str) -> Self {
+        let (site, runtime) = (Site::empty(), Runtime::new().unwrap());
+        let noon = FIRST_DAY.slots().start.plus(12).time();
+        ClockPlan::starting_now(noon, 10.0).write(site.path("clock.json")).unwrap();
+        site.ok(
+            format!("init --address {} --test-clock clock.json {options}", site.loopback.address()).trim()
+        );
+        let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        runtime.block_on(open(&cluster));
+        let stage = Self { phones: Newcomers::of(site.deployment()), cluster, site, runtime };
+        stage.insist("status");
+        stage
+    }
+
+    /// What `tally LINE` prints, once it works.
+    #[track_caller]
+    pub fn insist(&self, line: &str) -> String {
+        eventually(|| self.site.run(line))
+    }
+
+    pub fn now(&self) -> u64 {
+        ClockPlan::read(self.site.path("clock.json")).unwrap().at(real_ms())
+    }
+
+    pub fn skip_hours(&self, hours: u64) {
+        ClockPlan::starting_now(self.now() + hours * 3600, 10.0).write(self.site.path("clock.json")).unwrap();
+    }
+
+    /// Waits until a new phone's upload is saved.
+    pub fn check_in(&self) {
+        self.runtime.block_on(persist(async || self.phones.check_in("", self.now()).await));
+    }
+
+    /// A file in the folder of a machine.
+    pub fn file(&self, machine: &str, name: &str) -> PathBuf {
+        self.site.deployment().machine(machine).path().join(name)
+    }
+
+    /// Gives the machine of the node `name` that `file`, and restarts it.
+    pub fn restart_with(&self, name: &str, file: &str, text: &str) {
+        fs::write(self.file(name, file), text).unwrap();
+        self.cluster.process(name).unwrap().restart().unwrap();
+    }
+
+    /// What the node's `/readyz` says, once it answers.
+    pub fn is_ready(&self, name: &str) -> bool {
+        let (client, address) = (Client::plain(), self.site.node(name).address(Service::Status));
+        let ask = async || client.call(Method::GET, &address, "/readyz", Bytes::new(), PATIENCE).await;
+        self.runtime.block_on(persist(ask)).status.is_success()
+    }
+
+    /// Takes one step of `tally role-tokens`, and restarts every node that has a token.
+    pub fn rotate(&self, step: &str) {
+        self.insist(&format!("role-tokens {step}"));
+        let holders = self.cluster.present().filter(|it| !it.node().role.is_outside());
+        holders.for_each(|process| process.restart().unwrap());
+    }
+}
+
+/// Waits until one of the causes for which `tally status` fails has all these `words`.
+#[track_caller]
+pub fn until_status_blames(site: &Site, words: &[&str]) {
+    eventually(|| {
+        let report =
+            serde_json::from_slice::<serde_json::Value>(&site.output("status --json").0).unwrap_or_default();
+        let mut causes = report["problems"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
+        let is_blamed = causes.any(|cause| words.iter().all(|word| cause.contains(word)));
+        is_blamed.then_some(()).ok_or_else(|| report.to_string())
+    });
+}
