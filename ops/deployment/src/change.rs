@@ -515,7 +515,11 @@ impl Survey {
         let (made, triples) = (groups_of(&topology), triples_of(&topology)?);
         self.amend(|Configuration { document, .. }| {
             for (id, group) in made.iter().filter(|(id, _)| !document.removed.contains(id)) {
-                document.groups.entry(*id).or_insert_with(|| group.clone());
+                let listed = document.groups.entry(*id).or_insert_with(|| group.clone());
+                // The ledger of release 0.1 did not know these ports of the first groups, and nodes have no other source.
+                if listed.partials.is_empty() {
+                    listed.partials.clone_from(&group.partials);
+                }
                 if let Some(triple) = triples.get(id) {
                     document.triples.entry(*id).or_insert_with(|| triple.clone());
                 }

@@ -93,6 +93,7 @@ impl Status {
             .chain(expiring)
             .chain(unplanned)
             .chain(ignored)
+            .chain(node.read(partials_warning).ok().flatten())
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
             .collect();
@@ -178,6 +179,15 @@ fn config_warning(node: &Node, state: &State) -> Option<String> {
          and delete them from the file"
             .to_owned()
     })
+}
+
+fn partials_warning(state: &State) -> Option<String> {
+    let document = Some(&state.configuration().ok()?.document).filter(|it| !it.triples.is_empty())?;
+    let (id, _) = document.groups.iter().find(|(_, it)| !it.hosts.is_empty() && it.partials.is_empty())?;
+    Some(format!(
+        "nodes have no address for the counts of group {id}, so the releases that they share wait: run `tally upgrade` again, \
+         with the build that is serving"
+    ))
 }
 
 fn missing_builds(node: &Node, state: &State) -> BTreeSet<Hash> {
