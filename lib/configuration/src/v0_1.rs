@@ -3,8 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use aws_lc_rs::hmac;
 use protocol::{
-    Catalog, Day, Endorsers, GroupId, Hash, IssuerKey, PublicKey, Slot, Slots, Weight, Withdrawal,
+    Catalog, Day, Endorsers, GroupId, Hash, IssuerKey, PublicKey, Slot, Slots, Weight, Withdrawal, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,14 @@ pub struct Directory {
     issuer_accounts: BTreeMap<Hash, u64>,
     /// Its serial, its text, and the serial of the one that it replaced.
     schema: Option<(u64, String, Option<u64>)>,
+}
+
+/// The whole directory as the ledger once had it. Each front kept some on its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryCopy {
+    directory: Directory,
+    /// Its HMAC, so that a front can add nothing.
+    tag: Vec<u8>,
 }
 
 /// The `[powers]` of a front's or a ledger replica's file.
@@ -176,6 +185,15 @@ impl Directory {
             schema: self.schema.clone().map(|(_, text, _)| text).unwrap_or_default(),
         };
         Configuration { document, revoked, ..logged.clone() }
+    }
+}
+
+impl DirectoryCopy {
+    /// The directory, if a ledger with this secret made the copy.
+    pub fn verified(self, peer_seed: &[u8; 32]) -> Option<Directory> {
+        let key = Hash::of_parts(&[b"tally directory copies v1\n", peer_seed]);
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &key.0);
+        hmac::verify(&key, &encode(&self.directory), &self.tag).is_ok().then_some(self.directory)
     }
 }
 

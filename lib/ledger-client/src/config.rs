@@ -1,7 +1,7 @@
 //! Reading and changing the deployment's configuration.
 
 use bytes::Bytes;
-use configuration::{Change, Configuration, Swap, from_wire, to_wire};
+use configuration::{Change, Configuration, Swap, from_wire, to_wire, v0_1::DirectoryCopy};
 use http::Method;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -61,6 +61,16 @@ impl Ledger {
                 return Ok(());
             }
         }
+    }
+
+    /// Gives the import a front's copy of release 0.1's settings. A replica forgets it when it restarts.
+    pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
+        self.post("/v1/directory/copies", protocol::encode(copy)).await.map(drop)
+    }
+
+    /// Has an import that waits for such a copy go on without. Only the operator may.
+    pub async fn give_up_directory(&self) -> Result<(), LedgerError> {
+        self.post("/v1/directory/lost", Vec::new()).await.map(drop)
     }
 
     /// Asks for a named change. A retirement is witnessed when this returns. The others are only committed, since those

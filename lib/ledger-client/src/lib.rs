@@ -21,6 +21,8 @@
 //! | `GET /v1/config` | A [`Reading`] of the configuration |
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
+//! | `POST /v1/directory/copies` | The body is a front's [copy](configuration::v0_1::DirectoryCopy) of release 0.1's settings, for the import |
+//! | `POST /v1/directory/lost` | The operator's word that the import is to go on without any more of those |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 

@@ -13,12 +13,23 @@ pub struct Args {
     /// Any server of the log's public files, such as a cache or an auditor's copy [default: the first front]
     #[arg(long)]
     url: Option<String>,
+    /// Have an upgrade from release 0.1 go on without the later groups, API tokens and schema, which no disk has any more
+    #[arg(long, conflicts_with = "url")]
+    settings_lost: bool,
     #[command(flatten)]
     folder: Folder,
 }
 
-pub async fn run(Args { url, folder }: Args) -> Result<()> {
+pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     let deployment = folder.open()?;
+    if settings_lost {
+        deployment.ledger()?.give_up_directory().await.context("see `tally status`")?;
+        say!(
+            "The ledger goes on with the settings that it has. To list the later groups again, run `tally group add`."
+        );
+        say!("Then weigh the groups, apply public/schema.toml, and create the API's tokens again.");
+        return Ok(());
+    }
     let first_front = deployment.fronts()?.first().map(|front| format!("https://{front}"));
     let url = url.or(first_front).context("say where a copy of the log is, with --url")?;
     let (source, scratch) =

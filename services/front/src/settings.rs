@@ -12,9 +12,12 @@ use configuration::{
 };
 use ledger_client::{Ledger, LedgerError, Reading};
 use protocol::Endorsers;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use crate::{Config, mirror::Mirror};
+use crate::{Config, mirror::Mirror, spares::Spares};
 
 /// It is read this often, and whenever the log grows: a group's key is logged before it is offered.
 const READ_EVERY: Duration = Duration::from_secs(1);
@@ -63,6 +66,16 @@ impl Settings {
                 }
             };
             timeout(READ_EVERY, growth).await.ok();
+        }
+    }
+
+    /// Until there is a configuration, gives the ledger what release 0.1 left in `spares` to make one from.
+    pub async fn give_back(self: Arc<Self>, ledger: Ledger, spares: Spares) {
+        while !self.current().exists() {
+            for copy in spares.directory_copies().await.iter().flatten() {
+                ledger.give_back(copy).await.ok();
+            }
+            sleep(READ_EVERY).await;
         }
     }
 

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use configuration::v0_1::DirectoryCopy;
 use ledger_client::Visibility;
 use platform::DataFolder;
 use protocol::Hash;
@@ -96,6 +97,12 @@ impl Spares {
             Ok(folder.load(&file_name(name))?.filter(|blob| Hash::of(blob) == name.1))
         });
         blob.await.inspect_err(|why| tracing::warn!("{why:#}")).ok()?.map(Bytes::from)
+    }
+
+    /// The copies of the ledger's directory that release 0.1 left here.
+    pub async fn directory_copies(&self) -> Result<Vec<DirectoryCopy>> {
+        let file = self.on_disk(|folder| folder.load("directory")).await?;
+        Ok(file.map(|bytes| protocol::decode(&bytes)).transpose()?.unwrap_or_default())
     }
 
     /// The blobs that have a file.

@@ -133,6 +133,11 @@ impl Config {
         machines > self.machines.len() / 2
     }
 
+    /// Whether release 0.1 wrote this file, and it still has the settings that an import needs.
+    pub(crate) fn is_from_0_1(&self) -> bool {
+        self.first_config.is_none() && self.endorsers.is_some()
+    }
+
     /// What a log that has no configuration is to begin with.
     pub(crate) fn first_version(&self, state: &State, directory: &Directory) -> Option<Configuration> {
         let logged = &mut state.config.current().clone();

@@ -5,11 +5,12 @@
 //! 2. The first holder of the log's register waits until **every** proposer runs this release. So no old replica runs, and the
 //!    furthest folder has all that one ever acknowledged.
 //! 3. It fences the old ledger at the keepers, and takes the entries that they had voted for (`votes`).
-//! 4. Its first commit has those entries, the quotas, and a configuration that is made from the old directory.
+//! 4. Its first commit has those entries, the quotas, and a configuration that is made from the old directory (`directory`).
 //! 5. Each proposer that sees that commit renames its old folder.
 //!
 //! Only the fourth step decides anything, and it is one vote. Those before it are simply done again after a crash.
 
+pub(crate) mod directory;
 mod folder;
 mod votes;
 
@@ -24,7 +25,7 @@ use futures_util::future::join_all;
 use protocol::encode;
 use register::List;
 use serde::{Deserialize, Serialize};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use witness_client::Keeper;
 
 use crate::{election::Obstacle, head::Head, node::Node, reconcile::ASK_AGAIN_AFTER};
@@ -39,6 +40,7 @@ const IMPORTED_FILES: &str = "imported-from-0.1";
 #[derive(Default)]
 pub(crate) struct Imported {
     remains: Remains,
+    given: watch::Sender<directory::Given>,
     /// All of them, though the last may never have been committed.
     pub entries: Vec<Bytes>,
 }
@@ -48,11 +50,14 @@ pub(crate) struct Imported {
 pub(crate) struct Remains {
     position: Option<replica::Position>,
     pub head: Head,
-    pub directory: Directory,
+    directory: Directory,
+    /// How many entries it had.
+    size: u64,
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route(PATH, post(async |node: extract::State<Arc<Node>>| encode(&node.imported.remains)))
+    directory::peers_routes()
+        .route(PATH, post(async |node: extract::State<Arc<Node>>| encode(&node.imported.remains)))
 }
 
 /// Steps 2 and 3. A new deployment takes them too, since a proposer with an empty disk cannot tell that it is in one.

@@ -125,7 +125,8 @@ impl Leading {
                     node.change_copy(|copy| replaced.inspect(|from| _ = copy.splice(*from, Vec::new())));
                     draft.adopt(&old.head);
                     draft.adopt(&last);
-                    crate::configuring::log_first_version(node, &mut draft, &old.directory);
+                    let directory = import::directory::find(node, &draft, old).await;
+                    crate::configuring::log_first_version(node, &mut draft, &directory);
                     return Holder::begin(node, log, head, draft).await;
                 }
                 Err(why) => self.wait_for_entries(node, why).await?,

@@ -25,6 +25,7 @@ use crate::{
     Status,
     backlog::backlog,
     blobs, configuring,
+    import::directory,
     node::{Node, Unavailable},
     permissions::{may_append, may_store},
     quotas::Account,
@@ -79,6 +80,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     let mending = Router::new()
         .route("/v1/time/{time}", post(confirm_time))
         .route("/v1/refill", post(refill))
+        .route("/v1/directory/lost", post(directory::give_up))
         .route("/v1/backlog", get(missing_releases));
     callers
         .guard(&[Front, Aggregator, Issuer], confirmed(for_followers))
@@ -86,7 +88,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .merge(callers.guard(&[Front], confirmed(for_fronts)))
         .merge(callers.guard(&[], confirmed(for_the_operator)))
         .merge(guard(&[Front, Aggregator, Issuer], reading))
-        .merge(guard(&[Front], Router::new().route(STATUS_PATH, get(status))))
+        .merge(guard(&[Front], directory::fronts_routes().route(STATUS_PATH, get(status))))
         .merge(guard(&[], mending))
         .route_layer(map_request_with_state(node.clone(), count))
         .with_state(node)

@@ -125,8 +125,9 @@ impl OldFolder {
             copy.splice(from, entries[from as usize..to as usize].to_vec());
             copy.adopt(&head);
         }
-        let remains = Remains { position: old.files.last, head, directory: old.directory.clone() };
-        Ok(Imported { remains, entries })
+        let (directory, size) = (old.directory.clone(), entries.len() as u64);
+        let remains = Remains { position: old.files.last, head, directory, size };
+        Ok(Imported { remains, entries, ..Imported::default() })
     }
 
     fn join(&self, pieces: &[Hash]) -> Result<Option<Bytes>> {

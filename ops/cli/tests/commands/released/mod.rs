@@ -1,8 +1,10 @@
 //! Today's programs open what release 0.1 stored, and lose none of it.
 #![cfg(target_arch = "x86_64")]
 
+mod directory;
 pub mod fixture;
 mod settings;
+mod to_nodes;
 
 use std::fs;
 

@@ -1,0 +1,48 @@
+//! Release 0.1 kept later groups, tokens and columns beside its log. They outlive the ledger's disks during the upgrade too.
+
+use std::fs;
+
+use configuration::Configuration;
+use deployment::{Binaries, Cluster, Role};
+
+use super::fixture::{Fixture, with_fixture};
+use crate::{
+    site::{TALLY, eventually},
+    stage::until_status_blames,
+};
+
+/// Starts the witnesses, and the ledger on empty disks.
+fn lose_the_ledgers_disks(old: &Fixture) -> Cluster {
+    let cluster = Cluster::new(old.site.deployment(), Binaries::beside(TALLY)).unwrap();
+    cluster.with_role(Role::Ledger).for_each(|it| fs::remove_dir_all(it.data_folder()).unwrap());
+    let first = [Role::Witness, Role::Ledger].map(|role| cluster.with_role(role));
+    first.into_iter().flatten().for_each(|process| process.start().unwrap());
+    cluster
+}
+
+fn weights(config: &Configuration) -> Vec<u8> {
+    config.document.groups.values().map(|it| it.weight.get()).collect()
+}
+
+#[test]
+fn a_ledger_that_is_upgraded_on_empty_disks_takes_its_settings_from_a_front() {
+    with_fixture(|old| {
+        let cluster = lose_the_ledgers_disks(old);
+        cluster.process("front-1").unwrap().start().unwrap();
+        let config: Configuration = serde_json::from_value(old.json("config show")).unwrap();
+        assert_eq!(weights(&config), [20, 7, 50]);
+        let schema = eventually(|| old.site.run(&format!("schema show --token {}", old.token("kept"))));
+        assert!(schema.contains("name = \"added\""));
+    });
+}
+
+#[test]
+fn without_any_copy_of_its_settings_it_waits_for_the_operators_word() {
+    with_fixture(|old| {
+        let _cluster = lose_the_ledgers_disks(old);
+        until_status_blames(&old.site, &["tally refill-ledger --settings-lost"]);
+        eventually(|| old.site.run("refill-ledger --settings-lost"));
+        let config: Configuration = serde_json::from_value(old.json("config show")).unwrap();
+        assert_eq!((weights(&config).len(), config.document.last_group), (1, 2));
+    });
+}
