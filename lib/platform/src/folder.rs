@@ -1,8 +1,9 @@
 //! Files that survive a power cut, in a folder that one process owns.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File, Permissions, TryLockError},
     io::{ErrorKind, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -20,18 +21,56 @@ const UNFINISHED: &str = ".unfinished-";
 /// A process that was just killed may hold its lock for a moment longer.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Replaces the file at `path`, readable by its owner alone. Once this returns, the new bytes are on
-/// the disk; a crash before then leaves the old file or the new one, never a mixture.
+/// Replaces the file at `path`. Once this returns, the new bytes are on the disk; a crash or an error before then leaves the old
+/// file or the new one, never a mixture.
+///
+/// It keeps its owner and permissions, since root may do this for the user that the roles run as. A new file is readable by
+/// the owner of its folder alone.
 pub fn replace_file(path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
     let path = path.as_ref();
     let replace = || {
+        let (folder, old) = (File::open(parent(path))?, if_present(fs::metadata(path))?);
         let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(parent(path))?;
+        let (new, like) = (file.as_file().metadata()?, old.clone().map_or_else(|| folder.metadata(), Ok)?);
+        if new.uid() == 0 && (like.uid(), like.gid()) != (0, new.gid()) {
+            // Root cannot do this within a user namespace, or on some network disks.
+            _ = fchown(file.as_file(), Some(like.uid()), Some(like.gid()));
+        }
+        if let Some(old) = old.filter(|old| old.permissions() != new.permissions()) {
+            file.as_file().set_permissions(old.permissions())?;
+        }
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        File::open(parent(path))?.sync_all()
+        folder.sync_all()
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The same for a file that is no secret, and that every user may read.
+pub fn replace_public_file(path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
+    let path = path.as_ref();
+    replace_file(path, bytes)?;
+    fs::set_permissions(path, Permissions::from_mode(0o644))
+        .with_context(|| format!("cannot share {}", path.display()))
+}
+
+/// Renames a file within its folder. Once this returns, that outlives a power cut.
+pub fn rename_file(from: &Path, to: &Path) -> Result<()> {
+    let rename = || fs::rename(from, to).and_then(|()| File::open(parent(to))?.sync_all());
+    rename().with_context(|| format!("cannot rename {}", from.display()))
+}
+
+/// The bytes of a file, or `None` if there is no such file. One that cannot be read is an error.
+pub fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+    if_present(fs::read(path)).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn if_present<T>(outcome: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 /// A folder that belongs to one deployment and, until this is dropped, to this process.
@@ -76,10 +115,7 @@ impl DataFolder {
     /// What was last [`store`](Self::store)d as `name`, or `None` if the file is missing or corrupt.
     pub fn load(&self, name: &str) -> Result<Option<Vec<u8>>> {
         let path = self.path.join(name);
-        let file = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
+        let Some(file) = read_if_present(&path)? else { return Ok(None) };
         match file.split_at_checked(checksum_line(&[]).len()) {
             Some((line, bytes)) if line == checksum_line(bytes).as_bytes() => Ok(Some(bytes.to_vec())),
             _ => {

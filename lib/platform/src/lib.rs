@@ -18,7 +18,10 @@ mod steady;
 pub use addresses::read_addresses;
 pub use authorities::{read_authorities, system_authorities, tls_client, tls_client_of};
 pub use clock::{Clock, real_ms};
-pub use folder::{DataFolder, create_folder, remove_unfinished, replace_file};
+pub use folder::{
+    DataFolder, create_folder, read_if_present, remove_unfinished, rename_file, replace_file,
+    replace_public_file,
+};
 pub use logging::init_logging;
 pub use pem::read_pem;
 pub use pinned::pinned_tls;

@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Seed, create_folder, real_ms, remove_unfinished, replace_file};
+use crate::{Seed, create_folder, read_if_present, real_ms, remove_unfinished, replace_file};
 
 /// A record and its checksum. The size divides that of a sector.
 const LINE_BYTES: usize = IssuanceLog::RECORD_BYTES + 2;
@@ -60,6 +60,12 @@ impl IssuanceLog {
             let Some(name) = entry.file_name().to_str().and_then(RegisterName::parse) else { continue };
             let file = File::options().read(true).write(true).open(entry.path())?;
             let length = whole_length(&file)?;
+            if length < file.metadata()?.len() {
+                tracing::warn!(
+                    "{} is torn, damaged or unreadable from byte {length} on",
+                    entry.path().display()
+                );
+            }
             file.set_len(length)?;
             // A process that crashed may have written lines and never synced them.
             file.sync_all()?;
@@ -67,7 +73,7 @@ impl IssuanceLog {
         }
         File::open(folder)?.sync_all()?;
         // A term that is damaged is lost, as lines are, and the issuer gives it again.
-        let line = fs::read(folder.join(TERM_FILE)).unwrap_or_default();
+        let line = read_if_present(&folder.join(TERM_FILE)).map_err(io::Error::other)?.unwrap_or_default();
         let term = Self::records(&line).next().copied().map(FencingToken).unwrap_or_default();
         Ok(Self { folder: folder.into(), lengths: lengths.into(), term: term.into() })
     }
@@ -248,6 +254,13 @@ mod tests {
         let registers = IssuanceLog::open(folder.path()).unwrap();
         assert_eq!([old, new].map(|term| registers.admit(term).unwrap()), [Err(new), Ok(())]);
         assert_eq!(FencingToken::parse(&new.to_string()), Some(new));
+    }
+
+    #[test]
+    fn a_term_that_cannot_be_read_is_not_taken_for_none() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join(TERM_FILE)).unwrap();
+        assert!(IssuanceLog::open(folder.path()).is_err());
     }
 
     #[test]

@@ -52,3 +52,18 @@ fn a_seed_is_kept_as_hex() {
     assert_ne!(Seed::generate().bytes(), seed.bytes());
     assert!(serde_json::from_str::<Seed>("\"abcd\"").is_err());
 }
+
+#[test]
+fn a_file_that_is_replaced_keeps_its_permissions_and_its_owner() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("file");
+    std::fs::write(&path, "old").unwrap();
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can give a file away. For anyone else it stays his own.
+    _ = chown(&path, Some(1234), Some(1234));
+    let look = || std::fs::metadata(&path).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = look();
+    platform::replace_file(&path, b"new").unwrap();
+    assert_eq!(look(), before);
+}

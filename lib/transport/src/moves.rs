@@ -3,7 +3,12 @@
 //! Configurations keep the address that a machine first had. Like `/etc/hosts`, a file on each machine says where
 //! to dial in its place, and is read at each dial. So a move needs no restart, and no quorum.
 
-use std::{fs::File, io, path::PathBuf, sync::OnceLock};
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    path::Path,
+    sync::{Mutex, OnceLock},
+};
 
 use tokio::net::TcpStream;
 
@@ -11,13 +16,13 @@ use tokio::net::TcpStream;
 pub const MOVES_FILE: &str = "moves.txt";
 /// Says that the machine at an address was declared lost, and has not been replaced. It is still dialled there.
 pub const WRITTEN_OFF: &str = "lost";
-const MAX_MOVES_BYTES: u64 = 1 << 20;
 
-static MOVES: OnceLock<PathBuf> = OnceLock::new();
+/// The last usable file, and whether a later read has failed.
+static HEEDED: OnceLock<Mutex<(Whereabouts, bool)>> = OnceLock::new();
 
 /// From now on, this process heeds the [`MOVES_FILE`] of its working folder, whenever there is one.
 pub fn heed_moves() {
-    MOVES.get_or_init(|| MOVES_FILE.into());
+    HEEDED.get_or_init(Mutex::default);
 }
 
 /// Dials `address`, or the place that it has moved to.
@@ -31,25 +36,61 @@ pub fn whereabouts(address: &str) -> String {
 }
 
 /// The [`MOVES_FILE`], as it was at one moment.
-pub struct Whereabouts(String);
+#[derive(Clone, Default)]
+pub struct Whereabouts(Vec<(String, String)>);
 
 impl Whereabouts {
-    /// It is empty if there is none to heed.
+    /// It is empty if there is none to heed. While the file cannot be used, it is as it last could be.
     pub fn read() -> Self {
-        let read = |path| io::read_to_string(io::Read::take(File::open(path)?, MAX_MOVES_BYTES));
-        Self(MOVES.get().and_then(|path| read(path).ok()).unwrap_or_default())
+        let Some(last) = HEEDED.get() else { return Self::default() };
+        let read = Self::load(Path::new(MOVES_FILE));
+        let (usable, is_failing) = &mut *last.lock().expect("no holder panics");
+        match (std::mem::replace(is_failing, read.is_err()), read) {
+            (_, Ok(read)) => *usable = read,
+            (false, Err(why)) => {
+                tracing::error!("cannot use {MOVES_FILE}, and goes by what it held before: {why}")
+            }
+            (true, Err(_)) => {}
+        }
+        usable.clone()
+    }
+
+    /// Reads any such file. Only one that does not exist counts as empty.
+    pub fn load(path: &Path) -> io::Result<Self> {
+        let text = match fs::read_to_string(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            text => text?.replace('\u{feff}', ""),
+        };
+        let is_address =
+            |text: &str| text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let mut moves = Vec::new();
+        for (number, line) in (1..).zip(text.lines()) {
+            match Vec::from_iter(line.split_whitespace().take_while(|word| !word.starts_with('#')))[..] {
+                [] => {}
+                [old, new] if is_address(old) && (is_address(new) || new == WRITTEN_OFF) => {
+                    moves.push((old.to_owned(), new.to_owned()));
+                }
+                _ => {
+                    return Err(io::Error::other(format!(
+                        "line {number} is not an old `host:port` and a new one"
+                    )));
+                }
+            }
+        }
+        Ok(Self(moves))
     }
 
     /// Whether the machine that is dialled for `address` was declared lost.
     pub fn is_written_off(&self, address: &str) -> bool {
-        self.lines().any(|line| line == (self.of(address), WRITTEN_OFF))
+        self.0.iter().any(|(old, new)| old == self.of(address) && new == WRITTEN_OFF)
+    }
+
+    /// Each old address, with the new one or [`WRITTEN_OFF`].
+    pub fn lines(&self) -> &[(String, String)] {
+        &self.0
     }
 
     fn of<'a>(&'a self, address: &'a str) -> &'a str {
-        self.lines().find(|(old, new)| *old == address && *new != WRITTEN_OFF).map_or(address, |(_, new)| new)
-    }
-
-    fn lines(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.0.lines().filter_map(|line| line.split_once(' '))
+        self.0.iter().find(|(old, new)| old == address && new != WRITTEN_OFF).map_or(address, |(_, new)| new)
     }
 }

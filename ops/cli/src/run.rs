@@ -33,6 +33,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (path, aggregator) = (absolute(args.config)?, args.aggregator.map(absolute).transpose()?);
     let folder = path.with_file_name("");
     env::set_current_dir(&folder).with_context(|| format!("cannot enter {}", folder.display()))?;
+    transport::Whereabouts::load(transport::MOVES_FILE.as_ref()).context("cannot use moves.txt")?;
     transport::heed_moves();
     match args.role {
         Role::Witness => {

@@ -45,7 +45,8 @@ async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> 
         schema.additions_to(&before.parse()?).context("jobs and apps may rely on all that the schema has")
     };
     let (additions, path) = (deployment.configure(replace).await?, deployment.schema_path());
-    fs::write(&path, text)
+    // It may be a link to the app's own copy.
+    platform::replace_public_file(fs::canonicalize(&path).unwrap_or(path.clone()), text.as_bytes())
         .with_context(|| format!("the schema is applied, but {} was not written", path.display()))?;
     if additions.is_empty() {
         say!("The schema is applied. It adds no table, column or value.");

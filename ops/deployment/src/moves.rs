@@ -3,21 +3,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, Permissions},
-    io::ErrorKind,
-    os::unix::fs::PermissionsExt,
+    fs,
+    path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
-use platform::replace_file;
+use platform::{replace_file, replace_public_file};
 use serde_json::json;
-use transport::{MOVES_FILE, WRITTEN_OFF};
+use transport::{MOVES_FILE, WRITTEN_OFF, Whereabouts};
 
 use crate::{
     Deployment, Machine, Node, NodeStatus, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
-    files::{PUBLIC, edit},
+    files::edit,
     folder::{CA_KEY, MOVES},
     init::public_addresses,
 };
@@ -45,7 +44,7 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
     }
     moves.write(deployment, &editing.topology)?;
     for (name, text) in public_addresses(&editing.topology)? {
-        write_public(deployment, name, &text)?;
+        replace_public_file(deployment.path().join(name), text.as_bytes())?;
     }
     // Commit point. All the above is done again if it is not reached.
     editing.save()
@@ -96,30 +95,23 @@ pub fn written_off_but_back(
     Ok(&marked - &absent)
 }
 
-/// It is no secret, and a copy that root makes must be readable by the user that the roles run as.
-fn write_public(deployment: &Deployment, name: &str, text: &str) -> Result<()> {
-    let path = deployment.path().join(name);
-    replace_file(&path, text.as_bytes())?;
-    Ok(fs::set_permissions(path, Permissions::from_mode(PUBLIC))?)
-}
-
 impl Moves {
     /// The operator's own copy comes last, so that a command which is interrupted writes them all again.
     fn write(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
         let folders = topology.machines.iter().map(|machine| deployment.machine(&machine.name));
         for folder in folders.filter(|folder| folder.path().exists()) {
-            replace_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
+            replace_public_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
         }
-        write_public(deployment, MOVES, &self.text())
+        replace_public_file(deployment.path().join(MOVES), self.text().as_bytes())
     }
 
     pub fn read(deployment: &Deployment) -> Result<Self> {
-        let text = match fs::read_to_string(deployment.path().join(MOVES)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            text => text.with_context(|| format!("cannot read {MOVES}"))?,
-        };
-        let moves = text.lines().filter_map(|line| line.split_once(' '));
-        Ok(Self(moves.map(|(old, new)| (old.to_owned(), new.to_owned())).collect()))
+        Self::at(&deployment.path().join(MOVES))
+    }
+
+    fn at(path: &Path) -> Result<Self> {
+        let lines = Whereabouts::load(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self(lines.lines().iter().cloned().collect()))
     }
 
     pub fn text(&self) -> String {

@@ -3,12 +3,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, absolute},
 };
 
 use anyhow::{Context, Result, ensure};
-use platform::Seed;
+use platform::{Seed, replace_file};
 use serde::{Deserialize, Serialize};
 use tlog::{Signer, VerifierKey};
 use witness_client::StockWitness;
@@ -72,9 +71,12 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
     let nodes: Vec<_> = machines.iter().flat_map(Machine::nodes).collect();
     let own = machines.iter().zip(&nodes).find(|(machine, _)| machine.name == key.name);
     let (machine, node) = own.with_context(|| format!("{WITNESSES} gives no address for {}", key.name))?;
+    // All else follows from the key and from `public/`. To join again, after an address has changed, must not part it from its data.
+    let path = folder.config(Role::Witness);
+    let earlier = path.try_exists()?.then(|| read_toml::<witness::Config>(&path)).transpose()?;
     let config = witness::Config {
         listen: machine.listens_at(node, Service::Main),
-        folder: MachineFolder::relative_data(Role::Witness),
+        folder: earlier.map_or(MachineFolder::relative_data(Role::Witness), |earlier| earlier.folder),
         clock_plan: None,
         peers: nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
         name: key.name,
@@ -82,12 +84,8 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         segments_key: deployment.segments_key()?,
         policy,
     };
-    // Both follow from the key and from `public/`, so joining again, after an address has changed, loses nothing.
-    for old in [folder.config(Role::Witness), folder.description()].iter().filter(|old| old.exists()) {
-        fs::remove_file(old)?;
-    }
-    write_toml(&folder.config(Role::Witness), &config)?;
-    write_toml(&folder.description(), machine)
+    replace_file(path, toml::to_string_pretty(&config)?.as_bytes())?;
+    replace_file(folder.description(), toml::to_string_pretty(machine)?.as_bytes())
 }
 
 impl Key {

@@ -5,7 +5,6 @@
 
 use std::{
     collections::BTreeSet,
-    os::unix::fs::{MetadataExt, chown},
     path::{Path, PathBuf},
 };
 
@@ -109,15 +108,11 @@ fn read_settings(path: &Path) -> Result<Map<String, Value>> {
     }
 }
 
-/// The file keeps its owner, since root may do this for the user that the roles run as.
 fn write_settings(path: &Path, settings: &Map<String, Value>) -> Result<()> {
     let text = if is_json(path) {
         serde_json::to_string_pretty(settings)?
     } else {
         toml::to_string_pretty(settings)?
     };
-    let old = path.metadata()?;
-    replace_file(path, text.as_bytes())?;
-    chown(path, Some(old.uid()), None)
-        .with_context(|| format!("cannot give {} back to its owner", path.display()))
+    replace_file(path, text.as_bytes())
 }

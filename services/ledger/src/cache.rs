@@ -3,15 +3,11 @@
 //! No commit waits for it, and it may be short, old or missing. It spares a start the copying of the whole log, and refills
 //! keepers that have all lost theirs. For that, the holder signs no entry until its own copy is synced.
 
-use std::{
-    fs::{self, File},
-    io::{ErrorKind, Write},
-    time::Duration,
-};
+use std::{fs::File, io::Write, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use platform::{DataFolder, replace_file};
+use platform::{DataFolder, read_if_present, replace_file};
 use tlog::{Checkpoint, Hash};
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -43,11 +39,7 @@ impl Cache {
     pub fn open(config: &Config, state: &mut State) -> Result<Self> {
         let folder = DataFolder::claim(config.folder.join("log"), &config.trust.deployment)?;
         let head = folder.load(HEAD)?.map(|bytes| Head::from_bytes(&bytes)).transpose()?.unwrap_or_default();
-        let path = folder.path().join(ENTRIES);
-        let file = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
+        let file = read_if_present(&folder.path().join(ENTRIES))?.unwrap_or_default();
         state.splice(0, parse(&file));
         state.adopt(&head);
         // What was read may have a torn end, or be only in the kernel's memory after a sync that failed.
