@@ -35,7 +35,7 @@ pub use memory::{Claim, Memory};
 pub use moves::{MOVES_FILE, WRITTEN_OFF, Whereabouts, connect, heed_moves, whereabouts};
 pub use problem::Problem;
 pub use replicas::Replicas;
-pub use roles::{Callers, Party, RoleToken, TokenHash};
+pub use roles::{Callers, Party, RoleToken};
 pub use server::{
     Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service, serve_within,
 };

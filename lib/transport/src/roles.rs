@@ -4,11 +4,19 @@
 //! only the hashes of what it expects. So neither a machine's folder nor what others send it lets it act as another
 //! role towards a different kind of server. Every role's token is derived from the operator's, which no machine holds.
 
-use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    pin::Pin,
+    str::FromStr,
+    sync::{Arc, RwLock},
+    task::{Context, Poll},
+};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::{
     Router,
+    body::{Body, Bytes, HttpBody},
     extract::Request,
     middleware::{Next, from_fn},
     response::IntoResponse,
@@ -17,6 +25,7 @@ use http::{
     HeaderMap, StatusCode,
     header::{AUTHORIZATION, WWW_AUTHENTICATE},
 };
+use hyper::body::{Frame, SizeHint};
 use serde::{Deserialize, Serialize};
 
 use crate::{BearerToken, NotABearerToken, Problem, shown_bearer};
@@ -47,11 +56,18 @@ pub struct RoleToken(BearerToken);
 /// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. It is no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Callers(BTreeMap<String, Party>);
+pub struct Callers {
+    known: BTreeMap<String, Party>,
+    /// Those that the log has revoked. Clones share it.
+    #[serde(skip)]
+    revoked: Arc<RwLock<BTreeSet<String>>>,
+}
 
-/// The hash by which [`Callers`] knew a request's token.
-#[derive(Clone)]
-pub struct TokenHash(pub String);
+struct Revocable {
+    body: Body,
+    hash: String,
+    revoked: Arc<RwLock<BTreeSet<String>>>,
+}
 
 impl RoleToken {
     /// A fresh token for an operator.
@@ -88,28 +104,37 @@ impl RoleToken {
         let shown = [Operator, Ledger, Aggregator, Front, Issuer]
             .map(|role| (role, self.for_role(role).shown_to(server)));
         let shown = shown.into_iter().chain([(Monitor, self.for_metrics())]);
-        Callers(shown.map(|(party, token)| (fingerprint(token.reveal().as_bytes()), party)).collect())
+        let known = shown.map(|(party, token)| (fingerprint(token.reveal().as_bytes()), party)).collect();
+        Callers { known, revoked: Arc::default() }
     }
 }
 
 impl Callers {
     /// Recognises `others` too, as a server must while tokens are being rotated.
     pub fn extend(&mut self, others: Self) {
-        self.0.extend(others.0);
+        self.known.extend(others.known);
+    }
+
+    /// Has every guard refuse, for good, each token whose hash `is_revoked`. A server's file may be an old copy, so it calls this
+    /// whenever it learns more of the log.
+    pub fn revoke<H: FromStr>(&self, is_revoked: impl Fn(H) -> bool) {
+        let hashes =
+            Vec::from_iter(self.known.keys().filter(|hash| hash.parse().is_ok_and(&is_revoked)).cloned());
+        self.revoked.write().expect("no holder panics").extend(hashes);
     }
 
     /// The hashes by which it knows anyone.
     pub fn hashes(&self) -> impl Iterator<Item = &str> {
-        self.0.keys().map(String::as_str)
+        self.known.keys().map(String::as_str)
     }
 
     /// The hashes by which it knows `party`.
     pub fn hashes_of(&self, party: Party) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(move |(_, holder)| **holder == party).map(|(hash, _)| &**hash)
+        self.known.iter().filter(move |(_, holder)| **holder == party).map(|(hash, _)| &**hash)
     }
 
     /// Lets only the operator and `allowed` use the routes that `router` has now. Their handlers can extract the caller
-    /// as an `Extension<Party>`, and its [`TokenHash`]. Another party is answered 403, and a stranger 401.
+    /// as an `Extension<Party>`. Another party is answered 403, and a stranger 401.
     pub fn guard<S: Clone + Send + Sync + 'static>(
         &self,
         allowed: &'static [Party],
@@ -117,22 +142,29 @@ impl Callers {
     ) -> Router<S> {
         let callers = Arc::new(self.clone());
         router.route_layer(from_fn(move |mut request: Request, next: Next| {
-            let caller = callers.identify(request.headers());
+            let callers = callers.clone();
             async move {
-                match caller {
-                    Ok((caller, hash)) if caller == Party::Operator || allowed.contains(&caller) => {
+                match callers.identify(request.headers()) {
+                    Ok(caller) if caller == Party::Operator || allowed.contains(&caller) => {
                         request.extensions_mut().insert(caller);
-                        request.extensions_mut().insert(TokenHash(hash));
-                        next.run(request).await
+                        next.run(callers.watching_body(request)).await
                     }
-                    Ok((caller, _)) => caller.may_not("make this request").into_response(),
+                    Ok(caller) => caller.may_not("make this request").into_response(),
                     Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
                 }
             }
         }))
     }
 
-    fn identify(&self, headers: &HeaderMap) -> Result<(Party, String), Problem> {
+    /// A body fails once its token is revoked, so that no request outlasts that by sending it slowly.
+    fn watching_body(&self, request: Request) -> Request {
+        let shown = request.headers().get(AUTHORIZATION).and_then(shown_bearer).unwrap_or_default();
+        let (hash, revoked) = (fingerprint(shown.as_bytes()), self.revoked.clone());
+        request.map(|body| Body::new(Revocable { body, hash, revoked }))
+    }
+
+    /// Whose token a request shows.
+    pub fn identify(&self, headers: &HeaderMap) -> Result<Party, Problem> {
         let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
         let shown = headers
             .get(AUTHORIZATION)
@@ -140,9 +172,34 @@ impl Callers {
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
         // Hashes are compared, so the time taken says nothing of use about a token.
         let hash = fingerprint(shown.as_bytes());
-        self.0.get(&hash).map(|party| (*party, hash)).ok_or_else(|| {
+        if self.revoked.read().expect("no holder panics").contains(&hash) {
+            return Err(refuse(
+                "revoked_token",
+                "that token was rotated away; use the newest copy of `admin/`",
+            ));
+        }
+        self.known.get(&hash).copied().ok_or_else(|| {
             refuse("wrong_token", "this server does not know that token; is it another deployment's?")
         })
+    }
+}
+
+impl HttpBody for Revocable {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if self.revoked.read().expect("no holder panics").contains(&self.hash) {
+            return Poll::Ready(Some(Err(axum::Error::new("its token was revoked"))));
+        }
+        Pin::new(&mut self.body).poll_frame(cx)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 

@@ -1,7 +1,7 @@
 //! `tally role-tokens`: the three steps of rotating the tokens with which nodes and the operator call each other.
 
 use anyhow::Result;
-use deployment::{Survey, add_role_tokens, retire_role_tokens, switch_role_tokens};
+use deployment::{add_role_tokens, retire_role_tokens, switch_role_tokens};
 
 use crate::{output::say, target::Folder};
 
@@ -26,15 +26,15 @@ pub async fn run(command: Command) -> Result<()> {
             say!("{ROLL_OUT}. Then run: tally role-tokens switch{}", folder.option());
         }
         Command::Switch(folder) => {
-            // A group that this folder lacks was never given the new tokens.
-            Survey::of(&folder.open()?).await?.require_every_group()?;
             switch_role_tokens(&folder.open()?).await?;
             say!("{ROLL_OUT}. Run `tally monitoring` again, for Prometheus's new token.");
             say!("When all that is done, run: tally role-tokens retire{}", folder.option());
         }
         Command::Retire(folder) => {
             retire_role_tokens(&folder.open()?).await?;
-            say!("{ROLL_OUT}. Each node refuses the old tokens from its restart on.");
+            say!(
+                "The old tokens are revoked, and every node that follows the log refuses them.\n{ROLL_OUT}."
+            );
         }
     }
     Ok(())

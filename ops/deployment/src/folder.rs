@@ -161,8 +161,12 @@ impl Deployment {
 
     /// The operator's own way to the ledger, on which nothing checks what is logged.
     pub fn ledger(&self) -> Result<Ledger> {
+        self.ledger_with(&self.operator_token()?)
+    }
+
+    pub(crate) fn ledger_with(&self, token: &RoleToken) -> Result<Ledger> {
         let replicas = self.topology()?.nodes().into_iter().filter(|node| node.role == Role::Ledger);
-        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), &self.operator_token()?))
+        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), token))
     }
 
     /// The folder of the machine `name`.

@@ -3,109 +3,154 @@
 //! It takes three steps, with a rolling restart after each: servers learn to accept the new tokens, callers start to
 //! send them, and servers forget the old ones. Each step may be repeated.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use configuration::Configuration;
-use platform::replace_file;
+use futures_util::future::select_ok;
+use platform::{read_if_present, real_ms, replace_file};
 use protocol::Hash;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 use transport::{Callers, Party, RoleToken};
 
-use crate::{Deployment, Operator, Role, extend::Editing, files::edit, folder::OPERATOR, read_toml};
+use crate::{
+    Deployment, MachineFolder, Node, Operator, Role,
+    extend::{Editing, groups_of},
+    folder::OPERATOR,
+    lacks_group,
+    survey::persist,
+    update::{read_settings, settings_file, write_settings},
+};
 
 /// The holder of the token that is accepted already, but not yet sent.
 const NEXT_OPERATOR: &str = "next-operator";
+const OLD_COPY: &str =
+    "so `admin/` is an old copy; use the newest, or start again with `tally role-tokens add`";
+
+/// Two settings in the file of each of the operator's roles.
+#[derive(Serialize, Deserialize)]
+struct Tokens {
+    token: RoleToken,
+    callers: Callers,
+}
 
 /// Makes a new operator's token, and has every machine's folder accept what follows from it, beside the present ones.
 pub fn add_role_tokens(deployment: &Deployment) -> Result<()> {
     let (editing, path) = (Editing::begin(deployment)?, deployment.token_path(NEXT_OPERATOR));
-    if !path.exists() {
+    if !path.try_exists()? {
         replace_file(path, RoleToken::generate().reveal().as_bytes())?;
     }
-    configure(
-        deployment,
-        &editing,
-        &deployment.operator_token()?,
-        Some(&deployment.read_token(NEXT_OPERATOR)?),
-    )
+    let new: RoleToken = deployment.read_token(NEXT_OPERATOR)?;
+    edit_all(deployment, &editing, |party, tokens| tokens.callers.extend(new.callers_of(party)))
 }
 
 /// Has every folder, and the operator, send the new tokens, once every node is running and accepts them.
 pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
-    let editing = Editing::begin(deployment)?;
-    let new: RoleToken = deployment.read_token(NEXT_OPERATOR).context("run `tally role-tokens add` first")?;
-    let operator = Operator::with_token(new.clone());
-    for node in editing.topology.nodes().iter().filter(|node| !node.role.is_outside()) {
-        let advice = || {
-            format!(
-                "{} does not accept the new tokens; run `tally machine update` there, and restart it",
-                node.name
-            )
-        };
-        operator.status(node).await.with_context(advice)?;
+    let editing = Editing::when_free(deployment).await?;
+    let new: Result<RoleToken> =
+        deployment.read_token(NEXT_OPERATOR).context("run `tally role-tokens add` first");
+    // After a restore, the present token may be one that the log has revoked.
+    let tokens = [deployment.operator_token()?].into_iter().chain(new.as_ref().ok().cloned());
+    let ledgers = tokens.map(|token| deployment.ledger_with(&token)).collect::<Result<Vec<_>>>()?;
+    let (config, _) = persist(|| select_ok(ledgers.iter().map(|it| Box::pin(it.configuration())))).await?;
+    // A group that this folder lacks was never given the new tokens.
+    let known = groups_of(&editing.topology);
+    if let Some(group) = config.document.groups.keys().find(|group| !known.contains_key(group)) {
+        bail!(lacks_group(*group));
     }
-    configure(deployment, &editing, &new, Some(&deployment.operator_token()?))?;
+
+    let new = new?;
+    let operator = Operator::with_token(new.clone());
+    for (node, _) in holders(&editing) {
+        let advice = "does not accept the new tokens; run `tally machine update` there, and restart it";
+        operator.status(&node).await.with_context(|| format!("{} {advice}", node.name))?;
+    }
+    edit_all(deployment, &editing, |party, tokens| {
+        tokens.token = new.for_role(party);
+        tokens.callers.extend(new.callers_of(party));
+    })?;
     // Commit point. All the above is done again if it is not reached.
-    Ok(fs::rename(deployment.token_path(NEXT_OPERATOR), deployment.token_path(OPERATOR))?)
+    platform::rename_file(&deployment.token_path(NEXT_OPERATOR), &deployment.token_path(OPERATOR))
 }
 
 /// Has every folder accept only the tokens in use. The ledger revokes the old ones, so that no old file brings them back.
 pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
     let editing = Editing::when_free(deployment).await?;
-    let is_switched = !deployment.token_path(NEXT_OPERATOR).exists();
+    let is_switched = !deployment.token_path(NEXT_OPERATOR).try_exists()?;
     ensure!(is_switched, "the old tokens are still the ones in use; run `tally role-tokens switch` first");
-    let (token, mut old) = (deployment.operator_token()?, BTreeSet::<Hash>::new());
-    for node in editing.topology.nodes().iter().filter(|node| node.role == Role::Ledger) {
-        let file: ledger::Config = read_toml(&deployment.machine(&node.machine).config(node.role))?;
-        old.extend(hashes(&file.callers));
+    let (own, mut accepted, mut kept) = (deployment.operator_token()?, BTreeSet::new(), BTreeSet::new());
+    for (node, party) in holders(&editing) {
+        let (_, _, Tokens { token, callers }) = read_tokens(deployment, &node)?;
+        let is_ours = token.reveal() == own.for_role(party).reveal();
+        ensure!(
+            is_ours,
+            "the folder of {} sends other tokens than admin/operator.token gives, {OLD_COPY}",
+            node.name
+        );
+        accepted.extend(hashes(&callers));
+        kept.extend(hashes(&own.callers_of(party)));
     }
-    let old = &old - &hashes(&token.callers_of(Party::Ledger));
+    // The folders may be as old as `admin/`.
+    let ledgers =
+        Vec::from_iter(editing.topology.nodes().into_iter().filter(|node| node.role == Role::Ledger));
+    let statuses = Operator::new(deployment)?.patient_statuses(&ledgers).await;
     let revoke = |config: &mut Configuration| {
-        config.revoked.extend(&old);
+        let mut operators = statuses.iter().flatten().flat_map(|status| &status.operators);
+        let are_known = operators.all(|hash| accepted.contains(hash) || config.revoked.contains(hash));
+        ensure!(are_known, "the ledger accepts tokens of which this folder knows nothing, {OLD_COPY}");
+        config.revoked.extend(&accepted - &kept);
         Ok(())
     };
     deployment.configure(revoke).await?;
-    configure(deployment, &editing, &token, None)
+    edit_all(deployment, &editing, |party, tokens| tokens.callers = own.callers_of(party))
 }
 
-fn hashes(callers: &Callers) -> BTreeSet<Hash> {
+impl MachineFolder {
+    /// A number that rises with each change of this folder's tokens, so that the older of two copies can be told.
+    pub(crate) fn tokens_serial(&self) -> Result<u64> {
+        let path = self.tokens_serial_path();
+        let parse = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).trim().parse();
+        read_if_present(&path)?
+            .map_or(Ok(0), parse)
+            .with_context(|| format!("{} holds no number", path.display()))
+    }
+
+    pub(crate) fn set_tokens_serial(&self, serial: u64) -> Result<()> {
+        replace_file(self.tokens_serial_path(), format!("{serial}\n").as_bytes())
+    }
+
+    fn tokens_serial_path(&self) -> PathBuf {
+        self.path().join("tokens-serial.txt")
+    }
+}
+
+fn hashes(callers: &Callers) -> Vec<Hash> {
     callers.hashes().filter_map(|hash| hash.parse().ok()).collect()
 }
 
-/// Both arguments are operator's tokens, from which each role's is derived.
-fn configure(
-    deployment: &Deployment,
-    editing: &Editing,
-    sent: &RoleToken,
-    also_accepted: Option<&RoleToken>,
-) -> Result<()> {
-    let of = |party| {
-        let mut callers = sent.callers_of(party);
-        also_accepted.inspect(|other| callers.extend(other.callers_of(party)));
-        (sent.for_role(party), callers)
-    };
-    for node in editing.topology.nodes() {
-        let folder = deployment.machine(&node.machine);
-        let path = folder.config(node.role);
-        match node.role {
-            Role::Witness | Role::Keeper | Role::Relay => {}
-            Role::Ledger => {
-                let (token, callers) = of(Party::Ledger);
-                edit(&path, |old| Ok(ledger::Config { token, callers, ..old }))?;
-            }
-            Role::Front => {
-                let (token, callers) = of(Party::Front);
-                edit(&path, |old| Ok(front::Config { token, callers, ..old }))?;
-            }
-            Role::Issuer => {
-                let (token, callers) = of(Party::Issuer);
-                edit(&path, |old| Ok(issuer::Config { token, callers, ..old }))?;
-            }
-            Role::Aggregator => {
-                let (token, callers) = of(Party::Aggregator);
-                folder.edit_host(serde_json::json!({ "token": token, "callers": callers }))?;
-            }
-        }
+fn holders(editing: &Editing) -> impl Iterator<Item = (Node, Party)> + use<> {
+    editing.topology.nodes().into_iter().filter_map(|node| node.role.party().map(|party| (node, party)))
+}
+
+/// With the path of their file, and all its settings.
+fn read_tokens(deployment: &Deployment, node: &Node) -> Result<(PathBuf, Map<String, Value>, Tokens)> {
+    let path = settings_file(&deployment.machine(&node.machine), node.role)?;
+    let settings = read_settings(&path)?;
+    let tokens =
+        Tokens::deserialize(&settings).with_context(|| format!("cannot understand {}", path.display()))?;
+    Ok((path, settings, tokens))
+}
+
+fn edit_all(deployment: &Deployment, editing: &Editing, change: impl Fn(Party, &mut Tokens)) -> Result<()> {
+    for (node, party) in holders(editing) {
+        let (folder, (path, mut settings, mut tokens)) =
+            (deployment.machine(&node.machine), read_tokens(deployment, &node)?);
+        // At least the time, so that a rotation that starts again from an old copy outranks the one that was lost.
+        folder.set_tokens_serial(real_ms().max(folder.tokens_serial()?.saturating_add(1)))?;
+        change(party, &mut tokens);
+        settings.extend(Map::deserialize(json!(tokens))?);
+        write_settings(&path, &settings)?;
     }
     Ok(())
 }

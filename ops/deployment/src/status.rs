@@ -7,9 +7,9 @@ use futures_util::future::join_all;
 use platform::ClockReading;
 use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
-use transport::{Bytes, CallError, Client, Method, Party, RoleToken};
+use transport::{Bytes, CallError, Client, Method, RoleToken};
 
-use crate::{Deployment, Node, Role, Service};
+use crate::{Deployment, Node, Service};
 
 /// A paused node never answers, and callers ask every node at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,6 +60,9 @@ pub struct NodeStatus {
     /// The logged builds whose binaries a ledger replica lacks.
     #[serde(default)]
     pub missing_builds: Vec<Hash>,
+    /// The hashes of the operator's tokens in a ledger replica's file.
+    #[serde(default)]
+    pub operators: Vec<Hash>,
     /// The key by which a keeper knows segments.
     pub segments_key: Option<Hash>,
     /// Of a front.
@@ -164,14 +167,10 @@ impl Operator {
     }
 
     async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
-        let with_token = |server| self.client.clone().with_token(self.token.shown_to(server));
-        let client = match node.role {
-            Role::Ledger => with_token(Party::Ledger),
-            Role::Aggregator => with_token(Party::Aggregator),
-            Role::Front => with_token(Party::Front),
-            Role::Issuer => with_token(Party::Issuer),
+        let client = match node.role.party() {
+            Some(server) => self.client.clone().with_token(self.token.shown_to(server)),
             // These belong to other parties, who are not to see any token.
-            Role::Witness | Role::Keeper | Role::Relay => self.client.clone(),
+            None => self.client.clone(),
         };
         Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
     }

@@ -58,6 +58,15 @@ pub fn update_machine(
         files.push((ours, theirs, path));
     }
 
+    let (serial, own_serial) = (source.tokens_serial()?, installed.tokens_serial()?);
+    ensure!(
+        serial >= own_serial,
+        "{} has earlier tokens than this machine, so it is an old copy; bring a fresh one from machines/",
+        source.path().display()
+    );
+    if serial > own_serial {
+        installed.set_tokens_serial(serial)?;
+    }
     let mut differences = Vec::new();
     for (mut ours, theirs, path) in files {
         let before = ours.clone();
@@ -81,7 +90,7 @@ fn updated_seeds(held: &[Value], given: &[Value]) -> Option<Vec<Value>> {
     Some(held.iter().chain([unknown]).cloned().collect())
 }
 
-fn settings_file(folder: &MachineFolder, role: Role) -> Result<PathBuf> {
+pub(crate) fn settings_file(folder: &MachineFolder, role: Role) -> Result<PathBuf> {
     Ok(match role {
         Role::Aggregator => folder.host_file()?,
         _ => folder.config(role),
@@ -100,7 +109,7 @@ fn is_json(path: &Path) -> bool {
     path.extension().is_some_and(|it| it == "json")
 }
 
-fn read_settings(path: &Path) -> Result<Map<String, Value>> {
+pub(crate) fn read_settings(path: &Path) -> Result<Map<String, Value>> {
     if is_json(path) {
         serde_json::from_str(&read(path)?).with_context(|| format!("cannot understand {}", path.display()))
     } else {
@@ -108,7 +117,7 @@ fn read_settings(path: &Path) -> Result<Map<String, Value>> {
     }
 }
 
-fn write_settings(path: &Path, settings: &Map<String, Value>) -> Result<()> {
+pub(crate) fn write_settings(path: &Path, settings: &Map<String, Value>) -> Result<()> {
     let text = if is_json(path) {
         serde_json::to_string_pretty(settings)?
     } else {

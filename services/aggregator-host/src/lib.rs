@@ -25,6 +25,7 @@ mod peers;
 mod preparing;
 mod register;
 mod releasing;
+mod revocations;
 mod state;
 mod verdicts;
 mod watermarks;

@@ -120,6 +120,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
 
     let health = health_routes(node.clone(), Some(&config.callers));
     tokio::spawn(serve(from_fronts, host_api::router(node.clone(), &config.callers).merge(health)));
+    tokio::spawn(crate::revocations::heed(node.clone(), config.callers));
     tokio::spawn(peers::serve(from_groups, pass, node.clone()));
     let keeper = node.clone();
     tokio::spawn(async move { register::keep(&keeper).await });

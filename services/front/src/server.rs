@@ -30,6 +30,10 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
     tokio::spawn(settings.clone().give_back(ledger.clone(), spares.clone()));
+    let (known, callers) = (settings.clone(), config.callers.clone());
+    tokio::spawn(async move {
+        known.watch(|| callers.revoke(|hash| known.current().revoked.contains(&hash))).await
+    });
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);

@@ -72,7 +72,7 @@ pub async fn run(config: Config) -> Result<()> {
 
     let mut recording = std::pin::pin!(recording);
     tokio::select! {
-        never = counter.calendar.follow(&ledger, &config.trust) => match never {},
+        never = counter.calendar.follow(&ledger, &config.trust, &config.callers) => match never {},
         never = counter.calendar.turn_pages(&ledger, &config.seeds, accounts, &clerk) => match never {},
         failure = &mut recording => return failure,
         () = platform::shutdown_signal() => {}

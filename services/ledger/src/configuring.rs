@@ -16,7 +16,7 @@ use ledger_client::{APPEND_WAIT, Reading};
 use protocol::{Entry, Hash, encode};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
-use transport::{Party, Problem, StatusCode, TokenHash, read_body};
+use transport::{Party, Problem, read_body};
 
 use crate::{
     node::{Node, Unavailable},
@@ -114,21 +114,6 @@ pub(crate) fn log_first_version(node: &Node, draft: &mut State, directory: &Dire
     }
 }
 
-/// A replica's file may be an old copy, which still knows an operator's token that has been rotated away.
-pub(crate) async fn refuse_revoked(
-    node: Shared,
-    Extension(TokenHash(hash)): Extension<TokenHash>,
-    request: Request,
-) -> Result<Request, Problem> {
-    let is_revoked =
-        |state: &State| hash.parse().is_ok_and(|it| state.config.current().revoked.contains(&it));
-    if node.read_copy(is_revoked) {
-        let detail = "that token was rotated away; use the newest copy of `admin/`";
-        return Err(Problem::new(StatusCode::UNAUTHORIZED, "revoked_token", detail));
-    }
-    Ok(request)
-}
-
 /// Holds the operator's request until this replica has every revocation. While the keepers cannot confirm that, he may
 /// only read, and only if they have done so since it started.
 pub(crate) async fn confirm_for_operator(
@@ -143,6 +128,7 @@ pub(crate) async fn confirm_for_operator(
     {
         return Err(Problem::unavailable("unchecked", why));
     }
+    node.config.callers.identify(request.headers())?;
     Ok(request)
 }
 

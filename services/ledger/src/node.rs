@@ -190,6 +190,8 @@ impl Node {
             has_been_in_touch: AtomicBool::new(false),
             version: watch::Sender::default(),
         };
+        // Its disk may already have revocations.
+        node.change_copy(|_| ());
         Ok((Arc::new(node), cache))
     }
 
@@ -222,7 +224,10 @@ impl Node {
 
     /// Only for what is known to be committed.
     pub fn change_copy<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let result = change(&mut self.copy.write().expect("no writer panics"));
+        let mut copy = self.copy.write().expect("no writer panics");
+        let result = change(&mut copy);
+        self.config.callers.revoke(|hash| copy.config.current().revoked.contains(&hash));
+        drop(copy);
         self.version.send_modify(|version| *version += 1);
         result
     }

@@ -46,14 +46,7 @@ type BlobPath = Path<(String, String)>;
 
 pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     use Party::{Aggregator, Front, Issuer};
-    let guard = |allowed, routes: Router<Arc<Node>>| {
-        callers.guard(
-            allowed,
-            routes.route_layer(map_request_with_state(node.clone(), configuring::refuse_revoked)),
-        )
-    };
     let confirmed = |routes: Router<Arc<Node>>| {
-        let routes = routes.route_layer(map_request_with_state(node.clone(), configuring::refuse_revoked));
         routes.route_layer(map_request_with_state(node.clone(), configuring::confirm_for_operator))
     };
     // What is written through these is checked again, by `permissions`.
@@ -69,7 +62,9 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     let for_fronts = Router::new()
         .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob));
-    let for_the_operator = Router::new().route("/v1/config", put(configuring::swap));
+    let for_the_operator = Router::new()
+        .route("/v1/config", put(configuring::swap))
+        .route("/v1/time/{time}", post(confirm_time));
     // These say only what the log does.
     let reading = Router::new()
         .route("/v1/follow/{size}/{time}", get(follow))
@@ -78,7 +73,6 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/chips/{id}", get(chip_standing));
     // The operator needs these, and the status, to bring back a ledger that can confirm nothing.
     let mending = Router::new()
-        .route("/v1/time/{time}", post(confirm_time))
         .route("/v1/refill", post(refill))
         .route("/v1/directory/lost", post(directory::give_up))
         .route("/v1/backlog", get(missing_releases));
@@ -87,9 +81,9 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .merge(callers.guard(&[Aggregator], confirmed(for_groups)))
         .merge(callers.guard(&[Front], confirmed(for_fronts)))
         .merge(callers.guard(&[], confirmed(for_the_operator)))
-        .merge(guard(&[Front, Aggregator, Issuer], reading))
-        .merge(guard(&[Front], directory::fronts_routes().route(STATUS_PATH, get(status))))
-        .merge(guard(&[], mending))
+        .merge(callers.guard(&[Front, Aggregator, Issuer], reading))
+        .merge(callers.guard(&[Front], directory::fronts_routes().route(STATUS_PATH, get(status))))
+        .merge(callers.guard(&[], mending))
         .route_layer(map_request_with_state(node.clone(), count))
         .with_state(node)
 }

@@ -48,6 +48,9 @@ pub struct Status {
     /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
     #[serde(default)]
     pub missing_builds: BTreeSet<Hash>,
+    /// The hashes of the operator's tokens in its file.
+    #[serde(default)]
+    pub operators: Vec<String>,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
     pub stalled: Option<String>,
     /// How each stock witness last answered it, by name. Only the leader's is up to date.
@@ -103,6 +106,7 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
+            operators: node.config.callers.hashes_of(transport::Party::Operator).map(String::from).collect(),
             probe_failure: node.prober.failure(),
             missing_builds: node
                 .read(|state| missing_builds(node, state))

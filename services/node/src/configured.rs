@@ -20,6 +20,7 @@ pub(crate) fn load(folder: &DataFolder) -> anyhow::Result<Configuration> {
 /// Only proposers can decrypt the logged versions. So a node asks at its start, and whenever the log shows a change.
 pub(crate) async fn follow(node: Arc<Node>) {
     let (mut log, mut complained) = (node.log.subscribe(), false);
+    heed_revocations(&node);
     loop {
         let changes = log.borrow().configuration_entries;
         match refresh(&node).await {
@@ -40,5 +41,10 @@ pub(crate) async fn follow(node: Arc<Node>) {
 async fn refresh(node: &Arc<Node>) -> Result<(), Setback> {
     let (current, node) = (Arc::new(node.ledger.configuration().await?), node.clone());
     node.configuration.send_if_modified(|held| std::mem::replace(held, current.clone()) != current);
+    heed_revocations(&node);
     Ok(spawn_blocking(move || node.folder.store(FILE, &to_wire(&*current))).await??)
+}
+
+fn heed_revocations(node: &Node) {
+    node.config.callers.revoke(|hash| node.configuration.borrow().revoked.contains(&hash));
 }

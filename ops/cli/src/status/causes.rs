@@ -18,8 +18,8 @@ const SILENT_SECONDS: u64 = 120;
 const BUSY_HOUR_RECEIPTS: u64 = 600;
 /// An idle log is cosigned every five minutes, so a node that lacks two checkpoints in a row is not following it.
 const BEHIND_SECONDS: u64 = 10 * 60;
-const OWN_TOKEN_REVOKED: &str =
-    "this folder's operator's token was rotated away; use the newest copy of `admin/`";
+const OWN_TOKEN_REVOKED: &str = "this folder's operator's token was rotated away; use the newest copy of `admin/`. If that is lost, rotate the tokens \
+     again, starting with `tally role-tokens add`";
 
 /// All that `tally status` has learnt.
 pub struct Findings<'a> {

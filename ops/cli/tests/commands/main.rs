@@ -38,6 +38,7 @@ mod readme;
 mod relaying;
 mod released;
 mod releases;
+mod revoking;
 mod roles;
 mod running;
 mod sdk;

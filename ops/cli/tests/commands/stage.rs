@@ -1,6 +1,6 @@
 //! A deployment that serves phones, whose clock and processes a test controls.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, process::Command};
 
 use deployment::{Binaries, Cluster, Service};
 use platform::{ClockPlan, real_ms};
@@ -74,6 +74,16 @@ impl Stage {
         let (client, address) = (Client::plain(), self.site.node(name).address(Service::Status));
         let ask = async || client.call(Method::GET, &address, "/readyz", Bytes::new(), PATIENCE).await;
         self.runtime.block_on(persist(ask)).status.is_success()
+    }
+
+    /// Makes `to` a copy of the folder `from`, without any data. Both are within the site.
+    pub fn copy(&self, from: &str, to: &str) {
+        fs::remove_dir_all(self.site.path(to)).ok();
+        fs::create_dir_all(self.site.path(to)).unwrap();
+        let script = r#"tar -C "$0" --exclude=data --exclude=logs -c . | tar -C "$1" -x"#;
+        crate::outsiders::run(
+            Command::new("sh").args(["-c", script, from, to]).current_dir(&self.site.folder),
+        );
     }
 
     /// Takes one step of `tally role-tokens`, and restarts every node that has a token.

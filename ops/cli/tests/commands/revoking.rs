@@ -1,0 +1,118 @@
+//! Once the roles' tokens are rotated, no old file, old folder or slow request undoes that.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use deployment::Service;
+use protocol::{Entry, Hash, encode};
+use transport::{Bytes, Client, Method, Party, RoleToken};
+
+use crate::{
+    running::persist,
+    site::PATIENCE,
+    stage::{Stage, until_status_blames},
+};
+
+fn until_revoked(stage: &Stage, token: &RoleToken, (name, server): (&str, Party), path: &str) {
+    let (client, address) =
+        (Client::plain().with_token(token.shown_to(server)), stage.site.node(name).address(Service::Status));
+    stage.runtime.block_on(persist(async || {
+        let answer = client.call(Method::GET, &address, path, Bytes::new(), PATIENCE).await?.ok();
+        anyhow::ensure!(
+            answer.is_err_and(|problem| problem.code == "revoked_token"),
+            "{name} answers {path}"
+        );
+        Ok(())
+    }));
+}
+
+/// No server restarts after `retire`, so each one's file still has the old tokens.
+fn assert_every_server_refuses_every_old_token(core: &str) {
+    let stage = Stage::serving(&format!("--core {core}"));
+    let old = stage.site.deployment().operator_token().unwrap();
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("status");
+
+    let body = encode(&vec![encode(&Entry::Nonce(Hash::of(b"late")))]);
+    let mut slow = TcpStream::connect(stage.site.node("ledger-1").address(Service::Main)).unwrap();
+    let (bearer, length) = (old.for_role(Party::Aggregator).shown_to(Party::Ledger), body.len());
+    let head =
+        format!("Connection: close\r\nAuthorization: Bearer {}\r\nContent-Length: {length}", bearer.reveal());
+    write!(slow, "POST /v1/entries HTTP/1.1\r\nHost: ledger\r\n{head}\r\n\r\n").unwrap();
+    stage.insist("role-tokens retire");
+
+    let ledger = ("ledger-1", Party::Ledger);
+    for path in ["/v1/registers", "/v1/floor/0", "/v1/config"] {
+        until_revoked(&stage, &old, ledger, path);
+    }
+    // The ledger may have given up on it already.
+    let mut answer = String::new();
+    _ = slow.write_all(&body).and_then(|()| slow.read_to_string(&mut answer));
+    assert!(!answer.starts_with("HTTP/1.1 200"), "a slow request has outlasted the revocation");
+
+    let servers = [
+        ledger,
+        ("aggregator-0-1", Party::Aggregator),
+        ("front-1", Party::Front),
+        ("issuer-1", Party::Issuer),
+    ];
+    for server in servers {
+        for role in servers.map(|(_, role)| role).into_iter().chain([Party::Operator]) {
+            until_revoked(&stage, &old.for_role(role), server, "/status");
+        }
+    }
+    stage.check_in();
+}
+
+#[test]
+fn every_server_refuses_every_old_token_as_soon_as_it_is_revoked() {
+    assert_every_server_refuses_every_old_token("raft");
+}
+
+#[test]
+fn nodes_do_so_too() {
+    assert_every_server_refuses_every_old_token("segments");
+}
+
+#[test]
+fn no_old_copy_retires_the_new_tokens_or_brings_back_the_old() {
+    let stage = Stage::serving("");
+    let (site, token) = (&stage.site, stage.site.path("tally-local/admin/operator.token"));
+    stage.copy("tally-local", "backup");
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("status");
+    site.fails("role-tokens retire --dir backup", "is an old copy");
+
+    let new = fs::read(&token).unwrap();
+    fs::copy(site.path("backup/admin/operator.token"), &token).unwrap();
+    site.fails("role-tokens retire", "is an old copy");
+    fs::write(&token, new).unwrap();
+    stage.insist("role-tokens retire");
+    let update = "machine update backup/machines/aggregator-0-2 --dir tally-local/machines/aggregator-0-2";
+    site.fails(update, "is an old copy");
+    site.ok("machine update tally-local/machines/aggregator-0-2 --dir backup/machines/aggregator-0-2");
+}
+
+#[test]
+fn an_operator_who_has_only_revoked_tokens_is_told_so_and_can_rotate_them_again() {
+    let stage = Stage::serving("");
+    stage.copy("tally-local", "backup");
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("role-tokens retire");
+    stage.cluster.present().for_each(|process| process.kill());
+    crate::outsiders::run(
+        std::process::Command::new("cp")
+            .args(["-rT", "backup", "tally-local"])
+            .current_dir(&stage.site.folder),
+    );
+    stage.cluster.start_all().unwrap();
+    until_status_blames(&stage.site, &["was rotated away", "tally role-tokens add"]);
+
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("role-tokens retire");
+    stage.insist("token revoke reader");
+    stage.check_in();
+}

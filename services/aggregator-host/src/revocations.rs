@@ -1,0 +1,23 @@
+//! A replica's file may be an old copy, so it refuses the tokens that its copy of the log has revoked.
+
+use std::{sync::Arc, time::Duration};
+
+use protocol::{Entry, Withdrawal};
+use tokio::time::sleep;
+use transport::Callers;
+
+use crate::node::Node;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Runs for good.
+pub(crate) async fn heed(node: Arc<Node>, callers: Callers) {
+    loop {
+        _ = node.replica.read(|state| {
+            callers.revoke(|hash| {
+                state.catalog().index_of(&Entry::Withdrawal(Withdrawal::Revoked(hash)).id()).is_some()
+            })
+        });
+        sleep(LOOK_EVERY).await;
+    }
+}
