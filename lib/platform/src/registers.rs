@@ -31,7 +31,7 @@ pub struct FencingToken([u8; IssuanceLog::RECORD_BYTES]);
 pub struct RegisterName {
     /// The first day of the tokens that it is about.
     pub day: u32,
-    /// Drawn at random when the issuer's process starts.
+    /// Drawn at random each time that the issuer has caught up.
     pub writer: u64,
 }
 
@@ -54,28 +54,19 @@ impl IssuanceLog {
     /// Reads every file through, and cuts each off where it is torn, damaged or unreadable.
     pub fn open(folder: &Path) -> io::Result<Self> {
         create_folder(folder)?;
-        let mut lengths = BTreeMap::new();
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            let Some(name) = entry.file_name().to_str().and_then(RegisterName::parse) else { continue };
-            let file = File::options().read(true).write(true).open(entry.path())?;
-            let length = whole_length(&file)?;
-            if length < file.metadata()?.len() {
-                tracing::warn!(
-                    "{} is torn, damaged or unreadable from byte {length} on",
-                    entry.path().display()
-                );
-            }
-            file.set_len(length)?;
-            // A process that crashed may have written lines and never synced them.
-            file.sync_all()?;
-            lengths.insert(name, length);
-        }
-        File::open(folder)?.sync_all()?;
+        let lengths = cut_at_damage(folder)?;
         // A term that is damaged is lost, as lines are, and the issuer gives it again.
         let line = read_if_present(&folder.join(TERM_FILE)).map_err(io::Error::other)?.unwrap_or_default();
         let term = Self::records(&line).next().copied().map(FencingToken).unwrap_or_default();
         Ok(Self { folder: folder.into(), lengths: lengths.into(), term: term.into() })
+    }
+
+    /// Does that again, after a read has failed. Whoever has chosen a file's lines must then go on in a new one, since other
+    /// copies may have more of it.
+    pub fn reopen(&self) -> io::Result<()> {
+        let lengths = cut_at_damage(&self.folder)?;
+        *self.held() = lengths;
+        Ok(())
     }
 
     /// Refuses `term` if a higher one was ever admitted, and returns that. An admission outlives a power cut.
@@ -212,6 +203,26 @@ impl fmt::Display for RegisterName {
     fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(to, "day-{}-{:016x}", self.day, self.writer)
     }
+}
+
+/// Returns what is left of each file.
+fn cut_at_damage(folder: &Path) -> io::Result<BTreeMap<RegisterName, u64>> {
+    let mut lengths = BTreeMap::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let Some(name) = entry.file_name().to_str().and_then(RegisterName::parse) else { continue };
+        let file = File::options().read(true).write(true).open(entry.path())?;
+        let length = whole_length(&file)?;
+        if length < file.metadata()?.len() {
+            tracing::warn!("{} is torn, damaged or unreadable from byte {length} on", entry.path().display());
+        }
+        file.set_len(length)?;
+        // A process that crashed may have written lines and never synced them.
+        file.sync_all()?;
+        lengths.insert(name, length);
+    }
+    File::open(folder)?.sync_all()?;
+    Ok(lengths)
 }
 
 /// A block whose write once failed can give an error until the file system is mounted again.

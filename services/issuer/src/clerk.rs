@@ -39,7 +39,7 @@ pub struct Clerk {
 pub struct Desk {
     folder: DataFolder,
     copies: Arc<Copies>,
-    /// Names the files that this process writes.
+    /// Names the files that it writes until its next pause, in which they may be cut.
     writer: u64,
     errands: mpsc::Receiver<Errand>,
     registers: BTreeMap<Day, Register>,
@@ -59,14 +59,13 @@ impl Clerk {
     /// Nothing happens until the desk is [put to work](Desk::work).
     pub fn new(folder: DataFolder, copies: Arc<Copies>) -> (Self, Desk) {
         let (sender, errands) = mpsc::channel(MAX_WAITING);
-        let writer = u64::from_le_bytes(*Seed::generate().bytes().first_chunk().expect("a seed is longer"));
         let writing_since = watch::Sender::new(None);
         (
             Self { errands: sender, copies: copies.clone(), writing_since: writing_since.subscribe() },
             Desk {
                 folder,
                 copies,
-                writer,
+                writer: 0,
                 errands,
                 registers: BTreeMap::new(),
                 first_day: Day(0),
@@ -122,6 +121,7 @@ impl Desk {
     pub fn work(mut self) -> Result<Self> {
         // The files may have gained other issuers' lines during a pause, even for runs that are over.
         self.registers.clear();
+        self.writer = u64::from_le_bytes(*Seed::generate().bytes().first_chunk().expect("a seed is longer"));
         self.copies.files.forget_before(self.first_day.0)?;
         let (mut errands, mut is_paused) = (Vec::new(), false);
         while !is_paused && self.errands.blocking_recv_many(&mut errands, MAX_WAITING) > 0 {

@@ -87,6 +87,8 @@ pub struct Copies {
     term: watch::Sender<FencingToken>,
     /// False during a start, which is the only time at which `term` rises.
     caught_up: AtomicBool,
+    /// Whether a read of our own files has failed since they were last opened.
+    is_damaged: AtomicBool,
 }
 
 /// A commit to our own disk.
@@ -136,6 +138,7 @@ impl Copies {
             taking: Arc::default(),
             term,
             caught_up: AtomicBool::new(false),
+            is_damaged: AtomicBool::new(false),
         }
     }
 
@@ -177,6 +180,12 @@ impl Copies {
         self.caught_up.store(false, SeqCst);
         for keepers in [&self.ledger, &self.witnesses] {
             keepers.held.send_modify(|held| held.fill(0));
+        }
+        if self.is_damaged.swap(false, SeqCst) {
+            // A commit from before may lose its lines here, so it must not be answered.
+            self.term.send_modify(|term| *term = term.next());
+            let files = self.files.clone();
+            spawn_blocking(move || files.reopen()).await??;
         }
         loop {
             // On our own disk first, so that the next start outranks this one whatever the clock says, and whoever is down.
@@ -225,6 +234,20 @@ impl Copies {
         }
     }
 
+    /// Resolves when we should catch up again because our own files are damaged, while the others still have those lines.
+    pub async fn until_damaged(&self) {
+        while !self.is_damaged.load(SeqCst) || self.is_shut_out() {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// For `tally status`: who lacks lines, although enough others have them.
+    pub fn problem(&self) -> Option<String> {
+        let lacking = Vec::from_iter(self.ledger.lacking().chain(self.witnesses.lacking()));
+        (self.are_kept() && !lacking.is_empty())
+            .then(|| format!("its register has no whole copy at {}; its log says why", lacking.join(", ")))
+    }
+
     /// Keeps every replica and witness supplied. Each has its own loop, so a frozen one delays nothing.
     pub async fn supply(&self) -> Infallible {
         let supply_one = async |(keepers, index): (&Keepers, usize)| {
@@ -232,7 +255,7 @@ impl Copies {
             loop {
                 let Err(why) = self.supply_until_failure(keepers, index).await;
                 // A witness chooses how often it fails, and with what words. It must not fill our disk with them.
-                if keepers.held.borrow()[index] > 0 && Instant::now() >= quiet_until {
+                if Instant::now() >= quiet_until {
                     quiet_until = Instant::now() + WARN_EVERY;
                     let (address, why) = (&keepers.all[index].address, format!("{why:#}"));
                     tracing::warn!("{address} takes no copy of the register: {why:.MAX_QUOTED$}");
@@ -306,8 +329,12 @@ impl Copies {
 
     async fn supply_until_failure(&self, keepers: &Keepers, index: usize) -> Result<Infallible> {
         let (keeper, mut commits) = (&keepers.all[index], self.own.subscribe());
+        let mut theirs = Lengths::new();
         loop {
-            let mut theirs = keeper.lengths().await?;
+            let before = std::mem::replace(&mut theirs, keeper.lengths().await?);
+            if before.iter().any(|(name, length)| theirs.get(name).unwrap_or(&0) < length) {
+                keepers.note(index, 0);
+            }
             let next_check = Instant::now() + CHECK_EVERY;
             loop {
                 // The number is read before the lengths, so these cover that commit.
@@ -341,7 +368,10 @@ impl Copies {
                 None => lines,
             })
         });
-        let page = page.await??;
+        // Not if the keeper has asked for half a line, or the file has just been dropped.
+        let is_our_fault =
+            || at.is_multiple_of(IssuanceLog::LINE_BYTES as u64) && self.files.length(name) > 0;
+        let page = page.await?.inspect_err(|_| _ = self.is_damaged.fetch_or(is_our_fault(), SeqCst))?;
         anyhow::ensure!(!page.is_empty(), "{name} has just been dropped");
         let length = page.len() as u64 / keeper.scale();
         keeper.call(Method::PUT, &keeper.path(name, at), page.into()).await?;
@@ -378,6 +408,12 @@ impl Keepers {
         };
         let answers = join_all(self.all.iter().map(Keeper::lengths)).await;
         answers.iter().filter(|answer| answer.as_ref().err().is_none_or(is_refusal)).count()
+    }
+
+    /// The addresses of those that are being refilled, or whose last call failed.
+    fn lacking(&self) -> impl Iterator<Item = &str> {
+        let held = self.held.borrow().clone();
+        self.all.iter().zip(held).filter(|(_, held)| *held == 0).map(|(keeper, _)| &*keeper.address)
     }
 
     fn is_quorum(&self, held: &[u64], commit: u64) -> bool {

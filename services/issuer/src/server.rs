@@ -53,10 +53,12 @@ pub async fn run(config: Config) -> Result<()> {
             let (report, clerk_stopped) = oneshot::channel();
             thread::spawn(move || _ = report.send(desk.work()));
             let supplying = async {
-                tokio::select! { never = copies.supply() => match never {}, () = copies.until_hindered() => {} }
-                tracing::warn!(
-                    "another issuer began to start and has not taken over, so this one takes the register back"
-                );
+                let why = tokio::select! {
+                    never = copies.supply() => match never {},
+                    () = copies.until_hindered() => "another issuer began to start and has not taken over",
+                    () = copies.until_damaged() => "its own copy is damaged",
+                };
+                tracing::warn!("{why}, so this one takes the register back");
                 clerk.pause().await;
                 pending::<Infallible>().await
             };
@@ -65,7 +67,7 @@ pub async fn run(config: Config) -> Result<()> {
         }
     };
     let health = health_routes(certificates.monitored_with(counter.clone()), Some(&config.callers));
-    let status = config.callers.guard(&[], status(counter.clone(), certificates));
+    let status = config.callers.guard(&[], status(counter.clone(), copies.clone(), certificates));
     tokio::spawn(serve(status_listener, status.merge(health)));
     threads.first().spawn(serving::serve(listener, tls, counter.clone(), Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
@@ -80,7 +82,7 @@ pub async fn run(config: Config) -> Result<()> {
     tokio::select! { () = counter.drain.run() => Ok(()), failure = recording => failure }
 }
 
-fn status(counter: Arc<Counter>, certificates: Arc<Certificates>) -> Router {
+fn status(counter: Arc<Counter>, copies: Arc<Copies>, certificates: Arc<Certificates>) -> Router {
     let report = move || async move {
         let calendar = &counter.calendar;
         let lacks = match calendar.foreign_runs() {
@@ -102,7 +104,7 @@ fn status(counter: Arc<Counter>, certificates: Arc<Certificates>) -> Router {
             "log_size": log_size,
             "witnessed_time": witnessed_time,
             "lacks": lacks,
-            "problems": Vec::from_iter(certificates.problems().into_iter().chain(counter.doorman.problem()).chain(calendar.problems())),
+            "problems": Vec::from_iter(certificates.problems().into_iter().chain(counter.doorman.problem()).chain(calendar.problems()).chain(copies.problem())),
         }))
     };
     Router::new().route(STATUS_PATH, get(report))

@@ -19,6 +19,7 @@ mod distant;
 mod endorsing;
 mod event_files;
 mod installing;
+mod issuers_copies;
 mod issuing;
 mod lab;
 mod lasting;
