@@ -13,6 +13,8 @@ use bytes::{Buf, Bytes};
 use http::{Request, Response};
 use transport::{Activity, Claim};
 
+use crate::drain::Unwritten;
+
 /// A handler's future, with its timers.
 const REQUEST_BYTES: usize = 2 << 10;
 /// A header's place in its map. Compression lets one byte stand for a whole header.
@@ -28,6 +30,7 @@ pub struct Kept;
 pub(crate) struct Outgoing {
     bytes: Bytes,
     _claim: Claim,
+    _unwritten: Option<Unwritten>,
     is_taken: Arc<AtomicBool>,
 }
 
@@ -60,9 +63,10 @@ pub(crate) fn request_bytes<B>(request: &Request<B>) -> usize {
 /// `answer`, charged to a connection.
 pub(crate) fn outgoing(answer: Response<Bytes>, activity: &Activity) -> Response<Outgoing> {
     let is_free = answer.extensions().get::<Kept>().is_some() && !answer.body().is_unique();
+    let _unwritten = answer.extensions().get().cloned();
     answer.map(|bytes| {
         let _claim = activity.claim(if is_free { 0 } else { bytes.len() });
-        Outgoing { bytes, _claim, is_taken: Arc::default() }
+        Outgoing { bytes, _claim, _unwritten, is_taken: Arc::default() }
     })
 }
 

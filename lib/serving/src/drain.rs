@@ -1,7 +1,10 @@
 //! Stopping without dropping a request.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -26,7 +29,12 @@ pub struct Drain {
     ended: AtomicU64,
     draining: AtomicBool,
     closed: AtomicBool,
+    unwritten: Unwritten,
 }
+
+/// Each answer that may be long holds a clone, until its body has been written.
+#[derive(Clone, Default)]
+pub(crate) struct Unwritten(Arc<()>);
 
 /// A request that the server will not stop without answering. Dropping it ends the request.
 pub struct InHand<'a>(&'a Drain);
@@ -54,6 +62,12 @@ impl Drain {
         answer
     }
 
+    /// `answer`, which may be long, as one that the server does not stop in the middle of.
+    pub fn until_written(&self, mut answer: Response<Bytes>) -> Response<Bytes> {
+        answer.extensions_mut().insert(self.unwritten.clone());
+        answer
+    }
+
     /// Serves on until requests stop coming, and returns once those in hand are answered.
     pub async fn run(&self) {
         self.draining.store(true, Relaxed);
@@ -67,13 +81,13 @@ impl Drain {
         _ = timeout(NOTICE, until_quiet).await;
         self.closed.store(true, Relaxed);
         let until_answered = async {
-            while self.in_hand() > 0 {
+            while self.unanswered() > 0 {
                 sleep(FLUSH).await;
             }
         };
         _ = timeout(FINISH_WITHIN, until_answered).await;
         sleep(FLUSH).await;
-        tracing::info!(unanswered = self.in_hand(), "drained");
+        tracing::info!(unanswered = self.unanswered(), "drained");
     }
 
     /// Writes its counts.
@@ -81,6 +95,10 @@ impl Drain {
         metrics.describe("requests_total", "counter", "Requests of every kind.");
         metrics.sample("requests_total", self.begun.load(Relaxed));
         metrics.gauge("requests_in_hand", "Requests that await an answer.", self.in_hand());
+    }
+
+    fn unanswered(&self) -> u64 {
+        self.in_hand() + Arc::strong_count(&self.unwritten.0) as u64 - 1
     }
 
     fn in_hand(&self) -> u64 {

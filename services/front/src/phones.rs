@@ -69,7 +69,7 @@ impl Site for Phones {
             gateway::key_config(self).unwrap_or_else(refusal)
         } else {
             let claim = request.body().claim();
-            Box::pin(self.elsewhere(request.map(Body::new), &claim)).await
+            drain.until_written(Box::pin(self.elsewhere(request.map(Body::new), &claim)).await)
         }
     }
 

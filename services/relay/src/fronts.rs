@@ -39,12 +39,22 @@ const REST: Duration = Duration::from_secs(1);
 const SHORT_REST: Duration = Duration::from_millis(100);
 /// How long a request waits for a link with room.
 const ROOM_TIMEOUT: Duration = Duration::from_millis(250);
-/// It outlasts an election, and the fetching of a large blob.
+/// It outlasts an election, and a front's fetching of a large blob.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Fewer bytes are no progress, so that a front cannot hold us with a trickle.
+const PROGRESS_BYTES: usize = 16 << 10;
 /// How long a front's word holds, that every group is backed up.
 const BACKED_UP_FOR: Duration = Duration::from_secs(1);
 /// The status with which a front that can reach no group gives us the checkpoint.
 const CUT_OFF: StatusCode = StatusCode::NON_AUTHORITATIVE_INFORMATION;
+
+/// How long a fetch waits for the fronts that it has asked, before it asks another too.
+#[derive(Clone, Copy)]
+pub(crate) struct Patience {
+    pub with_silence: Duration,
+    /// A second download shares our line with the first, so it helps only if the front is what is slow.
+    pub with_progress: Duration,
+}
 
 pub(crate) struct Fronts {
     fronts: Vec<Front>,
@@ -61,7 +71,7 @@ struct Front {
     links: RwLock<Vec<Arc<Link>>>,
     /// Told when it may need another link.
     short: Notify,
-    /// Whether it said, with its last checkpoint, that it can reach no group.
+    /// Whether it refused our last request for its checkpoint, or said then that it can reach no group.
     is_cut_off: AtomicBool,
     /// Why the last attempt to open a link failed, if it did.
     failure: Mutex<Option<String>>,
@@ -111,40 +121,49 @@ impl Fronts {
         (!self.are_reachable()).then(|| format!("it can reach no front{failures}"))
     }
 
-    /// Fetches `path` from the front whose `turn` it is, or else from any that has it. Whenever one has been silent for
-    /// `patience`, the next is asked as well.
-    pub async fn get(&self, turn: usize, path: &str, patience: Duration) -> Result<Bytes> {
+    /// Fetches `path` from the front whose `turn` it is, or else from any that has it. Whenever `patience` runs out, the next is
+    /// asked as well. It never gives up on an answer that is making progress.
+    pub async fn get(&self, turn: usize, path: &str, patience: Patience) -> Result<Bytes> {
         let (errand, mut last) = (Errand { path: path.parse()?, body: None }, None);
-        let errand = &errand;
+        let (errand, received) = (&errand, &AtomicUsize::new(0));
         // Only a relay with one front waits for a link. Any other goes on to the next front.
         let ask = |turn: usize| async move {
             let stream =
                 if self.count() == 1 { self.stream(0).await } else { self.stream_to(turn % self.count()) };
             let Some(stream) = stream else { return (turn, None) };
-            let front = stream.front();
-            (turn, self.call(stream, errand).await.ok().map(|answer| (front, answer)))
+            let (front, answer) = (stream.front(), stream.send(errand, &self.budget, received).await.ok());
+            self.room.notify_one();
+            if let Some(answer) = answer.as_ref().filter(|_| path == RELAY_CHECKPOINT_PATH) {
+                self.fronts[front].is_cut_off.store(answer.status() != StatusCode::OK, Relaxed);
+            }
+            (turn, answer)
         };
         let (mut turns, mut calls) = (turn..turn + self.fronts.len(), FuturesUnordered::new());
         // Those that have failed are asked again for as long as a silent one is waited for.
-        let (mut failed, deadline) = (VecDeque::new(), Instant::now() + ANSWER_TIMEOUT);
+        let (mut failed, mut seen) = (VecDeque::new(), 0);
+        let (mut asked_at, mut progress_at) = (Instant::now(), Instant::now());
         calls.extend(turns.next().map(&ask));
-        while Instant::now() < deadline {
-            match timeout(patience, calls.next()).await {
-                Ok(Some((_, Some((front, answer)))))
-                    if [StatusCode::OK, CUT_OFF].contains(&answer.status()) =>
-                {
-                    if path == RELAY_CHECKPOINT_PATH {
-                        self.fronts[front].is_cut_off.store(answer.status() == CUT_OFF, Relaxed);
-                    }
+        while progress_at.elapsed() < ANSWER_TIMEOUT {
+            match timeout(patience.with_silence, calls.next()).await {
+                Ok(Some((_, Some(answer)))) if [StatusCode::OK, CUT_OFF].contains(&answer.status()) => {
                     return Ok(answer.into_body());
                 }
                 Ok(Some((turn, answer))) => {
-                    last = answer.map(|(_, answer)| answer.status()).or(last);
+                    last = answer.map(|answer| answer.status()).or(last);
                     failed.push_back(turn);
                     calls.extend(turns.next().map(&ask));
                 }
                 Ok(None) => break,
-                Err(_) => calls.extend(turns.next().or_else(|| failed.pop_front()).map(&ask)),
+                Err(_) => {
+                    let is_progress = received.load(Relaxed) >= seen + PROGRESS_BYTES;
+                    if is_progress {
+                        (seen, progress_at) = (received.load(Relaxed), Instant::now());
+                    }
+                    if !is_progress || asked_at.elapsed() >= patience.with_progress {
+                        calls.extend(turns.next().or_else(|| failed.pop_front()).map(&ask));
+                        asked_at = Instant::now();
+                    }
+                }
             }
         }
         match last {
@@ -191,6 +210,7 @@ impl Fronts {
         for attempt in 0..self.fronts.len().max(2) {
             let stream = self.stream(first.wrapping_add(attempt)).await.ok_or_else(|| self.no_room())?;
             match self.call(stream, errand).await {
+                Ok(answer) if lacks_key(&answer) && attempt + 1 < self.count() => {}
                 Ok(answer) if !says(&answer, "stopping") => return Ok(answer),
                 Err(Failure::Lost) => break,
                 _ => {}
@@ -207,7 +227,7 @@ impl Fronts {
     }
 
     pub async fn call(&self, stream: Stream, errand: &Errand) -> Result<Response, Failure> {
-        let answer = timeout(ANSWER_TIMEOUT, stream.send(errand, &self.budget)).await;
+        let answer = timeout(ANSWER_TIMEOUT, stream.send(errand, &self.budget, &0.into())).await;
         self.room.notify_one();
         answer.unwrap_or(Err(Failure::Lost))
     }
@@ -307,6 +327,11 @@ impl Front {
 /// Whether `answer` is a 503 with that code.
 pub(crate) fn says(answer: &Response, code: &str) -> bool {
     answer.status() == StatusCode::SERVICE_UNAVAILABLE && problem_in(answer)["code"] == code
+}
+
+/// Whether a front could not open a request for want of the gateway's key, which another may have.
+fn lacks_key(answer: &Response) -> bool {
+    answer.status() == StatusCode::BAD_REQUEST && problem_in(answer)["code"] == "unknown_key"
 }
 
 fn problem_in(answer: &Response) -> serde_json::Value {

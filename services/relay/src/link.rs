@@ -18,10 +18,7 @@ use http::{
 };
 use rustls::pki_types::ServerName;
 use serving::{Budget, Cork};
-use tokio::{
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpStream, time::sleep};
 use tokio_rustls::TlsConnector;
 
 use crate::Response;
@@ -33,7 +30,7 @@ const BUSY_STREAMS: usize = MAX_STREAMS * 3 / 4;
 const WINDOW_BYTES: u32 = 4 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const PING_EVERY: Duration = Duration::from_millis(500);
-/// A front that takes longer over a ping is frozen or cut off.
+/// A front that takes longer over a ping, and sends no answer meanwhile, is frozen or cut off.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// All that a front is ever told.
@@ -60,6 +57,8 @@ pub(crate) struct Link {
     authority: Authority,
     streams: AtomicUsize,
     has_ended: AtomicBool,
+    /// The bytes of all the answers that it has brought.
+    received: AtomicUsize,
 }
 
 /// Room for one request on a link, until it is dropped.
@@ -84,13 +83,20 @@ impl Link {
         let cork = Cork::default();
         let (sender, mut connection) = http2.handshake(cork.fit(tls.connect(name, socket).await?)).await?;
         let pings = connection.ping_pong().expect("nobody has taken it");
-        let link = Arc::new(Self { front, sender, authority, streams: 0.into(), has_ended: false.into() });
+        let link = Arc::new(Self {
+            front,
+            sender,
+            authority,
+            streams: 0.into(),
+            has_ended: false.into(),
+            received: 0.into(),
+        });
         let own = link.clone();
         Ok((link, async move {
             tokio::select! {
                 biased;
                 _ = cork.gather(connection) => {}
-                () = until_silent(pings) => {}
+                () = own.until_silent(pings) => {}
             }
             own.has_ended.store(true, Relaxed);
         }))
@@ -110,6 +116,20 @@ impl Link {
         self.streams.fetch_update(Relaxed, Relaxed, take).ok().map(|_| Stream(self.clone()))
     }
 
+    /// On a slow line, the answer to a ping waits behind a download.
+    async fn until_silent(&self, mut pings: PingPong) {
+        let silence = async || {
+            let mut seen = None;
+            while seen.replace(self.received.load(Relaxed)) != seen {
+                sleep(PING_TIMEOUT).await;
+            }
+        };
+        while tokio::select! { biased; pong = pings.ping(Ping::opaque()) => pong.is_ok(), () = silence() => false }
+        {
+            sleep(PING_EVERY).await;
+        }
+    }
+
     fn fail(&self, error: &h2::Error, otherwise: Failure) -> Failure {
         self.has_ended.fetch_or(error.is_go_away() || error.is_io(), Relaxed);
         // A front that goes away in good order fails only the streams that it has not begun.
@@ -123,8 +143,13 @@ impl Stream {
         self.0.front
     }
 
-    /// The answer keeps none of its headers. It waits for as long as the caller does.
-    pub async fn send(self, errand: &Errand, budget: &Budget) -> Result<Response, Failure> {
+    /// The answer keeps none of its headers. It waits for as long as the caller does, and adds each byte to `received`.
+    pub async fn send(
+        self,
+        errand: &Errand,
+        budget: &Budget,
+        received: &AtomicUsize,
+    ) -> Result<Response, Failure> {
         let link = &*self.0;
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(link.authority.clone());
         let mut request = Request::new(());
@@ -140,7 +165,8 @@ impl Stream {
             _ = stream.send_data(body.clone(), true);
         }
         let (head, body) = answer.await.map_err(|error| link.fail(&error, Failure::Lost))?.into_parts();
-        let mut response = Response::new(read(body, budget).await.ok_or(Failure::Lost)?);
+        let mut response =
+            Response::new(read(body, budget, [received, &link.received]).await.ok_or(Failure::Lost)?);
         *response.status_mut() = head.status;
         Ok(response)
     }
@@ -152,18 +178,13 @@ impl Drop for Stream {
     }
 }
 
-async fn read(mut body: RecvStream, budget: &Budget) -> Option<Bytes> {
+async fn read(mut body: RecvStream, budget: &Budget, counts: [&AtomicUsize; 2]) -> Option<Bytes> {
     let mut whole = budget.buffer();
     while let Some(piece) = body.data().await {
         let piece = piece.ok()?;
         body.flow_control().release_capacity(piece.len()).ok()?;
         whole.extend(&piece)?;
+        counts.iter().for_each(|count| _ = count.fetch_add(piece.len(), Relaxed));
     }
     Some(Bytes::from_owner(whole))
-}
-
-async fn until_silent(mut pings: PingPong) {
-    while let Ok(Ok(_)) = timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await {
-        sleep(PING_EVERY).await;
-    }
 }

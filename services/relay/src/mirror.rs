@@ -12,32 +12,43 @@ use log_copy::{TilePath, decode_bundle};
 use platform::Clock;
 use protocol::{Hash, LogUpdate, Trust, service::RELAY_CHECKPOINT_PATH};
 use tlog::{Ed25519, TileId};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use crate::{fronts::Fronts, shown::Shown};
+use crate::{
+    fronts::{Fronts, Patience},
+    shown::Shown,
+};
 
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// How long one front may be silent before another is asked too. Views stop after a few seconds with no news.
-const LOG_PATIENCE: Duration = Duration::from_millis(400);
-const BLOB_PATIENCE: Duration = Duration::from_secs(5);
+const LOG_PATIENCE: Patience =
+    Patience { with_silence: Duration::from_millis(400), with_progress: Duration::from_secs(1) };
+const BLOB_PATIENCE: Patience =
+    Patience { with_silence: Duration::from_secs(5), with_progress: Duration::from_secs(60) };
+/// The longest that models hold an offer up. Their downloads go on.
+const MODELS_AWAITED_FOR: Duration = Duration::from_secs(30);
 
 pub(crate) struct Mirror {
     trust: Arc<Trust>,
     shown: RwLock<Shown>,
     /// Told after each look at the log.
-    polled: Notify,
+    polled: watch::Sender<()>,
 }
 
 impl Mirror {
-    /// Starts two tasks on the calling runtime, so that a long download does not hold up the checkpoint.
+    /// Starts three tasks on the calling runtime, so that no download holds up the checkpoint, and no model a list.
     pub fn follow(fronts: Arc<Fronts>, trust: Arc<Trust>, simulation: Option<Clock>) -> Arc<Self> {
         let mirror = Arc::new(Self {
             shown: Shown::new(trust.clone(), simulation).into(),
             trust,
-            polled: Notify::new(),
+            polled: watch::Sender::default(),
         });
         tokio::spawn(mirror.clone().follow_log(fronts.clone()));
-        tokio::spawn(mirror.clone().fetch_blobs(fronts));
+        tokio::spawn(mirror.clone().fetch_blobs(fronts.clone(), |shown, _| shown.wanted_lists()));
+        tokio::spawn(mirror.clone().fetch_blobs(fronts, Shown::wanted_models));
         mirror
     }
 
@@ -60,7 +71,7 @@ impl Mirror {
                 tracing::warn!("cannot follow the log: {why:#}");
             }
             is_failing = outcome.is_err();
-            self.polled.notify_one();
+            self.polled.send_replace(());
             sleep(POLL_EVERY).await;
         }
     }
@@ -91,21 +102,33 @@ impl Mirror {
         Ok(())
     }
 
-    async fn fetch_blobs(self: Arc<Self>, fronts: Arc<Fronts>) {
-        let mut was_failing = false;
+    async fn fetch_blobs(self: Arc<Self>, fronts: Arc<Fronts>, wanted: fn(&Shown, Instant) -> Vec<Hash>) {
+        let (mut polls, mut was_failing) = (self.polled.subscribe(), false);
         for turn in 0.. {
-            self.polled.notified().await;
-            let (wanted, mut is_failing) = (self.shown().wanted(Instant::now()), false);
-            for hash in wanted {
-                let blob = self.fetch_blob(&fronts, turn, hash).await;
-                if let (Err(why), false) = (&blob, was_failing || is_failing) {
-                    tracing::warn!("the current offer names blob {}, which we lack: {why:#}", hash.short());
+            _ = polls.changed().await;
+            let wanted = wanted(&self.shown(), Instant::now());
+            let mut fetching = std::pin::pin!(self.fetch_each(&fronts, turn, wanted, was_failing));
+            was_failing = loop {
+                match timeout(MODELS_AWAITED_FOR, &mut fetching).await {
+                    Ok(is_failing) => break is_failing,
+                    Err(_) => self.change().stop_awaiting_models(Instant::now()),
                 }
-                is_failing |= blob.is_err();
-                self.change().fetched(hash, blob.ok(), Instant::now());
-            }
-            was_failing = is_failing;
+            };
         }
+    }
+
+    /// Returns whether any could not be had.
+    async fn fetch_each(&self, fronts: &Fronts, turn: usize, wanted: Vec<Hash>, was_failing: bool) -> bool {
+        let mut is_failing = false;
+        for hash in wanted {
+            let blob = self.fetch_blob(fronts, turn, hash).await;
+            if let (Err(why), false) = (&blob, was_failing || is_failing) {
+                tracing::warn!("the current offer names blob {}, which we lack: {why:#}", hash.short());
+            }
+            is_failing |= blob.is_err();
+            self.change().fetched(hash, blob.ok(), Instant::now());
+        }
+        is_failing
     }
 
     async fn fetch_blob(&self, fronts: &Fronts, turn: usize, hash: Hash) -> Result<Bytes> {

@@ -85,10 +85,12 @@ impl Phones {
 
     /// For `tally status`: why phones cannot check in here, if they cannot.
     pub fn problem(&self) -> Option<String> {
-        let no_offer = || {
-            "it has no offer for phones, or the offer names a list that it lacks, or drops a key of the issuer".to_owned()
-        };
-        self.fronts.problem().or_else(|| (!self.mirror.shown().has_offer()).then(no_offer))
+        self.fronts.problem().or_else(|| self.mirror.shown().problem(Instant::now()))
+    }
+
+    /// Whether it has a log, and a front to follow it from.
+    pub fn has_started(&self) -> bool {
+        !self.drain.has_begun() && self.fronts.are_reachable() && self.mirror.position().is_some()
     }
 
     fn read(&self, request: &Request<RequestBody>) -> Result<Response, Problem> {
@@ -96,7 +98,7 @@ impl Phones {
         match path.strip_prefix("/v1/view/") {
             _ if request.body().is_unwelcome() => Err(overloaded()),
             Some(since) => reads::view(&self.mirror.shown(), since),
-            None => reads::other(&self.mirror.shown(), path),
+            None => reads::other(&self.mirror.shown(), path).map(|answer| self.drain.until_written(answer)),
         }
     }
 
@@ -146,7 +148,7 @@ impl Phones {
 
 impl Health for Phones {
     fn is_ready(&self) -> bool {
-        !self.drain.has_begun() && self.fronts.are_reachable() && self.mirror.position().is_some()
+        self.has_started() && self.mirror.shown().is_current(Instant::now())
     }
 
     fn measure(&self, metrics: &mut Metrics) {

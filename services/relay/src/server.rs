@@ -6,7 +6,7 @@ use anyhow::ensure;
 use axum::{Json, Router, routing::get};
 use protocol::service::STATUS_PATH;
 use serving::{Callers, Certificates, Threads, Tls};
-use transport::{Health, Limits, health_routes, listen, serve};
+use transport::{Limits, health_routes, listen, serve};
 
 use crate::{Config, fronts::Fronts, mirror::Mirror, phones::Phones};
 
@@ -36,7 +36,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 
 fn status(phones: Arc<Phones>, certificates: Arc<Certificates>) -> Router {
     let report = move || async move {
-        let (size, time) = phones.mirror.position().filter(|_| phones.is_ready()).unzip();
+        let (size, time) = phones.mirror.position().filter(|_| phones.has_started()).unzip();
         let waiting_for = time.is_none().then_some("waits for a front with a witnessed checkpoint");
         Json(serde_json::json!({
             "log_size": size,

@@ -23,7 +23,9 @@ const HOLD: Duration = Duration::from_secs(60);
 /// With no word from any front for this long, views are refused, once the offer has had its time. A phone would seal its
 /// counts for a stale slot.
 const SILENCE: Duration = Duration::from_secs(5);
-/// No more model files are fetched once this much is held, which leaves room for the lists.
+/// Views are refused once the log's offer has been waiting for this long. Releases take it that phones were shown that one.
+const LONGEST_LAG: Duration = Duration::from_secs(180);
+/// No file of a model is kept behind this much of newer ones, which leaves room for the lists.
 const MAX_MODEL_BYTES: usize = 512 << 20;
 
 pub(crate) struct Shown {
@@ -37,6 +39,8 @@ pub(crate) struct Shown {
     /// The offer before it. Phones that read it may still be fetching its blobs.
     earlier: Option<Arc<CheckedOffer>>,
     views: Option<Views>,
+    /// Since when the log's current offer has been another than ours.
+    behind_since: Option<Instant>,
     blobs: HashMap<Hash, Bytes>,
     /// Model files that could not be had, and when. They are missing for all phones alike, and hold up no offer:
     /// a phone uploads whether or not it has a model.
@@ -62,6 +66,7 @@ impl Shown {
             first_read,
             earlier,
             views,
+            behind_since: None,
             blobs,
             missing,
         }
@@ -69,15 +74,41 @@ impl Shown {
 
     /// The offer and its views, if phones may have them now.
     pub fn views(&self, now: Instant) -> Option<(&CheckedOffer, &Views)> {
-        self.heard.filter(|heard| now < *heard + SILENCE || self.is_on_hold(now))?;
-        let shown = self.offer.as_deref().zip(self.views.as_ref())?;
+        let shown = self.offer.as_deref().zip(self.views.as_ref()).filter(|_| self.is_current(now))?;
         self.first_read.get_or_init(|| self.moment(now));
         Some(shown)
     }
 
-    /// Unlike [`views`](Self::views), this does not count as a phone's read.
-    pub fn has_offer(&self) -> bool {
-        self.views.is_some()
+    /// Whether it knows what the log offers now, and has not long been showing something else.
+    pub fn is_current(&self, now: Instant) -> bool {
+        self.hears_fronts(now) && self.behind_since.is_none_or(|since| now < since + LONGEST_LAG)
+            || self.is_on_hold(now)
+    }
+
+    /// Why phones get no view or no model, if they do not. Unlike [`views`](Self::views), this does not count as a phone's read.
+    pub fn problem(&self, now: Instant) -> Option<String> {
+        if self.views.is_some() && self.is_current(now) {
+            let newest = self.log.catalog.models().get(self.offer.as_ref()?.offer().models.last()?)?;
+            let (name, _) = newest.files.iter().find(|(_, file)| !self.blobs.contains_key(file))?;
+            return Some(format!(
+                "it lacks the file {name:?} of model {}, so phones cannot get that model",
+                newest.version
+            ));
+        }
+        let why = match (self.log.current_offer(), self.wanted_lists().first()) {
+            _ if !self.hears_fronts(now) => "no front gives it a current checkpoint".to_owned(),
+            (None, _) => "the log has none".to_owned(),
+            (_, Some(list)) => format!("it has not got the list {}, which a job needs", list.short()),
+            (Some(offer), _) if !self.names_known_issuer_keys(offer) => {
+                "the log's drops a key of the issuer".to_owned()
+            }
+            _ => "it is fetching the models".to_owned(),
+        };
+        Some(format!("it has no offer for phones: {why}"))
+    }
+
+    fn hears_fronts(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|heard| now < heard + SILENCE)
     }
 
     pub fn blob(&self, hash: &Hash) -> Option<Bytes> {
@@ -98,18 +129,27 @@ impl Shown {
         }
     }
 
-    /// The blobs that the current offer names and that are to be fetched now: lists, and then models from the newest.
-    pub fn wanted(&self, now: Instant) -> Vec<Hash> {
-        let Some(offer) = self.log.current_offer() else { return Vec::new() };
+    /// The lists that the current offer names, and that are not here.
+    pub fn wanted_lists(&self) -> Vec<Hash> {
+        let named = self.log.current_offer().into_iter().flat_map(|offer| lists(offer));
+        named.filter(|list| !self.blobs.contains_key(list)).collect()
+    }
+
+    /// The files of its models that are to be fetched now, from the newest.
+    pub fn wanted_models(&self, now: Instant) -> Vec<Hash> {
         let is_due = |file: &Hash| self.missing.get(file).is_none_or(|since| self.has_held(*since, now));
-        let named = lists(offer).chain(self.model_files(offer).filter(is_due));
-        named.filter(|hash| !self.blobs.contains_key(hash)).collect()
+        let named = self.log.current_offer().into_iter().flat_map(|offer| self.model_files(offer));
+        named.filter(|file| is_due(file) && !self.blobs.contains_key(file)).collect()
+    }
+
+    /// Lets the current offer be shown without those.
+    pub fn stop_awaiting_models(&mut self, now: Instant) {
+        self.wanted_models(now).into_iter().for_each(|file| self.fetched(file, None, now));
     }
 
     /// Whether the blob `hash` would be kept.
     pub fn has_room_for(&self, hash: &Hash) -> bool {
-        self.blobs.values().map(Bytes::len).sum::<usize>() < MAX_MODEL_BYTES
-            || self.log.current_offer().is_some_and(|offer| lists(offer).any(|list| list == *hash))
+        self.worth_keeping().contains(hash)
     }
 
     /// Takes in a blob that has the hash `hash`, or the news that it could not be had.
@@ -126,7 +166,11 @@ impl Shown {
 
     /// Moves to the log's current offer, if all that it names is here and the last has had its time.
     fn change_offer(&mut self, now: Instant) -> bool {
-        let Some(current) = self.log.current_offer() else { return false };
+        let current = self.log.current_offer();
+        let is_behind =
+            current.is_some_and(|it| self.offer.as_ref().is_none_or(|shown| shown.id() != it.id()));
+        self.behind_since = self.behind_since.or(Some(now)).filter(|_| is_behind);
+        let Some(current) = current else { return false };
         let is_on_hold = self.is_on_hold(now);
         let stays =
             |shown: &Arc<CheckedOffer>| shown.id() == current.id() || self.applies(shown) && is_on_hold;
@@ -141,6 +185,7 @@ impl Shown {
         }
         self.earlier = self.offer.replace(current.clone());
         self.first_read.take();
+        self.behind_since = None;
         self.forget_unnamed_blobs();
         true
     }
@@ -166,12 +211,22 @@ impl Shown {
     }
 
     fn forget_unnamed_blobs(&mut self) {
-        let offers =
-            [self.earlier.as_ref(), self.offer.as_ref(), self.log.current_offer()].into_iter().flatten();
-        let named: BTreeSet<_> =
-            offers.flat_map(|offer| lists(offer).chain(self.model_files(offer))).collect();
-        self.blobs.retain(|hash, _| named.contains(hash));
+        let kept = self.worth_keeping();
+        let named = BTreeSet::from_iter(self.offers().flat_map(|offer| self.model_files(offer)));
+        self.blobs.retain(|hash, _| kept.contains(hash));
         self.missing.retain(|hash, _| named.contains(hash));
+    }
+
+    fn worth_keeping(&self) -> BTreeSet<Hash> {
+        let files = self.offers().flat_map(|offer| self.model_files(offer));
+        let mut kept = first_that_fit(files.map(|file| (file, self.blobs.get(&file).map_or(0, Bytes::len))));
+        kept.extend(self.offers().flat_map(|offer| lists(offer)));
+        kept
+    }
+
+    /// Those whose blobs phones may want, from the newest.
+    fn offers(&self) -> impl Iterator<Item = &Arc<CheckedOffer>> {
+        [self.log.current_offer(), self.offer.as_ref(), self.earlier.as_ref()].into_iter().flatten()
     }
 
     fn model_files(&self, offer: &CheckedOffer) -> impl Iterator<Item = Hash> {
@@ -200,4 +255,29 @@ impl Shown {
 fn lists(offer: &CheckedOffer) -> impl Iterator<Item = Hash> {
     let dimensions = offer.layout().jobs().flat_map(|job| &job.dimensions);
     dimensions.filter_map(|it| if let Domain::Listed { blob, .. } = it.domain { Some(blob) } else { None })
+}
+
+/// The first of these model `files`, each with its length if it is here, until they fill the room.
+fn first_that_fit(files: impl Iterator<Item = (Hash, usize)>) -> BTreeSet<Hash> {
+    let (mut kept, mut bytes) = (BTreeSet::new(), 0);
+    for (file, length) in files {
+        if bytes < MAX_MODEL_BYTES && kept.insert(file) {
+            bytes += length;
+        }
+    }
+    kept
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_relay_has_room_for_the_newest_model_and_then_drops_the_oldest() {
+        let ([new, old, oldest], half) = ([1, 2, 3].map(|byte| Hash([byte; 32])), MAX_MODEL_BYTES / 2);
+        let kept =
+            |length| first_that_fit([(new, length), (old, half), (old, half), (oldest, half)].into_iter());
+        assert_eq!(kept(0), [new, old, oldest].into());
+        assert_eq!(kept(half), [new, old].into());
+    }
 }

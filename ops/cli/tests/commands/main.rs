@@ -47,6 +47,7 @@ mod sdk_libraries;
 mod sick_peers;
 mod site;
 mod slow_clients;
+mod slow_lines;
 mod stage;
 mod stock_witnesses;
 mod transparency;

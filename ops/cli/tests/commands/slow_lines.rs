@@ -1,0 +1,117 @@
+//! Transfers are timed by their progress, and callers allow what their callees may take.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use deployment::{Role, Service};
+use protocol::Hash;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    sync::Mutex,
+    time::sleep,
+};
+use transport::{Bytes, Client, Method};
+
+use crate::{running::persist, site::PATIENCE, stage::Stage};
+
+/// What is done to each piece that a server sends.
+#[derive(Clone)]
+enum Line {
+    /// All connections share so many bytes a second.
+    Narrow(Arc<Mutex<u32>>),
+    Far(Duration),
+}
+
+impl Line {
+    /// Has each node of `role`, whose settings are in `file`, reach `servers` over this line.
+    fn lay(&self, stage: &Stage, role: Role, file: &str, servers: &[&str]) {
+        let addresses = servers.iter().map(|name| stage.site.node(name).address(Service::Main));
+        let ways = Vec::from_iter(
+            addresses.map(|server| (server.clone(), stage.runtime.block_on(self.clone().to(server)))),
+        );
+        for name in stage.cluster.with_role(role).map(|process| &process.node().name) {
+            let text = fs::read_to_string(stage.file(name, file)).unwrap();
+            stage.restart_with(
+                name,
+                file,
+                &ways.iter().fold(text, |text, (server, way)| text.replace(server, way)),
+            );
+        }
+    }
+
+    async fn to(self, server: String) -> String {
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                let (line, server) = (self.clone(), server.clone());
+                tokio::spawn(async move {
+                    let mut far = TcpStream::connect(server).await?;
+                    let ((mut asked, answered), (answers, mut requests)) = (near.split(), far.split());
+                    tokio::select! {
+                        ended = tokio::io::copy(&mut asked, &mut requests) => ended.map(drop),
+                        ended = line.carry(answers, answered) => ended,
+                    }
+                });
+            }
+        });
+        address
+    }
+
+    async fn carry(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> std::io::Result<()> {
+        let mut piece = vec![0; 16 << 10];
+        while let length @ 1.. = from.read(&mut piece).await? {
+            match self {
+                Self::Narrow(rate) => {
+                    let rate = rate.lock().await;
+                    sleep(Duration::from_secs(length as u64) / *rate).await;
+                }
+                Self::Far(delay) => sleep(*delay).await,
+            }
+            to.write_all(&piece[..length]).await?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_relay_gets_a_model_whose_download_takes_over_half_a_minute() {
+    let (stage, weights) = (Stage::serving("--fronts 3"), vec![7; 3_300_000]);
+    Line::Narrow(Mutex::new(100_000).into()).lay(
+        &stage,
+        Role::Relay,
+        "relay.toml",
+        &["front-1", "front-2", "front-3"],
+    );
+    fs::write(stage.site.path("weights"), &weights).unwrap();
+    stage.insist("model publish --version 1 weights");
+    let (deployment, path) = (stage.site.deployment(), format!("/v1/blobs/{}", Hash::of(&weights)));
+    let (client, relay) = (Client::tls(deployment.tls().unwrap()), deployment.relays().unwrap().remove(0));
+    stage.runtime.block_on(persist(async || {
+        anyhow::Ok(client.call(Method::GET, &relay, &path, Bytes::new(), PATIENCE).await?.ok()?)
+    }));
+}
+
+#[test]
+fn a_token_is_revoked_though_two_witnesses_are_over_a_second_away() {
+    let stage = Stage::serving("");
+    Line::Far(Duration::from_millis(1100)).lay(
+        &stage,
+        Role::Ledger,
+        "ledger.toml",
+        &["witness-1", "witness-2"],
+    );
+    stage.insist("token revoke reader");
+    crate::site::eventually(|| {
+        stage
+            .site
+            .run("job list")
+            .err()
+            .filter(|it| it.contains("token was revoked"))
+            .ok_or("it works".into())
+    });
+}
