@@ -1,13 +1,12 @@
 //! Reading and changing the deployment's configuration.
 
-use bytes::Bytes;
 use configuration::{Change, Configuration, Swap, from_wire, to_wire, v0_1::DirectoryCopy};
 use http::Method;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 use transport::Problem;
 
-use crate::{APPEND_WAIT, Ledger, LedgerError, MARGIN};
+use crate::{Ledger, LedgerError};
 
 /// The configuration, with all that any replica had acknowledged before it was asked for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,7 +32,7 @@ impl Reading {
 impl Ledger {
     /// The configuration, confirmed or not.
     pub async fn reading(&self) -> Result<Reading, LedgerError> {
-        Ok(from_wire(&self.0.call(Method::GET, "/v1/config", Bytes::new(), MARGIN).await?.ok()?.body)?)
+        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config", Vec::new()).await?)?)
     }
 
     /// The current configuration.
@@ -46,8 +45,7 @@ impl Ledger {
     /// Returns true once `swap` is witnessed. False, and nothing has changed, if another version came first. After an
     /// error it may have taken effect or not, and a repeat says which. Only the operator may.
     pub async fn swap(&self, swap: &Swap) -> Result<bool, LedgerError> {
-        let answer = self.0.call(Method::PUT, "/v1/config", to_wire(swap).into(), APPEND_WAIT + MARGIN);
-        Ok(from_wire(&answer.await?.ok()?.body)?)
+        Ok(from_wire(&self.confirmed(Method::PUT, "/v1/config", to_wire(swap)).await?)?)
     }
 
     /// Reads the configuration, makes `edit` and [swaps](Self::swap) it, again if another version comes first. For an edit
@@ -76,6 +74,6 @@ impl Ledger {
     /// Asks for a named change. A retirement is witnessed when this returns. The others are only committed, since those
     /// who ask for them must be able to start while the witnesses do not cosign.
     pub async fn change(&self, change: &Change) -> Result<Reading, LedgerError> {
-        Ok(from_wire(&self.post("/v1/config/changes", to_wire(change)).await?)?)
+        Ok(from_wire(&self.confirmed(Method::POST, "/v1/config/changes", to_wire(change)).await?)?)
     }
 }

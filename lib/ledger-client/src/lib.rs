@@ -47,6 +47,8 @@ pub use crate::{config::Reading, segments::SEGMENTS_PATH};
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
 /// How long a replica waits for appended entries to be witnessed before it says 503.
 pub const APPEND_WAIT: Duration = Duration::from_secs(2);
+/// How long a replica waits for a round at the keepers before it says 503.
+pub const ROUND_WAIT: Duration = Duration::from_secs(5);
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
 /// In the answer to `HEAD`: at most how many bytes the blob has.
@@ -223,7 +225,7 @@ impl Ledger {
 
     /// Whose endorsements count. Phones and readers have lists of their own, which the operator keeps this one in step with.
     pub async fn endorsers(&self) -> Result<Endorsers, LedgerError> {
-        Ok(decode(&self.0.call(Method::GET, "/v1/endorsers", Bytes::new(), MARGIN).await?.ok()?.body)?)
+        Ok(decode(&self.confirmed(Method::GET, "/v1/endorsers", Vec::new()).await?)?)
     }
 
     /// How the log vouches for the chip `id`.
@@ -235,7 +237,7 @@ impl Ledger {
 
     /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.
     pub async fn confirm_time(&self, time: u64) -> Result<(), LedgerError> {
-        self.post(&format!("/v1/time/{time}"), Vec::new()).await.map(drop)
+        self.confirmed(Method::POST, &format!("/v1/time/{time}"), Vec::new()).await.map(drop)
     }
 
     /// Gives a log that was rolled back the `entries` that end with the witnessed checkpoint in `note`. Only the operator may.
@@ -249,6 +251,17 @@ impl Ledger {
     async fn post_entries(&self, path: &str, entries: &[Entry]) -> Result<(), LedgerError> {
         let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
         self.post(path, encode(&entries)).await.map(drop)
+    }
+
+    /// For a request that a replica answers only after a round at the keepers, or several if it changes anything.
+    async fn confirmed(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {
+        let (usual, rounds) = if method == Method::GET { (MARGIN, 2) } else { (APPEND_WAIT + MARGIN, 5) };
+        Ok(self
+            .0
+            .call_patiently(method, path, body.into(), usual, usual + rounds * ROUND_WAIT)
+            .await?
+            .ok()?
+            .body)
     }
 
     async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {

@@ -8,6 +8,8 @@ use tlog::Hash;
 
 use crate::{End, MAX_ENTRY_BYTES, Name, Page, Span};
 
+/// The most that is sent in a page of several entries. A page has 20 s to arrive, so a line of 0.11 Mbit/s makes progress.
+const PAGE_BYTES: usize = 256 << 10;
 /// What an entry counts for on a page, besides its bytes.
 const ENTRY_OVERHEAD: usize = 64;
 
@@ -59,7 +61,7 @@ impl List {
         let fits = |(_, entry): &&Link| {
             let is_first = bytes == 0;
             bytes += entry.len() + ENTRY_OVERHEAD;
-            is_first || bytes <= MAX_ENTRY_BYTES
+            is_first || bytes <= PAGE_BYTES
         };
         let from = span.to - wanted.iter().rev().take_while(fits).count() as u64;
         let entries = self.entries(from).take((span.to - from) as usize).cloned().collect();
@@ -191,5 +193,17 @@ impl Run {
             0 => Some(self.previous),
             within => self.links.get(within as usize - 1).map(|link| link.0),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_list_travels_in_pages_that_a_slow_line_can_carry_in_time() {
+        let list = List::from_iter((0..100).map(|byte| Bytes::from(vec![byte; 60_000])));
+        let page = list.last_page(0);
+        assert!((1..=300_000).contains(&page.entries.concat().len()));
     }
 }

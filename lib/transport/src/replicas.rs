@@ -9,7 +9,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use http::{Method, StatusCode};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{CallError, Client, Response};
 
@@ -47,23 +49,52 @@ impl Replicas {
         body: Bytes,
         timeout: Duration,
     ) -> Result<Response, CallError> {
+        self.call_patiently(method, path, body, timeout, timeout).await
+    }
+
+    /// The same for work that every replica may be slow over. It moves on after the `usual` time, but until some replica has
+    /// refused, it waits up to the `longest` for those that it has passed.
+    pub async fn call_patiently(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        usual: Duration,
+        longest: Duration,
+    ) -> Result<Response, CallError> {
         let (first, count) = (self.preferred.load(Relaxed), self.addresses.len());
-        let mut best = None;
-        for index in (first..count).chain(0..first) {
-            match self.client.call(method.clone(), &self.addresses[index], path, body.clone(), timeout).await
-            {
-                Ok(response) if response.holds_for_all() => {
-                    if index != first {
+        let ask = |index: usize| {
+            let call = self.client.call(method.clone(), &self.addresses[index], path, body.clone(), longest);
+            call.map(move |outcome| (index, outcome))
+        };
+        let (mut turns, mut calls, mut best) =
+            ((first..count).chain(0..first), FuturesUnordered::new(), None);
+        loop {
+            let turn = turns.next();
+            calls.extend(turn.map(ask));
+            if calls.is_empty() || turn.is_none() && matches!(best, Some(Ok(_))) {
+                return best
+                    .unwrap_or_else(|| Err(CallError::Invalid("no address is configured".to_owned())));
+            }
+            let deadline =
+                Instant::now() + if turn.is_some() && usual < longest { usual } else { 2 * longest };
+            while let Ok(Some((index, outcome))) = timeout_at(deadline, calls.next()).await {
+                if outcome.as_ref().is_ok_and(Response::holds_for_all) {
+                    if turn != Some(first) {
                         self.preferred.store(index, Relaxed);
                     }
-                    return Ok(response);
+                    return outcome;
                 }
-                outcome => best = best.into_iter().chain([outcome]).max_by_key(worth),
+                best = best.into_iter().chain([outcome]).max_by_key(worth);
+                if turn.is_none_or(|turn| turn == index) {
+                    break;
+                }
             }
             // Noted at once, so that other calls gain by it even if this one is dropped.
-            let _ = self.preferred.compare_exchange(index, (index + 1) % count, Relaxed, Relaxed);
+            turn.inspect(|turn| {
+                _ = self.preferred.compare_exchange(*turn, (turn + 1) % count, Relaxed, Relaxed)
+            });
         }
-        best.unwrap_or_else(|| Err(CallError::Invalid("no address is configured".to_owned())))
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
 };
 
 const PATH: &str = "/commands";
-const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = ledger_client::ROUND_WAIT;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// A command for the holder, or only the question whether it still is that.
