@@ -71,6 +71,13 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Make empty machines for a group that the log has and no folder does, as after a restore. Its unreleased counts are lost
+    Rebuild {
+        /// Its number
+        group: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// Stop a drained group that nothing needs any more, and take it out of the topology
     Remove {
         /// Its number
@@ -81,11 +88,12 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    use Command::{Add, Drain, List, Remove, Weigh};
+    use Command::{Add, Drain, List, Rebuild, Remove, Weigh};
     let (List { folder, .. }
     | Add { folder, .. }
     | Weigh { folder, .. }
     | Drain { folder, .. }
+    | Rebuild { folder, .. }
     | Remove { folder, .. }) = &command;
     let (survey, doubt) = &mut match command {
         List { .. } => Survey::unconfirmed(&folder.open()?).await?,
@@ -129,6 +137,16 @@ pub async fn run(command: Command) -> Result<()> {
                 survey.wait_until_finished(GroupId(group)).await?;
                 tell_drained(survey, &groups, folder).await?;
             }
+            Ok(())
+        }
+        &Rebuild { group, .. } => {
+            let names = Vec::from_iter(
+                survey.rebuild_group(GroupId(group)).await?.machines.into_iter().map(|it| it.name),
+            );
+            say!("Group {group} has these folders in machines/: {}.", names.join(", "));
+            say!(
+                "Start them as those of a new group. If their disks are empty, they log what they had counted as lost."
+            );
             Ok(())
         }
         &Remove { group, .. } => remove(survey, GroupId(group), folder).await,

@@ -124,6 +124,7 @@ async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node
 }
 
 async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> Result<()> {
+    deployment::require_known_moves(deployment, &[name.to_owned()]).await?;
     let machine = deployment.topology()?.machines.into_iter().find(|machine| machine.name == name);
     let machine =
         machine.with_context(|| format!("no machine is named {name}; `tally status` lists them"))?;
@@ -178,6 +179,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
 }
 
 async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
+    deployment::require_known_moves(deployment, names).await?;
     let mut lost = Vec::new();
     for name in names {
         lost.extend(silent_replicas(deployment, name).await?);

@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let weights = ledger.map(|(_, status)| &status.weights);
     let missing_builds = ledger.map(|(_, status)| &status.missing_builds);
-    let causes = Findings {
+    let mut causes = Findings {
         nodes: &nodes,
         answers: &answers,
         wrong_clocks: &wrong_clocks,
@@ -88,6 +88,9 @@ pub async fn run(args: Args) -> Result<()> {
         endorsers: &deployment.endorsers(),
     }
     .causes();
+    if let Err(why) = deployment::require_unmoved(&deployment, &nodes, &answers) {
+        causes.insert(0, format!("{why:#}"));
+    }
     let back = deployment::written_off_but_back(&deployment, &nodes, &answers).unwrap_or_default();
     if args.json {
         output::json(&json!({

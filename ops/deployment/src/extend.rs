@@ -55,6 +55,11 @@ impl Editing {
         binary: &[u8],
         beside: Option<GroupId>,
     ) -> Result<()> {
+        self.grow_to(self.with_group(group, weight, core, addresses, Hash::of(binary))?, binary, beside)
+    }
+
+    /// The same for the machines that `topology` has after all of ours.
+    pub fn grow_to(&mut self, topology: Topology, binary: &[u8], beside: Option<GroupId>) -> Result<()> {
         let is_host = |machine: &&Machine| machine.aggregator.is_some_and(|it| Some(it.group) == beside);
         let hosts: Vec<_> = self
             .topology
@@ -64,7 +69,7 @@ impl Editing {
             .map(|it| self.deployment.machine(&it.name))
             .collect();
         let before = self.topology.machines.len();
-        self.topology = self.with_group(group, weight, core, addresses, Hash::of(binary))?;
+        self.topology = topology;
         let maker = ChipMaker::of(&self.deployment)?;
         for (place, machine) in self.topology.machines[before..].iter().enumerate() {
             let chip = hosts.get(place).map_or_else(|| Ok(maker.make()), MachineFolder::chip)?;

@@ -2,16 +2,20 @@
 //!
 //! The secrets are in the fronts' folders. Which key is on offer, and which comes next, is in the configuration alone.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Configuration, Gateway};
 use ohttp_codec::KeyConfig;
 use platform::Seed;
 use protocol::{Catalog, PublicKey, SecretKey, Slot, Slots};
+use tokio::time::timeout;
 
-use crate::{Deployment, Operator, Role, extend::Editing, files::edit, read_toml, survey::follow_to_the_end};
+use crate::{
+    Deployment, Operator, Role, Survey, extend::Editing, files::edit, read_toml, survey::follow_to_the_end,
+};
 
+const OFFER_WITHIN: Duration = Duration::from_secs(60);
 const MAX_KEYS: usize = 8;
 /// A phone sends an upload again until its day is over and its grace has passed, which is well within this.
 const KEPT_SLOTS: u32 = 24;
@@ -31,27 +35,57 @@ pub async fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
     deployment.configure(|config| Ok(*config.document.gateway.next.insert(key))).await
 }
 
-/// Has offers name the key that was last added, once every front is running with it.
+/// Has offers name the key that was last added, once every front is running with it. If the key on offer is lost, any
+/// copy of the folder will do.
 pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
     let _editing = Editing::when_free(deployment).await?;
     let key = public(seeds(deployment)?.last().context("the fronts have no key; run `tally gateway add`")?);
+    let running = running_keys(deployment).await;
+    let is_lost =
+        |key: PublicKey| running.as_ref().is_ok_and(|all| all.iter().all(|(_, keys)| !keys.contains(&key)));
+    let mut config = deployment.configuration().await?;
+    let lost = config.document.gateway.offered.filter(|key| is_lost(*key));
     let offer = |config: &mut Configuration| {
         let Gateway { offered, next } = config.document.gateway;
         ensure!(
-            next.or(offered) == Some(key),
+            next.or(offered) == Some(key) || lost.is_some() && lost == offered,
             "this folder's newest key has been replaced, so it is an old copy; use the newer one, or run `tally gateway add`"
         );
         config.document.gateway = Gateway { offered: Some(key), next: None };
         Ok(key)
     };
-    offer(&mut deployment.configuration().await?)?;
-    for (front, keys) in running_keys(deployment).await? {
+    offer(&mut config)?;
+    let running = running?;
+    for (front, keys) in &running {
         ensure!(
             keys.contains(&key),
             "{front} lacks the new key; run `tally machine update` there, and restart it"
         );
     }
+    if lost.is_some() {
+        fall_back(deployment, key, |key| running.iter().all(|(_, keys)| keys.contains(key))).await?;
+    }
     deployment.configure(offer).await
+}
+
+/// No day is offered a third key. So until the `next` can be, offers go back to an earlier one of theirs that `is_held`.
+async fn fall_back(
+    deployment: &Deployment,
+    next: PublicKey,
+    is_held: impl Fn(&PublicKey) -> bool,
+) -> Result<()> {
+    let mut survey = Survey::of(deployment).await?;
+    let ahead = |survey: &Survey| ledger::slots_ahead(Slot::at(survey.catalog.position().time()));
+    let named = survey.catalog.offers_during(Slots { start: survey.today().slots().start, ..ahead(&survey) });
+    let Some(earlier) = named.filter_map(|offer| offer.offer().gateway).rfind(is_held) else { return Ok(()) };
+    let gateway = Gateway { offered: Some(earlier), next: Some(next) };
+    deployment.configure(|config| Ok(std::mem::replace(&mut config.document.gateway, gateway))).await?;
+    let is_back = |survey: &Survey| {
+        let mut current = ahead(survey).iter().filter_map(|slot| survey.catalog.current_offer(slot));
+        current.all(|offer| offer.offer().gateway == Some(earlier))
+    };
+    // A day that has named two lost keys never goes back.
+    timeout(OFFER_WITHIN, survey.wait_until(is_back)).await.unwrap_or(Ok(()))
 }
 
 /// Takes out of the fronts' folders each older key that no recent or coming offer names. Returns how many are left.

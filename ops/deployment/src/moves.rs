@@ -7,13 +7,13 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use platform::{replace_file, replace_public_file};
 use serde_json::json;
 use transport::{MOVES_FILE, WRITTEN_OFF, Whereabouts};
 
 use crate::{
-    Deployment, Machine, Node, NodeStatus, Role, Service, Topology,
+    Deployment, Machine, Node, NodeStatus, Operator, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
     files::edit,
@@ -95,7 +95,48 @@ pub fn written_off_but_back(
     Ok(&marked - &absent)
 }
 
+/// Fails if a machine, other than those `named`, has moved and the topology does not know it. To write this folder's moves
+/// would then undo that one. Machines' folders may tell, and so may the ledger's running replicas.
+pub async fn require_known_moves(deployment: &Deployment, named: &[String]) -> Result<()> {
+    let mut nodes = deployment.topology()?.nodes();
+    nodes.retain(|node| !named.contains(&node.machine));
+    let ledgers = Vec::from_iter(nodes.iter().filter(|node| node.role == Role::Ledger).cloned());
+    require_unmoved(deployment, &nodes, &Operator::new(deployment)?.patient_statuses(&ledgers).await)
+}
+
+/// The same for all `nodes`, by the `answers` that they have given.
+pub fn require_unmoved(
+    deployment: &Deployment,
+    nodes: &[Node],
+    answers: &[Result<NodeStatus>],
+) -> Result<()> {
+    let known = Moves::read(deployment)?;
+    nodes.iter().try_for_each(|node| known.require_in_place(deployment, node, answers))
+}
+
 impl Moves {
+    fn require_in_place(
+        &self,
+        deployment: &Deployment,
+        node: &Node,
+        answers: &[Result<NodeStatus>],
+    ) -> Result<()> {
+        let own = Self::at(&deployment.machine(&node.machine).path().join(MOVES_FILE))?;
+        let files = answers.iter().flatten().map(|status| &status.moves).chain([&own.0]);
+        // If it has left that address too, it has moved back, and the other file is the old one.
+        match files
+            .filter_map(|moves| moves.get(&node.address(Service::Main)))
+            .find(|new| !self.0.contains_key(*new))
+        {
+            Some(new) => bail!(
+                "{} has moved to {new}, so `admin/` is an old copy; use the newest, or copy a running machine's {MOVES_FILE} into \
+                 admin/, and correct that address in admin/topology.toml",
+                node.machine
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// The operator's own copy comes last, so that a command which is interrupted writes them all again.
     fn write(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
         let folders = topology.machines.iter().map(|machine| deployment.machine(&machine.name));

@@ -63,6 +63,9 @@ pub struct NodeStatus {
     /// The hashes of the operator's tokens in a ledger replica's file.
     #[serde(default)]
     pub operators: Vec<Hash>,
+    /// The lines of its `moves.txt`.
+    #[serde(default)]
+    pub moves: BTreeMap<String, String>,
     /// The key by which a keeper knows segments.
     pub segments_key: Option<Hash>,
     /// Of a front.

@@ -333,7 +333,8 @@ impl Survey {
 pub fn lacks_group(group: GroupId) -> String {
     format!(
         "this folder's topology lacks group {group}, which was added from another copy of `admin/`; use that copy, \
-         or bring the group's machines into this one, as docs/changing.md says"
+         or bring the group's machines into this one, as docs/changing.md says. If their disks are lost too, run \
+         `tally group rebuild {group}`"
     )
 }
 

@@ -111,7 +111,7 @@ pub fn problem(phones: &Phones) -> Option<String> {
     let key = phones.mirror.look(|log| log.current_offer()?.offer().gateway)??;
     (!phones.gateway.keys().contains(&key)).then(|| {
         "it lacks the gateway key that is on offer, so encapsulated uploads fail; run `tally machine update` there, \
-         or change the key with `tally gateway add`"
+         or if no folder has that key, `tally gateway offer`"
             .into()
     })
 }

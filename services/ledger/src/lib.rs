@@ -29,6 +29,7 @@ mod health;
 mod holder;
 mod import;
 mod leading;
+mod lost_blobs;
 mod node;
 mod offers;
 mod peers;

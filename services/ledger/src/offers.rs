@@ -24,6 +24,7 @@ use crate::{
     Config, Group,
     chips::{self, Chips},
     complaints::MAX_QUOTED,
+    lost_blobs::Listless,
     node::{Node, Unavailable},
     plan::{Admission, Answers, Waits, may_quote, plan},
     state::{Command, State},
@@ -212,15 +213,16 @@ async fn keep_planning(
     let may_plan = |state: &State| state.config.current().version == version;
     let inputs = |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| may_plan(state));
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
-    let mut chips = desk.chips.subscribe();
+    let (mut chips, mut listless) = (desk.chips.subscribe(), Listless::default());
     let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
     loop {
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
                 let (answers, overdue) = (answers.borrow_and_update(), waits.overdue(Instant::now(), now));
-                let mut next =
-                    plan(&state.catalog, now, groups, state.config.current(), &answers, admission, &overdue);
+                let mut config = state.config.current().clone();
+                config.retired.extend(listless.overdue(node, state));
+                let mut next = plan(&state.catalog, now, groups, &config, &answers, admission, &overdue);
                 // A key has no effect unless its chip is logged before it, so chips go first.
                 let new_chips = chips::unlogged(&state.catalog, &chips.borrow_and_update());
                 if !new_chips.is_empty() {
@@ -261,7 +263,7 @@ async fn keep_planning(
             moved = node.wait_for(|state| (inputs(state) != Some((now, size))).then_some(())) => moved?,
             _ = answers.changed() => {}
             _ = chips.changed() => {}
-            () = sleep(ASK_EVERY), if !awaited.is_empty() => {}
+            () = sleep(ASK_EVERY), if !awaited.is_empty() || !listless.is_empty() => {}
         }
     }
 }

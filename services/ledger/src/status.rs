@@ -51,6 +51,9 @@ pub struct Status {
     /// The hashes of the operator's tokens in its file.
     #[serde(default)]
     pub operators: Vec<String>,
+    /// The lines of its `moves.txt`.
+    #[serde(default)]
+    pub moves: BTreeMap<String, String>,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
     pub stalled: Option<String>,
     /// How each stock witness last answered it, by name. Only the leader's is up to date.
@@ -96,6 +99,7 @@ impl Status {
             .chain(expiring)
             .chain(unplanned)
             .chain(ignored)
+            .chain(node.read(|state| crate::lost_blobs::warnings(node, state)).unwrap_or_default())
             .chain(node.read(partials_warning).ok().flatten())
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
@@ -106,6 +110,7 @@ impl Status {
             waiting_for,
             is_offer_whole,
             problems,
+            moves: transport::Whereabouts::read().lines().iter().cloned().collect(),
             operators: node.config.callers.hashes_of(transport::Party::Operator).map(String::from).collect(),
             probe_failure: node.prober.failure(),
             missing_builds: node

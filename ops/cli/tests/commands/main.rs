@@ -39,6 +39,7 @@ mod readme;
 mod relaying;
 mod released;
 mod releases;
+mod restoring;
 mod revoking;
 mod roles;
 mod running;

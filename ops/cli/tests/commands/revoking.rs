@@ -102,17 +102,13 @@ fn an_operator_who_has_only_revoked_tokens_is_told_so_and_can_rotate_them_again(
     stage.copy("tally-local", "backup");
     ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
     stage.insist("role-tokens retire");
-    stage.cluster.present().for_each(|process| process.kill());
-    crate::outsiders::run(
-        std::process::Command::new("cp")
-            .args(["-rT", "backup", "tally-local"])
-            .current_dir(&stage.site.folder),
-    );
-    stage.cluster.start_all().unwrap();
+    stage.restore("backup");
     until_status_blames(&stage.site, &["was rotated away", "tally role-tokens add"]);
 
     ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
     stage.insist("role-tokens retire");
     stage.insist("token revoke reader");
+    // The hour of the restore is lost.
+    stage.skip_hours(2);
     stage.check_in();
 }

@@ -2,10 +2,7 @@
 
 use std::fs;
 
-use crate::{
-    site::eventually,
-    stage::{Stage, until_status_blames},
-};
+use crate::stage::{Stage, until_status_blames};
 
 #[test]
 fn phones_and_the_operator_go_round_the_first_replicas_when_those_have_retired_tokens() {
@@ -22,15 +19,7 @@ fn phones_and_the_operator_go_round_the_first_replicas_when_those_have_retired_t
         stage.cluster.process(name).unwrap().restart().unwrap();
     }
     stage.insist("token revoke publisher");
-    for _ in 0..4 {
-        stage.skip_hours(12);
-        let now = stage.now();
-        eventually(|| {
-            let status =
-                stage.runtime.block_on(stage.cluster.status(stage.cluster.process("front-1").unwrap()));
-            status.ok().filter(|it| it.witnessed_time >= Some(now - 60)).ok_or("time stands still".into())
-        });
-    }
+    (0..4).for_each(|_| stage.skip_hours(12));
     stage.check_in();
     assert!(!stage.is_ready("ledger-1"));
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, process::Command};
 
-use deployment::{Binaries, Cluster, Service};
+use deployment::{Binaries, Cluster, Operator, Role, Service};
 use platform::{ClockPlan, real_ms};
 use protocol::Day;
 use tokio::runtime::Runtime;
@@ -49,8 +49,15 @@ impl Stage {
         ClockPlan::read(self.site.path("clock.json")).unwrap().at(real_ms())
     }
 
+    /// Returns once the first front has a checkpoint of that time.
     pub fn skip_hours(&self, hours: u64) {
-        ClockPlan::starting_now(self.now() + hours * 3600, 10.0).write(self.site.path("clock.json")).unwrap();
+        let (then, front) = (self.now() + hours * 3600, self.site.node("front-1"));
+        let operator = Operator::new(&self.site.deployment()).unwrap();
+        ClockPlan::starting_now(then, 10.0).write(self.site.path("clock.json")).unwrap();
+        eventually(|| {
+            let status = self.runtime.block_on(operator.status(&front)).map_err(|why| why.to_string())?;
+            (status.witnessed_time >= Some(then)).then_some(()).ok_or("time stands still".into())
+        });
     }
 
     /// Waits until a new phone's upload is saved.
@@ -84,6 +91,23 @@ impl Stage {
         crate::outsiders::run(
             Command::new("sh").args(["-c", script, from, to]).current_dir(&self.site.folder),
         );
+    }
+
+    /// Stops the operator's machines, and starts them from a `backup` of the deployment's folder, with empty disks.
+    pub fn restore(&self, backup: &str) {
+        let (deployment, mut put_back) = (self.site.deployment(), Command::new("cp"));
+        for process in self.cluster.present().filter(|it| it.node().role != Role::Witness) {
+            process.kill();
+            fs::remove_dir_all(deployment.machine(&process.node().machine).path()).unwrap();
+        }
+        crate::outsiders::run(put_back.args(["-rT", backup, "tally-local"]).current_dir(&self.site.folder));
+        self.start_all();
+    }
+
+    /// Starts whatever the topology has, and stops whatever it lacks.
+    pub fn start_all(&self) {
+        self.cluster.follow_topology().unwrap();
+        self.cluster.start_all().unwrap();
     }
 
     /// Takes one step of `tally role-tokens`, and restarts every node that has a token.

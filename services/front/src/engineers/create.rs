@@ -89,19 +89,25 @@ pub(super) async fn log(
                 "this very job was logged and retired, which is for good; give it another start or name";
             return Err(Problem::new(StatusCode::CONFLICT, "retired", detail));
         }
-        return Ok(report);
+        // A restore may have lost them.
+        return store_lists(shared, lists).await.map(|()| report);
     }
     shared.check_lists(&job, &lists).await?;
     // Blobs are kept for good, so none is stored for a job that plainly has no room.
     shared.admit(&job).await?;
-    for list in lists {
-        shared.ledger.put_blob(Visibility::Public, list).await.map_err(ledger_down)?;
-    }
+    store_lists(shared, lists).await?;
     // This comes first, so that a request that fails in between and is repeated leaves the job with it.
     if let Some(coverage) = shared.read(|catalog| Ok(shared.neighbours(catalog)))?.coverage_for(&job) {
         _ = append(shared, &coverage, token).await?;
     }
     append(shared, &job, token).await
+}
+
+async fn store_lists(shared: &Shared, lists: Vec<Bytes>) -> Result<(), Problem> {
+    for list in lists {
+        shared.ledger.put_blob(Visibility::Public, list).await.map_err(ledger_down)?;
+    }
+    Ok(())
 }
 
 async fn append(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<Json<JobReport>, Problem> {

@@ -1,0 +1,79 @@
+//! The operator's disks go back to a backup from before some change. The witnesses remember it, and service comes back.
+
+use std::fs;
+
+use deployment::Loopback;
+
+use crate::stage::{Stage, until_status_blames};
+
+#[test]
+fn a_group_that_is_in_no_backup_is_rebuilt_and_its_slots_close() {
+    let stage = Stage::serving("--tokens off");
+    stage.copy("tally-local", "backup");
+    stage.insist("job create @examples/jobs/warnings-by-region.sql");
+    let mut adding = stage.site.start("group add");
+    adding.wait_for("Waiting");
+    stage.start_all();
+    assert!(adding.ended().success());
+    stage.insist("group drain 0");
+
+    stage.restore("backup");
+    until_status_blames(&stage.site, &["tally group rebuild 1"]);
+    stage.insist("build publish --commit abc123");
+    stage.insist("group rebuild 1");
+    stage.start_all();
+    for _ in 0..4 {
+        stage.skip_hours(18);
+        stage.insist("status");
+    }
+    stage.insist("group remove 0");
+}
+
+#[test]
+fn a_gateway_key_that_is_lost_leaves_the_offers_though_its_successor_must_wait() {
+    let stage = Stage::serving("");
+    let change_key = || {
+        stage.insist("gateway add");
+        stage.cluster.process("front-1").unwrap().restart().unwrap();
+        stage.insist("gateway offer");
+    };
+    stage.copy("tally-local", "backup");
+    change_key();
+    stage.restore("backup");
+    until_status_blames(&stage.site, &["lacks the gateway key"]);
+    change_key();
+    stage.insist("status");
+}
+
+#[test]
+fn an_old_copy_of_the_folder_undoes_no_move() {
+    let (stage, elsewhere) = (Stage::serving(""), Loopback::reserve().unwrap());
+    stage.copy("tally-local", "backup");
+    stage.site.ok(&format!("machine replace relay-1 --address {}", elsewhere.address()));
+    let another = format!("machine replace issuer-1 --address {}", elsewhere.address());
+    for line in [&another, "status"] {
+        stage.site.fails(&format!("{line} --dir backup"), "relay-1 has moved to");
+    }
+    stage.site.ok(&another);
+}
+
+#[test]
+fn a_job_whose_list_is_lost_is_left_out_and_named_until_it_is_created_again() {
+    let stage = Stage::serving("");
+    let names = Vec::from_iter((0..5000).map(|number| format!("town-{number}")));
+    let column = format!("\n[[column]]\nname = 'town'\nof = 'phone'\noptional = true\nvalues = {names:?}\n");
+    fs::write(stage.site.path("schema.toml"), stage.insist("schema show") + &column).unwrap();
+    stage.insist("schema apply schema.toml");
+    stage.copy("tally-local", "backup");
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, start = '2030-01-02') town FROM warnings \
+               WHERE town IS NOT NULL GROUP BY town";
+    fs::write(stage.site.path("towns.sql"), sql).unwrap();
+    stage.insist("job create towns.sql");
+
+    stage.restore("backup");
+    stage.skip_hours(13);
+    until_status_blames(&stage.site, &["towns", "tally job create"]);
+    stage.check_in();
+    stage.insist("job create towns.sql");
+    stage.insist("status");
+}
