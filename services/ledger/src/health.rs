@@ -9,7 +9,7 @@ use crate::{Status, Why, backlog::backlog, node::Node, state::State, status::fir
 
 impl Health for Node {
     fn is_ready(&self) -> bool {
-        crate::status::part_of(self).is_serving()
+        crate::status::part_of(self).is_serving() && self.has_all_blobs.load(Relaxed)
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -49,7 +49,7 @@ impl Health for Node {
             );
         }
         // Until it has copied the blobs, every release would look overdue.
-        let Some(Ok(missing)) = self.has_all_blobs.load(Relaxed).then(|| backlog(self)) else { return };
+        let Some(Ok(missing)) = self.has_peers_blobs.load(Relaxed).then(|| backlog(self)) else { return };
         let count = |is: fn(Why) -> bool| missing.iter().filter(|missing| is(missing.why)).count() as u64;
         metrics.gauge(
             "releases_overdue",

@@ -63,5 +63,5 @@ fn jobs_without_lists<'a>(node: &Node, state: &'a State) -> impl Iterator<Item =
 }
 
 fn is_lost(node: &Node, blob: Hash) -> bool {
-    node.has_all_blobs.load(Relaxed) && !node.shelves.has(Public, blob)
+    node.has_peers_blobs.load(Relaxed) && !node.shelves.has(Public, blob)
 }

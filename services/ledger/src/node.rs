@@ -73,7 +73,9 @@ pub(crate) struct Node {
     pub queue: watch::Sender<Option<mpsc::Sender<Proposal>>>,
     pub disk: watch::Sender<Disk>,
     pub shelves: Shelves,
-    /// Whether it has had all its peers' blobs since it started.
+    /// Whether it has had the blobs of most proposers since it started, and so may serve.
+    pub has_peers_blobs: AtomicBool,
+    /// Whether it has had those of all, so that another disk may be lost.
     pub has_all_blobs: AtomicBool,
     /// Why it cannot copy them now, in words.
     pub blob_problem: watch::Sender<Option<String>>,
@@ -180,6 +182,7 @@ impl Node {
             queue: watch::Sender::default(),
             disk: watch::Sender::default(),
             shelves,
+            has_peers_blobs: AtomicBool::new(false),
             has_all_blobs: AtomicBool::new(false),
             blob_problem: watch::Sender::default(),
             imported,

@@ -17,6 +17,8 @@ use crate::{
     state::State,
 };
 
+const REFILLING: &str =
+    "it serves, but has yet to copy the blobs of every other replica, and one may have the only copy of some";
 const ALL_DRAINED: &str =
     "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
 
@@ -103,6 +105,7 @@ impl Status {
             .chain(node.read(partials_warning).ok().flatten())
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
+            .chain((replica.is_serving() && !node.has_all_blobs.load(Relaxed)).then(|| REFILLING.to_owned()))
             .collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
@@ -145,7 +148,7 @@ pub(crate) fn part_of(node: &Node) -> replica::Status {
     } else if !node.hears_a_majority() {
         Some("most of the ledger's replicas, without which no release is stored".to_owned())
     } else {
-        (!node.has_all_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
+        (!node.has_peers_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
     };
     let mut names = config.machines.iter().map(|machine| machine.name.clone());
     replica::Status {

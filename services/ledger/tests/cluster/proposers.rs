@@ -101,3 +101,29 @@ async fn p6_blobs_outlive_each_disk_in_turn_if_each_is_ready_before_the_next_is_
         );
     }
 }
+
+#[tokio::test]
+async fn a_wiped_proposer_is_not_ready_while_a_blobs_only_other_copy_is_away() {
+    let mut cluster = Cluster::new().started();
+    let (ledger, blob) = (cluster.ledger(), Bytes::from("a model"));
+    // A new ledger's first start needs every replica.
+    cluster.append(&entries([0])).await;
+    cluster.replicas[2] = None;
+    eventually("a stored blob", async || ledger.put_blob(Public, blob.clone()).await.ok()).await;
+    (cluster.replicas[0], cluster.replicas[1]) = (None, None);
+    fs::remove_dir_all(cluster.config(0).folder).unwrap();
+    cluster.start_replica(0);
+    cluster.start_replica(2);
+    eventually("its service", async || cluster.status(0).await.filter(|it| it.replica.is_serving())).await;
+    let is_ready = async |cluster: &Cluster| {
+        let ask = async || cluster.call(0, transport::Method::GET, "/readyz", Vec::new()).await;
+        eventually("an answer", ask).await.status.is_success()
+    };
+    assert!(!is_ready(&cluster).await);
+
+    cluster.start_replica(1);
+    eventually("its refill", async || is_ready(&cluster).await.then_some(())).await;
+    cluster.replicas[1] = None;
+    let name = Hash::of(&blob);
+    assert_eq!(eventually("an answer", async || ledger.blob(Public, &name).await.ok()).await, Some(blob));
+}
