@@ -51,6 +51,8 @@ pub const APPEND_WAIT: Duration = Duration::from_secs(2);
 pub const ROUND_WAIT: Duration = Duration::from_secs(5);
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
+/// The largest file of a model that phones in the field download.
+pub const MAX_MODEL_FILE_BYTES: usize = 64 << 20;
 /// In the answer to `HEAD`: at most how many bytes the blob has.
 pub const BLOB_SIZE_HEADER: &str = "tally-blob-bytes";
 

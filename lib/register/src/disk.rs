@@ -126,6 +126,11 @@ impl Disk {
 impl Draft {
     /// Writes `snapshot` beside the file that is in use, which can be appended to meanwhile.
     pub fn write(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
+        // What was written may have taken the last of the room, which watermarks need.
+        Self::write_whole(folder, snapshot).inspect_err(|_| _ = fs::remove_file(folder.join(DRAFT)))
+    }
+
+    fn write_whole(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(folder.join(DRAFT))?;
         let salt = ProcessId::generate().0.to_le_bytes();

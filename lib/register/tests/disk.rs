@@ -149,3 +149,11 @@ fn a_file_of_format_1_opens_whole() {
     let read = Disk::parse(include_bytes!("format-1.registers")).unwrap();
     assert_eq!(read, (after(&history()), Condition::Whole));
 }
+
+#[test]
+fn a_draft_that_finds_the_disk_full_is_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("/dev/full", folder.path().join("registers.new")).unwrap();
+    assert!(Draft::write(folder.path(), &history()).is_err());
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}

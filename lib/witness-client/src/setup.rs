@@ -1,6 +1,11 @@
 //! What a keeper is given by the process that it runs in, which may be a witness's. Neither knows more of the other.
 
-use std::{collections::BTreeMap, fmt::Display, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use axum::Router;
 use platform::Seed;
@@ -8,6 +13,8 @@ use tlog::{Checkpoint, VerifierKey};
 use tokio::sync::watch;
 
 use crate::Seat;
+
+const HANGS_AFTER: Duration = Duration::from_secs(10);
 
 /// Opens a keeper's files, which may block, and returns its routes.
 pub type MountKeeper = fn(KeeperSetup) -> anyhow::Result<Router>;
@@ -34,20 +41,38 @@ pub struct KeeperSetup {
 
 /// Why the last write to each file failed, if it did. Clones share their contents.
 #[derive(Clone, Default)]
-pub struct DiskProblems(watch::Sender<BTreeMap<&'static str, String>>);
+pub struct DiskProblems {
+    failures: watch::Sender<BTreeMap<&'static str, String>>,
+    /// When each write that is under way began.
+    writing: watch::Sender<Vec<Instant>>,
+}
 
 impl DiskProblems {
     /// Notes how a write to `file` ended.
     pub fn note<T, E: Display>(&self, file: &'static str, outcome: Result<T, E>) -> Result<T, E> {
-        self.0.send_modify(|failures| match &outcome {
+        self.failures.send_modify(|failures| match &outcome {
             Ok(_) => drop(failures.remove(file)),
             Err(why) => drop(failures.insert(file, format!("it cannot write its {file}: {why:#}"))),
         });
         outcome
     }
 
+    /// Makes a write to `file`, which may block, and notes how it goes.
+    pub fn watch<T, E: Display>(
+        &self,
+        file: &'static str,
+        write: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let began = Instant::now();
+        self.writing.send_modify(|all| all.push(began));
+        let outcome = write();
+        self.writing.send_modify(|all| all.retain(|other| *other != began));
+        self.note(file, outcome)
+    }
+
     /// A sentence for each.
     pub fn in_words(&self) -> Vec<String> {
-        self.0.borrow().values().cloned().collect()
+        let hangs = self.writing.borrow().iter().any(|began| began.elapsed() >= HANGS_AFTER);
+        self.failures.borrow().values().cloned().chain(hangs.then(|| "its disk hangs".to_owned())).collect()
     }
 }

@@ -153,30 +153,32 @@ impl Endorser {
         Ok(Self { auditors, api: api::Client::anonymous(fronts, tls), home, trust })
     }
 
-    /// The log as the first front to answer has it, and the witnessed day.
+    /// The newest log that any front has, since one may be cut off, and the witnessed day.
     async fn read_log(&mut self) -> Result<(&Auditor, Day)> {
-        let mut failure = None;
+        let (mut logs, mut failure) = (Vec::new(), None);
         for auditor in &mut self.auditors {
-            let time = match auditor.catch_up().await {
-                Ok(head) => head.time(),
-                Err(error) => {
-                    failure = Some(error);
-                    continue;
-                }
-            };
-            // An endorsement dated ahead would outlive our wish to withdraw it. Only test deployments run ahead.
-            let latest = Clock::system().now() + Limits::default().max_lead_seconds;
+            match auditor.catch_up().await {
+                Ok(head) => logs.push(((head.checkpoint().size, head.time()), &*auditor)),
+                Err(error) => failure = Some(error),
+            }
+        }
+        let ((_, time), auditor) = match (logs.into_iter().max_by_key(|(head, _)| *head), failure) {
+            (Some(newest), _) => newest,
+            (None, Some(error)) => return Err(error).context("cannot read the log"),
+            (None, None) => bail!("the deployment's fronts.txt is empty"),
+        };
+        // Only test deployments have another time than ours.
+        if !auditor.catalog().trust().no_noise_jobs {
+            let (now, limits, said) = (Clock::system().now(), Limits::default(), date(time));
+            // An endorsement dated ahead would outlive our wish to withdraw it.
+            let is_ahead = time > now + limits.max_lead_seconds;
+            ensure!(!is_ahead, "the witnesses say that it is {said} UTC, far ahead of this machine's clock");
             ensure!(
-                time <= latest || auditor.catalog().trust().no_noise_jobs,
-                "the witnesses say that it is {} UTC, far ahead of this machine's clock",
-                date(time)
+                now <= time + limits.max_staleness_seconds,
+                "no front has a later log than that of {said} UTC; tell the operator"
             );
-            return Ok((auditor, Slot::at(time).day()));
         }
-        match failure {
-            Some(error) => Err(error).context("cannot read the log"),
-            None => bail!("the deployment's fronts.txt is empty"),
-        }
+        Ok((auditor, Slot::at(time).day()))
     }
 
     /// The list is saved first, so if the endorsement cannot be logged now, the next renewal logs it.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use ledger_client::MAX_BLOB_BYTES;
+use ledger_client::MAX_MODEL_FILE_BYTES;
 use walkdir::WalkDir;
 
 /// What file managers and archivers leave behind, and hide, without a leading dot.
@@ -54,7 +54,11 @@ impl ModelFiles {
             }
             ensure!(entry.file_type().is_file(), "{name} is neither a file nor a folder");
             let (path, bytes) = (entry.path().canonicalize()?, entry.metadata()?.len());
-            ensure!(bytes <= MAX_BLOB_BYTES as u64, "{name} is over {} MiB; split it", MAX_BLOB_BYTES >> 20);
+            ensure!(
+                bytes <= MAX_MODEL_FILE_BYTES as u64,
+                "{name} is over {} MiB; split it",
+                MAX_MODEL_FILE_BYTES >> 20
+            );
             let is_elsewhere = path != home && path != home.join(&name);
             files.shown.push(ModelFile { name, is_elsewhere, path, bytes });
         }
@@ -95,6 +99,15 @@ mod tests {
         let (shown, hidden) = names(folder.path());
         assert_eq!(shown, ["Data/weights", "a.json"]);
         assert_eq!(hidden, [".#a.json", ".env", ".git", "Data/.DS_Store", "thumbs.db"]);
+    }
+
+    #[test]
+    fn a_file_that_no_phone_would_download_is_refused() {
+        let folder = folder_of(&["weights"]);
+        for (length, is_taken) in [(64 << 20, true), ((64 << 20) + 1, false)] {
+            fs::File::create(folder.path().join("weights")).unwrap().set_len(length).unwrap();
+            assert_eq!(ModelFiles::at(folder.path()).is_ok(), is_taken);
+        }
     }
 
     #[test]

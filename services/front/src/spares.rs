@@ -60,16 +60,15 @@ impl Folder {
 }
 
 impl Spares {
-    /// A disk that is too full to begin the folder on is no error, since phones need nothing from it.
+    /// A disk that is full or fails is no error, since phones need nothing from it.
     pub fn open(folder: &Path, deployment: &str) -> Result<Self> {
         let (path, deployment) = (folder.into(), deployment.into());
         let folder = Folder { path, deployment, claimed: OnceLock::new(), claiming: Mutex::default() };
         if let Err(why) = folder.claim() {
-            let kind = why.root_cause().downcast_ref::<io::Error>().map(io::Error::kind);
-            if !matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)) {
+            if !why.root_cause().is::<io::Error>() {
                 return Err(why);
             }
-            tracing::warn!("serving with no spare copies until there is room: {why:#}");
+            tracing::warn!("serving with no spare copies until its disk can be used: {why:#}");
         }
         Ok(Self {
             folder: folder.into(),
@@ -117,7 +116,8 @@ impl Spares {
 
     /// For the status. Writes that fail are tried again, so this ends when the disk is mended.
     pub fn problem(&self) -> Option<String> {
-        let unclaimed = || self.folder.claimed.get().is_none().then(|| "its disk is full".to_owned());
+        let unclaimed =
+            || self.folder.claimed.get().is_none().then(|| "its disk is full, or fails".to_owned());
         let hangs = self.hangs().then(|| HANGS.to_owned());
         let why = hangs.or_else(|| self.failure.borrow().clone()).or_else(unclaimed);
         why.map(|why| format!("it cannot write its spare copies of releases: {why}"))
@@ -198,6 +198,12 @@ mod tests {
         let under_way = Arc::strong_count(&disk) - 1;
         drop(stalled);
         assert_eq!(under_way, AT_ONCE);
+    }
+
+    #[tokio::test]
+    async fn a_front_starts_on_a_disk_that_fails_and_says_so() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(Spares::open(&file.path().join("front"), "test").unwrap().problem().is_some());
     }
 
     /// To mount a small disk, the test runs itself again in a namespace of its own.

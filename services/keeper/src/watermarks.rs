@@ -6,16 +6,16 @@
 //! overwritten unseen, and a process of an earlier generation can store nothing more. An empty register refuses a write that names
 //! one to replace, which is how a group learns that the keeper has lost its disk.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
 use axum::{Router, body::Body, extract::State, routing::post};
-use platform::{DataFolder, Seed};
+use platform::DataFolder;
 use tlog::VerifierKey;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{Problem, StatusCode};
 use witness_client::{
-    KeeperSetup,
+    DiskProblems, KeeperSetup,
     watermarks::{Answer, Answerer, MAX_MESSAGE_BYTES, Name, Request, Write},
 };
 
@@ -30,12 +30,13 @@ struct WatermarkStore {
     log: VerifierKey,
     key: Answerer,
     folder: Arc<DataFolder>,
+    problems: DiskProblems,
     /// What is known to be synced. Each has its own lock, so that no group waits for another's write.
     synced: Mutex<BTreeMap<Name, Arc<Mutex<Option<Write>>>>>,
 }
 
 pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
-    let registers = WatermarkStore::open(&setup.folder, &setup.log, &setup.seed)?;
+    let registers = WatermarkStore::open(setup)?;
     Ok(Router::new().route("/watermark", post(watermark)).with_state(Arc::new(registers)))
 }
 
@@ -47,15 +48,21 @@ async fn watermark(State(registers): State<Arc<WatermarkStore>>, body: Body) -> 
 
 impl WatermarkStore {
     /// Opens those in the keeper's `folder`.
-    fn open(folder: &Path, log: &VerifierKey, seed: &Seed) -> Result<Self> {
+    fn open(KeeperSetup { folder, log, seed, problems, .. }: &KeeperSetup) -> Result<Self> {
         let folder = DataFolder::claim(folder.join(FOLDER), &log.to_string())?.into();
-        Ok(Self { log: log.clone(), key: Answerer::new(seed), folder, synced: Mutex::default() })
+        Ok(Self {
+            log: log.clone(),
+            key: Answerer::new(seed),
+            folder,
+            problems: problems.clone(),
+            synced: Mutex::default(),
+        })
     }
 
     /// Takes the write if it supersedes what is held, and answers with what is then on the disk.
     async fn exchange(&self, request: Request) -> Result<Answer, Problem> {
         let mut synced = self.register_for(&request).await?.lock_owned().await;
-        let (folder, write) = (self.folder.clone(), request.write.clone());
+        let (folder, problems, write) = (self.folder.clone(), self.problems.clone(), request.write.clone());
         let file = format!("{}-{}", hex::encode(request.register.key), request.register.group);
         // The lock goes with the work, so a caller that hangs up cannot part the comparison from the write.
         let work = move || -> Result<Option<Write>> {
@@ -70,7 +77,7 @@ impl WatermarkStore {
             }
             let held = before.filter(|held| !write.supersedes(held.watermark)).unwrap_or(write);
             // Commit point. After a failure the disk holds either write, and neither is lower than what was answered.
-            folder.store(&file, &postcard::to_stdvec(&held)?)?;
+            problems.watch("watermarks", || folder.store(&file, &postcard::to_stdvec(&held)?))?;
             Ok(Some(synced.insert(held).clone()))
         };
         let held = spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())).map_err(|error| {

@@ -50,6 +50,8 @@ pub(crate) struct Cosigning {
     signer: Signer,
     policy: Policy,
     witnesses: Vec<Witness>,
+    /// Whether the last round that stalled did so for want of cosignatures.
+    lacked_quorum: watch::Sender<bool>,
 }
 
 /// One request to all the witnesses, and their verified answers so far.
@@ -79,6 +81,7 @@ impl Cosigning {
             signer: config.signer(),
             policy: config.trust.ledger.clone(),
             witnesses: config.witness_clients()?,
+            lacked_quorum: watch::Sender::default(),
         })
     }
 
@@ -106,6 +109,7 @@ impl Cosigning {
                 let Err(stall) =
                     self.publish_until_stalled(node, &rounds, has_published, &mut reckoning).await;
                 let words = stall.to_string();
+                self.lacked_quorum.send_replace(matches!(stall, Stall::NoQuorum { .. }));
                 if node.stalled.send_replace(Some(words.clone())).is_none() {
                     logged.clear();
                 }
@@ -170,7 +174,13 @@ impl Cosigning {
         }
     }
 
-    pub async fn reaches_a_quorum(&self) -> bool {
+    /// Whether a stall may be this proposer's alone. Witnesses that it reaches may still refuse its address.
+    pub async fn is_shunned(&self) -> bool {
+        let lacked_quorum = *self.lacked_quorum.borrow();
+        lacked_quorum || !self.reaches_a_quorum().await
+    }
+
+    async fn reaches_a_quorum(&self) -> bool {
         let there = join_all(self.witnesses.iter().map(Witness::is_there)).await;
         there.into_iter().filter(|it| *it).count() >= self.policy.quorum
     }

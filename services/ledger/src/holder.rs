@@ -69,6 +69,7 @@ impl Holder {
         async move {
             loop {
                 node.elect(|election, now| election.confirm(self.log.machine.ballot().number, now));
+                node.keeper_problems.send_replace(problems(node, &self.log));
                 let waiting = self.wait(&mut queue).await.into_iter().filter(|it| !it.reply.is_closed());
                 let judge =
                     |Proposal { command, reply }| (command.is_none_or(|it| self.draft.accept(it)), reply);
@@ -137,9 +138,7 @@ pub(crate) async fn with_keepers<M: Machine, T>(
         if let Ok(result) = timeout(EXPLAIN_EVERY, driver.until(result)).await {
             return result;
         }
-        let problem =
-            |(seat, why): (usize, &str)| format!("; {}: {why:.MAX_QUOTED$}", node.seats[seat].key.name());
-        let problems: String = driver.problems().map(problem).collect();
+        let problems = problems(node, driver);
         let who = if node.config.keepers.is_empty() {
             "witnesses cosign"
         } else {
@@ -147,4 +146,12 @@ pub(crate) async fn with_keepers<M: Machine, T>(
         };
         node.explain(Obstacle::Waiting(format!("too few {who}: see that they are up{problems}")));
     }
+}
+
+/// Each keeper whose last call failed, and why, to follow a sentence.
+fn problems<M: Machine>(node: &Node, driver: &Driver<M>) -> String {
+    driver
+        .problems()
+        .map(|(seat, why)| format!("; {}: {why:.MAX_QUOTED$}", node.seats[seat].key.name()))
+        .collect()
 }

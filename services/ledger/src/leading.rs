@@ -200,7 +200,7 @@ impl Leading {
                     }
                     duty.failed("it commits nothing");
                 }
-                (None, Some(stall)) if !self.cosigning.reaches_a_quorum().await => duty.failed(stall),
+                (None, Some(stall)) if self.cosigning.is_shunned().await => duty.failed(stall),
                 _ => duty.done(),
             }
         }

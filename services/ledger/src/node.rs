@@ -65,6 +65,8 @@ pub(crate) struct Node {
     pub stalled: watch::Sender<Option<String>>,
     /// While it leads: why each group that has just given no key has not.
     pub key_failures: watch::Sender<BTreeMap<GroupId, String>>,
+    /// And which keepers do not take its entries, if any.
+    pub keeper_problems: watch::Sender<String>,
     /// They answer nobody's questions, so the leader says how they are.
     pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
@@ -176,6 +178,7 @@ impl Node {
             seats: config.seats()?,
             changing: Arc::default(),
             key_failures: watch::Sender::default(),
+            keeper_problems: watch::Sender::default(),
             stalled: watch::Sender::default(),
             stock_witnesses: leading.cosigning.stock_witnesses(),
             requests: AtomicU64::new(0),

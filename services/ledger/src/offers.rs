@@ -47,6 +47,8 @@ pub(crate) struct Offering {
     trial_endorsers: Vec<Signer>,
     /// When this replica last failed in its duty to reach a group.
     failed_at: watch::Sender<Option<Instant>>,
+    /// They outlast a lead, which a rival may take every few seconds.
+    waits: watch::Sender<Waits>,
 }
 
 /// Where the planner and those who call the groups leave things for each other.
@@ -63,7 +65,13 @@ impl Offering {
     pub fn new(config: &Config) -> Self {
         let client = config.aggregator_client().with_response_limit(MAX_ANSWER_BYTES);
         let trial_endorsers = config.trial_endorsers.iter().map(|seed| Signer::new(seed.bytes())).collect();
-        Self { trust: config.trust.clone(), client, trial_endorsers, failed_at: watch::Sender::new(None) }
+        Self {
+            trust: config.trust.clone(),
+            client,
+            trial_endorsers,
+            failed_at: watch::Sender::new(None),
+            waits: watch::Sender::default(),
+        }
     }
 
     /// Runs for as long as this replica leads.
@@ -96,7 +104,7 @@ impl Offering {
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(node, group, desk)));
         let working = async {
             tokio::try_join!(
-                keep_planning(node, config.version, &weighed, admission, desk),
+                keep_planning(node, config.version, &weighed, admission, desk, &self.waits),
                 asking.map(Ok),
                 asking_chips.map(Ok)
             )
@@ -209,17 +217,22 @@ async fn keep_planning(
     groups: &[(GroupId, Weight)],
     admission: Admission<'_>,
     desk: &Desk,
+    waits: &watch::Sender<Waits>,
 ) -> Result<Infallible, Unavailable> {
     let may_plan = |state: &State| state.config.current().version == version;
     let inputs = |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| may_plan(state));
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
     let (mut chips, mut listless) = (desk.chips.subscribe(), Listless::default());
-    let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
+    let inherited = waits.borrow().days();
+    let (mut lacks_issuer, began, mut awaited) = (None, Instant::now(), BTreeMap::new());
     loop {
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
-                let (answers, overdue) = (answers.borrow_and_update(), waits.overdue(Instant::now(), now));
+                let (answers, mut overdue) =
+                    (answers.borrow_and_update(), waits.borrow().overdue(Instant::now(), now));
+                // Sound groups must first have had time to answer this leader.
+                overdue.retain(|day| !inherited.contains(day) || began.elapsed() >= ASK_EVERY);
                 let mut config = state.config.current().clone();
                 config.retired.extend(listless.overdue(node, state));
                 let mut next = plan(&state.catalog, now, groups, &config, &answers, admission, &overdue);
@@ -232,7 +245,7 @@ async fn keep_planning(
             })
             .await?;
 
-        waits.note(next.awaited.keys().copied(), Instant::now(), now);
+        waits.send_modify(|waits| waits.note(next.awaited.keys().copied(), Instant::now(), now));
         for (day, missing) in next.awaited.iter().filter(|(day, _)| !awaited.contains_key(*day)) {
             tracing::info!("the next offer for day {} waits for keys from {missing:?}", day.0);
         }

@@ -3,13 +3,13 @@
 //!
 //! None is trusted for it: entries are taken only as far as they hash to a root that the log's key has signed.
 
-use std::{cmp::max_by_key, time::Duration};
+use std::{cmp::max_by_key, collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{decode, service::LOG_PATH};
 use tlog::{Checkpoint, Ed25519, Hash, Tree};
-use transport::{Method, Problem, Replicas};
+use transport::{Client, Method, Problem};
 use witness_client::Keeper;
 
 use crate::{
@@ -20,13 +20,13 @@ use crate::{
     state::State,
 };
 
-/// For each of a group's replicas.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Who may have a copy of the log.
 pub(crate) enum Source<'a> {
     Peer(&'a Peer),
-    Group(Replicas),
+    /// Each is asked by itself, since one on an empty disk answers too.
+    Aggregator(Client, String),
     /// What release 0.1 left with a keeper.
     OldKeeper(&'a Keeper),
     /// What it left in this proposer's folder.
@@ -104,8 +104,8 @@ fn put_back(state: &mut State, from: u64, theirs: &[Bytes]) -> bool {
 impl<'a> Source<'a> {
     pub fn all(node: &'a Node, old_keepers: &'a [Keeper]) -> Vec<Self> {
         let (groups, client) = (node.read_copy(|state| node.groups(state)), node.config.aggregator_client());
-        let groups =
-            groups.into_iter().map(|group| Self::Group(Replicas::new(client.clone(), group.addresses)));
+        let addresses = BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.addresses));
+        let groups = addresses.into_iter().map(|address| Self::Aggregator(client.clone(), address));
         let old = old_keepers.iter().map(Self::OldKeeper).chain([Self::OldFolder(&node.imported.entries)]);
         node.peers.iter().map(Self::Peer).chain(groups).chain(old).collect()
     }
@@ -126,9 +126,10 @@ impl<'a> Source<'a> {
     async fn page(&self, from: u64) -> Option<Vec<Bytes>> {
         match self {
             Self::Peer(peer) => entries_of(peer, from).await.ok(),
-            Self::Group(group) => {
-                let answer =
-                    group.call(Method::GET, &format!("{LOG_PATH}/{from}"), Bytes::new(), PAGE_TIMEOUT).await;
+            Self::Aggregator(client, address) => {
+                let answer = client
+                    .call(Method::GET, address, &format!("{LOG_PATH}/{from}"), Bytes::new(), PAGE_TIMEOUT)
+                    .await;
                 decode(&answer.ok()?.ok().ok()?.body).ok()
             }
             Self::OldKeeper(keeper) => keeper.entries(from).await.ok(),

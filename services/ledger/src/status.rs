@@ -90,7 +90,14 @@ impl Status {
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.read(pause_warning).ok().flatten();
         let unplanned = node.read(|state| tomorrow_warning(node, state)).ok().flatten();
-        let unplanned = unplanned.filter(|_| replica.role == Role::Leader && stalled.is_none());
+        let keepers = Some(node.keeper_problems.borrow().clone()).filter(|problems| !problems.is_empty());
+        let keepers = keepers.map(|problems| {
+            format!("not every keeper takes the log's entries, so none can be spared{problems}")
+        });
+        let as_leader = unplanned
+            .into_iter()
+            .chain(keepers)
+            .filter(|_| replica.role == Role::Leader && stalled.is_none());
         let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
         let problems = node
             .read_copy(|state| fault(node, state))
@@ -99,7 +106,7 @@ impl Status {
             .chain(paused)
             .chain(drained)
             .chain(expiring)
-            .chain(unplanned)
+            .chain(as_leader)
             .chain(ignored)
             .chain(node.read(|state| crate::lost_blobs::warnings(node, state)).unwrap_or_default())
             .chain(node.read(partials_warning).ok().flatten())

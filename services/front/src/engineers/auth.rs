@@ -94,15 +94,24 @@ impl Tokens {
     /// Checks a token that the operator made.
     async fn check_own(&self, shown: &str, needed: Role, in_doubt: InDoubt) -> Result<Caller, Problem> {
         // Hashes are compared, so the time taken says nothing of use about a token.
-        let shown = Hash::of(shown.as_bytes());
-        if self.role(&shown).is_none() || !self.is_current() {
-            // It may have been made a moment ago.
+        let (shown, asked) = (Hash::of(shown.as_bytes()), Instant::now());
+        let may_be_new = || self.role(&shown).is_none() && self.settings.confirmed_at() < Some(asked);
+        let learn = async {
+            self.catch_up().await;
+            while may_be_new() {
+                tokio::time::sleep(Duration::from_millis(250)).await;
+                self.catch_up().await;
+            }
+        };
+        if !self.is_current() {
             timeout(CATCH_UP_TIMEOUT, self.catch_up()).await.ok();
+        } else if may_be_new() {
+            timeout(2 * ledger_client::ROUND_WAIT, learn).await.ok();
         }
         if self.settings.current().revoked.contains(&shown) {
             return Err(refuse("revoked_token", "that token was revoked; ask the operator for another"));
         }
-        if !self.is_current() && (in_doubt == InDoubt::Refuse || self.role(&shown).is_none()) {
+        if may_be_new() || !self.is_current() && in_doubt == InDoubt::Refuse {
             let detail = "this front cannot reach the ledger, so it does not know which tokens are revoked; \
                           `tally status` shows what is missing";
             return Err(Problem::unavailable("ledger_unavailable", detail));

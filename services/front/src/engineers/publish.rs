@@ -4,7 +4,7 @@ use std::{fmt::Display, slice, time::Duration};
 
 use axum::{Json, body::Body, extract::State};
 use bytes::Bytes;
-use ledger_client::{MAX_BLOB_BYTES, Visibility};
+use ledger_client::{MAX_BLOB_BYTES, MAX_MODEL_FILE_BYTES, Visibility};
 use protocol::{Build, Endorsement, Entry, Hash, MAX_ENTRY_BYTES, Model, decode, encode};
 use tlog::Ed25519;
 use tokio::{
@@ -80,7 +80,11 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
     shared.require_unretired(&Entry::Model(model.clone()).id(), "this model; choose a new version").await?;
     for hash in model.files.values() {
         let _turn = FILES.acquire().await;
-        shared.stored_file(hash).await?;
+        if shared.stored_file(hash).await?.len() > MAX_MODEL_FILE_BYTES {
+            let detail =
+                format!("phones download no file of over {} MiB; split it", MAX_MODEL_FILE_BYTES >> 20);
+            return Err(Problem::bad_request("bad_model", detail));
+        }
     }
     shared.log(Entry::Model(model)).await.map(Json)
 }

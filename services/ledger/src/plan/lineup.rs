@@ -64,9 +64,15 @@ fn retired_in(offer: &CheckedOffer, config: &Configuration) -> Option<Hash> {
 pub(crate) struct Waits(BTreeMap<Day, (Instant, Slot)>);
 
 impl Waits {
-    /// Notes that exactly `days` are waiting now.
+    /// Notes that `days` are waiting now. No wait begins again, since a leader that has just taken over has heard from no group yet.
     pub fn note(&mut self, days: impl Iterator<Item = Day>, now: Instant, slot: Slot) {
-        self.0 = days.map(|day| (day, self.0.get(&day).copied().unwrap_or((now, slot)))).collect();
+        self.0.retain(|day, _| *day >= slot.day());
+        days.for_each(|day| _ = self.0.entry(day).or_insert((now, slot)));
+    }
+
+    /// Those that have waited at all.
+    pub fn days(&self) -> BTreeSet<Day> {
+        self.0.keys().copied().collect()
     }
 
     /// The days that have waited long enough, and should be offered without the groups that are missing.
@@ -89,6 +95,7 @@ mod tests {
         let (mut waits, hour) = (Waits::default(), |hour| today.slots().start.plus(hour));
         waits.note([today, tomorrow].into_iter(), began, hour(5));
         waits.note([today, tomorrow].into_iter(), began + PATIENCE / 2, hour(6));
+        waits.note([].into_iter(), began + PATIENCE / 2, hour(6));
         assert_eq!(waits.overdue(began + PATIENCE / 2, hour(6)), [].into());
         assert_eq!(waits.overdue(began + PATIENCE, hour(6)), [today].into());
         assert_eq!(waits.overdue(began, hour(11)), [today].into());

@@ -7,5 +7,6 @@ mod liars;
 mod offers;
 mod proposers;
 mod rig;
+mod sick_peers;
 mod witnesses;
 mod wrong_seed;

@@ -1,0 +1,39 @@
+//! A peer that answers, and is of no use.
+
+use axum::{Router, extract::Path, routing::get};
+use ledger::Group;
+use protocol::{GroupId, encode, service::LOG_PATH};
+
+use crate::rig::{Cluster, Port, Process, entries, eventually};
+
+#[tokio::test]
+async fn the_leader_names_a_keeper_that_takes_no_entries_though_the_other_three_do() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    cluster.start_witness_without_entries(3);
+    cluster.append(&entries([1])).await;
+    eventually("a complaint", async || {
+        let problems = cluster.status(cluster.leader().await).await?.problems;
+        problems.into_iter().find(|it| it.contains("keeper") && it.contains("witness-3"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn lost_entries_come_from_any_aggregator_though_the_first_has_an_empty_disk() {
+    let (mut cluster, ports) = (Cluster::new(), [Port::reserve(), Port::reserve()]);
+    let addresses = ports.iter().map(|port| port.address.clone()).collect();
+    cluster.groups = vec![Group { id: GroupId(0), weight: None, addresses }];
+    let _aggregators = [(0, &ports[0]), (3, &ports[1])].map(|(held, port)| {
+        let page = async move |Path(from): Path<u32>| {
+            encode(&Vec::from_iter(entries(from..held).iter().map(encode)))
+        };
+        Process::serve(port, Router::new().route(&format!("{LOG_PATH}/{{from}}"), get(page)))
+    });
+    let mut cluster = cluster.started();
+    cluster.append(&entries(0..3)).await;
+    cluster.stop_witnesses_and_lose_their_copies();
+    cluster.power_cut(|disks| std::fs::remove_dir_all(disks).unwrap());
+    (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.assert_serves(0, &entries(0..3)).await;
+}
