@@ -1,7 +1,7 @@
 //! Whether the hour that this front shows phones is still open.
 //!
-//! A phone seals its warnings for the hour of its view, and deletes them. If the groups have closed that hour, the
-//! warnings are lost. A silent ledger does not settle the matter: while the ledger itself is down no hour closes, and
+//! A phone seals its warnings for the hour of its view. If the groups have closed that hour, the upload is
+//! refused. A silent ledger does not settle the matter: while the ledger itself is down no hour closes, and
 //! uploads must go on. So the front compares its witnessed time with the groups', which come with their answers to
 //! its reminders.
 

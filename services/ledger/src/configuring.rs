@@ -59,7 +59,7 @@ pub(crate) async fn change(
         return Err(caller.may_not("ask for that change to the configuration"));
     }
     let is_retirement = matches!(change, Change::RetireJobs(_));
-    // A version that loses a race is still logged. So there is one at a time, even if callers hang up.
+    // A version that loses a race must be sealed and proposed again. So there is one at a time, even if callers hang up.
     let (turn, worker) = (node.changing.clone().lock_owned().await, node.clone());
     let work = tokio::spawn(async move {
         let _turn = turn;
