@@ -169,6 +169,36 @@ impl Cluster {
         self.deployment.publish_build(binary.into(), commit).await
     }
 
+    /// Waits until today's and tomorrow's offers follow from all that is logged, and every front has read them. If a test's
+    /// clock jumps sooner, a new job misses its first hour.
+    pub async fn wait_until_planned(&self, limit: Duration) -> Result<()> {
+        let statuses = async |role| {
+            let nodes = Vec::from_iter(self.with_role(role).map(Process::node));
+            self.operator.statuses(nodes).await
+        };
+        let wait = async {
+            let ledger = self.deployment.ledger()?;
+            let (logged, mut planned) = (crate::survey::persist(|| ledger.reading()).await?.log_size, None);
+            loop {
+                if planned < Some(logged) {
+                    planned = statuses(Role::Ledger)
+                        .await
+                        .into_iter()
+                        .flatten()
+                        .filter_map(|it| it.planned_size)
+                        .max();
+                }
+                let has_read =
+                    |front: &Result<NodeStatus>| front.as_ref().is_ok_and(|it| it.log_size >= planned);
+                if planned >= Some(logged) && statuses(Role::Front).await.iter().all(has_read) {
+                    return Ok(());
+                }
+                sleep(POLL).await;
+            }
+        };
+        tokio::time::timeout(limit, wait).await.context("the ledger has not finished its offers")?
+    }
+
     /// Waits until every front has an offer for phones.
     pub async fn wait_for_offer(&self, limit: Duration) -> Result<()> {
         let (client, deadline) = (Client::tls(self.deployment.tls()?), Instant::now() + limit);

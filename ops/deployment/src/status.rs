@@ -66,6 +66,8 @@ pub struct NodeStatus {
     /// The lines of its `moves.txt`.
     #[serde(default)]
     pub moves: BTreeMap<String, String>,
+    /// The log's size when a ledger replica last had nothing more to plan.
+    pub planned_size: Option<u64>,
     /// The key by which a keeper knows segments.
     pub segments_key: Option<Hash>,
     /// Of a front.

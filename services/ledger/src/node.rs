@@ -67,6 +67,8 @@ pub(crate) struct Node {
     pub key_failures: watch::Sender<BTreeMap<GroupId, String>>,
     /// And which keepers do not take its entries, if any.
     pub keeper_problems: watch::Sender<String>,
+    /// The slot and the log's size for which its planner last found nothing to do.
+    pub planned: watch::Sender<Option<(protocol::Slot, u64)>>,
     /// They answer nobody's questions, so the leader says how they are.
     pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
@@ -179,6 +181,7 @@ impl Node {
             changing: Arc::default(),
             key_failures: watch::Sender::default(),
             keeper_problems: watch::Sender::default(),
+            planned: watch::Sender::default(),
             stalled: watch::Sender::default(),
             stock_witnesses: leading.cosigning.stock_witnesses(),
             requests: AtomicU64::new(0),

@@ -43,6 +43,8 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// Whether nothing is waited for but the first day of a group that is ready.
     pub is_offer_whole: bool,
+    /// If today and tomorrow have offers: the log's size when, in this slot, it last called for no more keys, offers or renewals.
+    pub planned_size: Option<u64>,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
     /// Why its probes go unanswered, if they do.
@@ -119,6 +121,7 @@ impl Status {
             clock: node.clock.read(),
             waiting_for,
             is_offer_whole,
+            planned_size: node.read(|state| planned_size(node, state)).ok().flatten(),
             problems,
             moves: transport::Whereabouts::read().lines().iter().cloned().collect(),
             operators: node.config.callers.hashes_of(transport::Party::Operator).map(String::from).collect(),
@@ -179,6 +182,14 @@ pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
     let look =
         |state: &State| endorsing::first_to_expire(&state.catalog, state.endorsers(), state.slot()?.day());
     node.read(look).ok()?
+}
+
+fn planned_size(node: &Node, state: &State) -> Option<u64> {
+    let (now, size) = node.planned.borrow().filter(|(slot, _)| state.slot() == Some(*slot))?;
+    [now, now.day().slots().end]
+        .iter()
+        .all(|slot| state.catalog.current_offer(*slot).is_some())
+        .then_some(size)
 }
 
 fn signers(state: &State) -> Option<[NamedSigners; 2]> {

@@ -24,6 +24,7 @@ pub const START: Slot = Slot(Day(21915).0 * 24);
 pub struct Stage {
     pub cluster: Cluster,
     pub site: Site,
+    /// Of the first front alone, which commands and phones call too. The other may be a moment ahead or behind.
     pub api: Client,
 }
 
@@ -35,14 +36,15 @@ impl Stage {
         let topology = Topology::local(Shape { fronts: 2, ..Shape::default() }, &site.loopback.address());
         let options = Options { clock_plan: Some(clock), ..options };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-        let api = deployment.api(api::Role::Engineer).unwrap();
+        let api = clients_of_fronts(&site).remove(0);
         let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
         open(&cluster).await;
         Self { cluster, site, api }
     }
 
-    /// Moves the clock, and waits until both fronts have noticed.
+    /// Moves the clock, and waits until both fronts have noticed. Before and after, the ledger gets time to make its offers.
     pub async fn advance_to(&self, slot: Slot) {
+        self.cluster.wait_until_planned(PATIENCE).await.unwrap();
         ClockPlan::starting_now(slot.time(), 1.0).write(self.site.path("clock.json")).unwrap();
         for front in self.fronts() {
             persist(async || {
@@ -51,19 +53,11 @@ impl Stage {
             })
             .await;
         }
+        self.cluster.wait_until_planned(PATIENCE).await.unwrap();
     }
 
-    /// A client for each front alone.
     fn fronts(&self) -> Vec<Client> {
-        let deployment = self.site.deployment();
-        let client = |front| {
-            Client::new(
-                vec![front],
-                deployment.tls().unwrap(),
-                deployment.token(api::Role::Engineer).unwrap(),
-            )
-        };
-        deployment.fronts().unwrap().into_iter().map(client).collect()
+        clients_of_fronts(&self.site)
     }
 
     pub async fn offer(&self) -> Offer {
@@ -95,6 +89,15 @@ impl Stage {
         }
         step.is_ok()
     }
+}
+
+/// A client for each front alone.
+fn clients_of_fronts(site: &Site) -> Vec<Client> {
+    let deployment = site.deployment();
+    let client = |front| {
+        Client::new(vec![front], deployment.tls().unwrap(), deployment.token(api::Role::Engineer).unwrap())
+    };
+    deployment.fronts().unwrap().into_iter().map(client).collect()
 }
 
 fn sql(epsilon: f64) -> String {

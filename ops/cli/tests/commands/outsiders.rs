@@ -152,6 +152,7 @@ async fn a_foreign_witness_cosigns_the_ledger() {
     let ours = cluster.processes().iter().filter(|process| process.node().name != fourth.name);
     ours.for_each(|process| process.start().unwrap());
     open(&cluster).await;
+    cluster.wait_until_planned(PATIENCE).await.unwrap();
     for versions in [0..3, 3..300] {
         grow(&site, versions).await;
         let note = String::from_utf8(fetch(&site, "/log/checkpoint").await.unwrap().into()).unwrap();

@@ -130,6 +130,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     assert_eq!(api.create_job(&repetitive).await.unwrap_err().code(), Some("bad_job"));
 
     let now = midnight;
+    cluster.wait_until_planned(PATIENCE).await.unwrap();
     set_clock(now);
     let phones = Phones {
         config: Config::shared(
@@ -183,7 +184,9 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     site.fails("release get sites 13", "numbered 1 to 12");
     assert!(has_row(&site.ok("job show sites"), "0.75 spent"), "a phone uploads into one window a day");
 
-    cluster.leader(Some(GroupId(0))).await.unwrap().kill();
+    crate::running::persist(async || cluster.leader(Some(GroupId(0))).await.ok_or("none answers"))
+        .await
+        .kill();
     cluster.with_role(Role::Ledger).chain(cluster.with_role(Role::Front)).for_each(|process| process.kill());
     cluster.start_all().unwrap();
     assert_eq!(eventually(|| site.run("release get sites 1 --format json")), json);

@@ -128,7 +128,7 @@ async fn p5_a_replica_left_alone_answers_nobody() {
     let alone = cluster.leader().await;
     cluster.assert_serves(alone, &entries([0])).await;
     (0..3).filter(|n| *n != alone).for_each(|n| cluster.replicas[n] = None);
-    (0..2).for_each(|n| cluster.start_witness_without_entries(n));
+    cluster.withhold_entries_from(&[0, 1]).await;
 
     assert!(cluster.ledger().append(&entries([1])).await.is_err());
     assert!(
@@ -222,6 +222,7 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     (0..4).for_each(|n| cluster.start_witness(n));
     cluster.append(&entries([40])).await;
     eventually("a cosignature", async || cluster.witnessed_by(3).await.filter(|size| *size == 42)).await;
+    eventually("its keeper's vote", async || cluster.kept_by(3).await.filter(|size| *size == 42)).await;
     let (before, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 42).await;
 
     cluster.replicas = Default::default();
@@ -321,7 +322,7 @@ async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_
 /// Offers the ledger `entry` as its second, until `keepers` have it. The others that run get no entries, and are then stopped.
 async fn leave_with(cluster: &mut Cluster, keepers: &[usize], entry: u32) {
     let others = Vec::from_iter((0..4).filter(|n| !keepers.contains(n) && cluster.witnesses[*n].is_some()));
-    others.iter().for_each(|n| cluster.start_witness_without_entries(*n));
+    cluster.withhold_entries_from(&others).await;
     let (ledger, entries) = (cluster.ledger(), entries([entry]));
     let offer = eventually("no answer", async || ledger.append(&entries).await.ok());
     let are_kept = async {

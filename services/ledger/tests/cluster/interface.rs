@@ -71,6 +71,7 @@ async fn a_blob_can_be_read_at_once_from_every_replica_but_only_from_its_own_she
 async fn bad_requests_are_refused_and_change_nothing() {
     let cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
+    cluster.assert_serves(0, &entries([0])).await;
     let with_good_one = |bad: Vec<u8>| encode(&vec![encode(&entries([1])[0]), bad]);
     for (method, path, body, code) in [
         (Method::POST, "/v1/entries", vec![0xff; 20], "malformed"),

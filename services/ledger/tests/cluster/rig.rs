@@ -197,8 +197,16 @@ impl Cluster {
         self.start_witness_behind(n, async |path, _| path != "/add-checkpoint");
     }
 
-    /// It promises and gives reports, but no entry reaches it except the log's first.
-    pub fn start_witness_without_entries(&mut self, n: usize) {
+    /// Restarts these witnesses so that no entry reaches them except the log's first, and waits for their keepers. One that
+    /// was still starting would copy the next entry from its peers.
+    pub async fn withhold_entries_from(&mut self, witnesses: &[usize]) {
+        witnesses.iter().for_each(|n| self.start_witness_without_entries(*n));
+        for n in witnesses {
+            eventually("its return", async || self.kept_by(*n).await).await;
+        }
+    }
+
+    fn start_witness_without_entries(&mut self, n: usize) {
         self.start_witness_behind(n, async |_, request| {
             !matches!(request, Some(Request::Vote(Name::Log, vote, _)) if vote.value.end.length > 1)
         });
@@ -293,6 +301,7 @@ impl Cluster {
         eventually("three replicas that serve", async || {
             let mut roles = Vec::new();
             for n in 0..3 {
+                self.call(n, Method::GET, "/readyz", Vec::new()).await?.ok().ok()?;
                 let status = self.status(n).await?.replica;
                 roles.push(status.is_serving().then_some(status.role)?);
             }

@@ -10,7 +10,7 @@ use crate::rig::{Cluster, Port, Process, entries, eventually};
 async fn the_leader_names_a_keeper_that_takes_no_entries_though_the_other_three_do() {
     let mut cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
-    cluster.start_witness_without_entries(3);
+    cluster.withhold_entries_from(&[3]).await;
     cluster.append(&entries([1])).await;
     eventually("a complaint", async || {
         let problems = cluster.status(cluster.leader().await).await?.problems;

@@ -65,7 +65,7 @@ async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
     let mut cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
     // They go down after they have promised, so that the other two are given the entry.
-    (0..2).for_each(|n| cluster.start_witness_without_entries(n));
+    cluster.withhold_entries_from(&[0, 1]).await;
     eventually("a commit without a quorum", async || {
         assert!(cluster.ledger().append(&entries([1])).await.is_err());
         cluster.kept_by(2).await.filter(|size| *size == 2)
