@@ -1,4 +1,4 @@
-# LG3, LG5, LG8, LG10, LG11, LG12, RS8, RS13, RC4, DL10, ED11: small faults around one sick machine
+# LG3, LG5, LG8, LG10, LG11, RS8, RS13, RC4, DL10, ED11: small faults around one sick machine
 
 Found by independent tests of `0a02a54c`, and by reading it (DL10). LG5 is also RC5, and LG3, LG10 and LG11 bear out the leads DL3, DL5 and DL2.
 
@@ -9,11 +9,14 @@ Found by independent tests of `0a02a54c`, and by reading it (DL10). LG5 is also 
 | LG8 | A leader that witnesses refused with 429 kept the lead | Any answer counted as reaching them | A round without a quorum is a failure of its duty |
 | LG10 | A keeper that could write no watermark was ready | Those writes were not noted | They are, and so is one that hangs. A failure shows until the next write |
 | LG11 | A keeper's failed rewrite kept its witness's disk full | The draft stayed | It is removed. Each try, a second apart, still fills the disk for a moment |
-| LG12 | Two witnesses that were 19 minutes fast moved time when a third restarted | A divided quorum was allowed 20 minutes | It is allowed five. Beyond that, the ledger waits for the fourth witness |
 | RS8 | An endorser was told that nothing was due | It went by the first front, which was cut off | It asks every front, and refuses a log that phones would call stale |
 | RS13 | A witness on 0.1 kept no entries, and the status passed | The leader spoke of keepers only without a quorum | It names each whose last call failed |
 | RC4 | A front with a dead disk did not start | Only a full disk was borne | Every error of the disk is. One that hangs still holds the start up |
 | DL10 | Lost entries would not be fetched from a group whose first node was empty | The first answer ended the search | Each aggregator is asked |
 | ED11 | A model's file of just over 64 MiB was logged, and no phone could get it | The limit was a release's, which is 8 KiB more | The command and the front apply the phones' limit |
 
-**Tests.** `sick_peers::` in the ledger's `cluster` (RS13, DL10), `sick_peers::` in `commands` (LG5, LG10), and unit tests beside the code (LG3, LG11, LG12, RC4, ED11).
+**Tests.** `sick_peers::` in the ledger's `cluster` (RS13, DL10), `sick_peers::` in `commands` (LG5, LG10), and unit tests beside the code (LG3, LG11, RC4, ED11).
+LG8 and RS8 have none.
+
+**Tried for LG12, and taken back.** Two witnesses that are 19 minutes fast move witnessed time while a third restarts. To hold a divided quorum to five minutes stopped that in a unit test.
+But `witnessed_time_never_goes_back_though_clocks_differ` needs just such a quorum, 17 minutes ahead, to be published. That test must be replaced first.
