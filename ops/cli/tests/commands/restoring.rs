@@ -65,7 +65,7 @@ fn a_job_whose_list_is_lost_is_left_out_and_named_until_it_is_created_again() {
     fs::write(stage.site.path("schema.toml"), stage.insist("schema show") + &column).unwrap();
     stage.insist("schema apply schema.toml");
     stage.copy("tally-local", "backup");
-    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, start = '2030-01-02') town FROM warnings \
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5, days = 14, start = '2030-01-02') town FROM warnings \
                WHERE town IS NOT NULL GROUP BY town";
     fs::write(stage.site.path("towns.sql"), sql).unwrap();
     stage.insist("job create towns.sql");

@@ -108,7 +108,8 @@ fn an_operator_who_has_only_revoked_tokens_is_told_so_and_can_rotate_them_again(
     ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
     stage.insist("role-tokens retire");
     stage.insist("token revoke reader");
-    // The hour of the restore is lost.
-    stage.skip_hours(2);
+    // The hours that have begun when the group is back are lost.
+    stage.insist("status");
+    stage.skip_hours(12);
     stage.check_in();
 }
