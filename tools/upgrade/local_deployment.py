@@ -14,6 +14,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 # Where `build-old` leaves release 0.1.
 OLD = REPOSITORY / "target/released/0.1"
 OLD_TALLY = OLD / "target/debug/tally"
+# Where `build-format-2` leaves commit 0a02a54c.
+FORMAT_2 = REPOSITORY / "target/released/0a02a54c/target"
 PATIENCE_S = 180
 
 T = TypeVar("T")
@@ -40,10 +42,10 @@ def demand(is_so: object, complaint: str) -> None:
 
 
 class LocalDeployment:
-    """`folder` holds `tally-local`, `clock.json` and the machines' logs."""
+    """`folder` holds `tally-local`, `clock.json` and the machines' logs. It begins with `program`, and phones run `sdk`."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder, self.program = folder, OLD_TALLY
+    def __init__(self, folder: Path, program: Path = OLD_TALLY, sdk: Path = OLD / "python") -> None:
+        self.folder, self.program, self.sdk = folder, program, sdk
         self.running: dict[str, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> "LocalDeployment":
@@ -115,8 +117,8 @@ class LocalDeployment:
         self.phones("install", names, expect="stocked")
 
     def phones(self, task: str, names: list[str], expect: str | None = None) -> list[dict[str, Any]]:
-        """Runs a task of phones.py with 0.1's SDK, on phones whose clocks agree with the deployment's."""
-        environment = os.environ | {"PYTHONPATH": str(OLD / "python"), "NO_FAKE_STAT": "1", "DONT_FAKE_MONOTONIC": "1"}
+        """Runs a task of phones.py on phones whose clocks agree with the deployment's."""
+        environment = os.environ | {"PYTHONPATH": str(self.sdk), "NO_FAKE_STAT": "1", "DONT_FAKE_MONOTONIC": "1"}
         command = ["faketime", "-m", "-f", f"{self.now() - int(time.time()):+}", sys.executable]
         command += [str(Path(__file__).with_name("phones.py")), "tally-local/public", task]
         command += [f"phones/{name}" for name in names]

@@ -1,28 +1,47 @@
-"""Upgrades release 0.1 to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
+"""Usage: rehearse.py [START...]
 
-The phones, the analysts and the judge of the run are 0.1's own. The folder stays if a check fails.
+Upgrades earlier releases to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
+The phones, the analysts and the judge of each run are the earlier release's own. The folder stays if a check fails.
 """
 
 import json
 import random
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
-from local_deployment import OLD_TALLY, REPOSITORY, LocalDeployment, demand
+from local_deployment import FORMAT_2, OLD, OLD_TALLY, REPOSITORY, LocalDeployment, demand
 
 NEW = REPOSITORY / "target/debug"
 WORKLOAD = Path(__file__).with_name("workload.toml")
 # For the fleet to log its jobs and sign its phones' tokens.
 SET_UP_S = 45
+# For each start: its `tally`, its SDK, and any options for `tally init`.
+STARTS = {
+    "0.1": (OLD_TALLY, OLD / "python", ""),
+    "0a02a54c-raft": (FORMAT_2 / "release/tally", FORMAT_2 / "sdk/python", "--core raft"),
+    "0a02a54c-segments": (FORMAT_2 / "release/tally", FORMAT_2 / "sdk/python", "--core segments"),
+}
 
 
 def upgrade(site: LocalDeployment) -> None:
     """The steps of "Upgrade" in docs/changing.md, and those of CHANGELOG.md."""
     site.insist("status")
+    if site.program == OLD_TALLY:
+        restart_from_0_1(site)
+    else:
+        site.program = NEW / "tally"
+        site.restart(*site.machines())
+    print("Every machine runs the new `tally`.")
+    site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
+    print("The new build is ready.")
+
+
+def restart_from_0_1(site: LocalDeployment) -> None:
     witnesses, ledgers = ([it for it in site.machines() if it.startswith(role)] for role in ("witness", "ledger"))
     for witness in witnesses:
         site.stop(witness)
@@ -40,25 +59,23 @@ def upgrade(site: LocalDeployment) -> None:
     site.insist("status")
     others = [name for name in site.machines() if name not in witnesses + ledgers]
     site.restart(*sorted(others, key=lambda name: not name.startswith("aggregator")))
-    print("Every machine runs the new `tally`.")
-    site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
-    print("The new build's group is ready.")
 
 
-def upgrade_under_load(site: LocalDeployment) -> None:
+def upgrade_under_load(site: LocalDeployment, options: str) -> None:
     start_s = int(time.time()) + SET_UP_S
     fleet = f"fleet --workload {WORKLOAD} --start-at {start_s}"
     site.tally(f"{fleet} --write-clock clock.json")
-    site.tally(f"init --address 127.{random.randrange(1, 255)}.{random.randrange(256)}.1 --test-clock clock.json")
+    address = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
+    site.tally(f"init --address {address} --test-clock clock.json {options}")
     site.start()
     command = [
-        str(OLD_TALLY),
+        str(site.program),
         *f"{fleet} --deployment tally-local --report report.json --history history.jsonl".split(),
     ]
     with (site.folder / "fleet.log").open("wb") as log:
         load = subprocess.Popen(command, cwd=site.folder, stdout=log, stderr=log)
     try:
-        # Until 0.1 has closed some slots and made a release.
+        # Until the old release has closed some slots and made a release.
         time.sleep(max(0, start_s + 20 - time.time()))
         demand(load.poll() is None, "the fleet has ended early; see fleet.log")
         upgrade(site)
@@ -104,14 +121,15 @@ def check_in_with_the_old_sdk(site: LocalDeployment) -> None:
     site.install_phones(["old"])
     site.phones("warn", ["old"])
     site.phones("check-in", ["old"], expect="saved")
-    print("0.1's SDK gets `saved`.")
+    print("The old SDK gets `saved`.")
 
 
-def main() -> None:
+def rehearse(start: str) -> None:
+    program, sdk, options = STARTS[start]
     folder = Path(tempfile.mkdtemp(prefix="tally-upgrade-"))
-    print(f"Upgrading a deployment in {folder}, which takes about six minutes.")
-    with LocalDeployment(folder) as site:
-        upgrade_under_load(site)
+    print(f"Upgrading {start} in {folder}, which takes about six minutes.")
+    with LocalDeployment(folder, program, sdk) as site:
+        upgrade_under_load(site, options)
         check_the_run(folder)
         check_in_with_the_old_sdk(site)
         site.insist("audit entries")
@@ -121,4 +139,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    for name in sys.argv[1:] or STARTS:
+        rehearse(name)

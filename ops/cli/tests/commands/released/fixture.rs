@@ -1,4 +1,4 @@
-//! A copy of what release 0.1 stored. `fixtures/README.md` says what it holds.
+//! A copy of what an earlier release stored. `fixtures/README.md` says what it holds.
 
 use std::{
     env, fs,
@@ -27,13 +27,18 @@ pub struct Fixture {
     pub site: Site,
 }
 
-/// Runs `test` on a new copy, with nothing started yet.
+/// Runs `test` on a new copy of what release 0.1 stored, with nothing started yet.
+pub fn with_fixture(test: impl FnOnce(&Fixture)) {
+    with_archive("0.1.tar.xz", None, test);
+}
+
+/// The same for any `archive`, or for one `part` of it.
 ///
 /// The addresses are in its certificates and its ledger. So that copies can run side by side, the calling test runs
 /// itself again in a network namespace of its own.
-pub fn with_fixture(test: impl FnOnce(&Fixture)) {
+pub fn with_archive(archive: &str, part: Option<&str>, test: impl FnOnce(&Fixture)) {
     if env::var_os("HAS_OWN_NETWORK").is_some() {
-        return test(&Fixture::unpack());
+        return test(&Fixture::unpack(archive, part));
     }
     // Whatever needs the network or the true user is done first.
     crate::outsiders::install();
@@ -59,16 +64,21 @@ pub fn with_fixture(test: impl FnOnce(&Fixture)) {
 }
 
 impl Fixture {
-    fn unpack() -> Self {
+    fn unpack(archive: &str, part: Option<&str>) -> Self {
         let site = Site::empty();
         let (mut tar, folder) = (Command::new("tar"), site.folder.path().to_str().unwrap());
-        run(tar.args(["--extract", "--directory", folder, "--file"]).arg(repository("fixtures/0.1.tar.xz")));
+        tar.args(["--extract", "--directory", folder, "--file"]).arg(repository("fixtures").join(archive));
+        run(tar.args(part.into_iter().flat_map(|part| ["--strip-components=1", part])));
+        let made_in = part.map_or(MADE_IN.to_owned(), |part| format!("{MADE_IN}/{part}"));
         for path in paths_in(&site.path("tally-local")) {
             if path.extension().is_some_and(|it| it == "toml" || it == "json") {
-                fs::write(&path, fs::read_to_string(&path).unwrap().replace(MADE_IN, folder)).unwrap();
+                fs::write(&path, fs::read_to_string(&path).unwrap().replace(&made_in, folder)).unwrap();
             }
         }
-        PHONES.iter().for_each(|name| vouch_for_state(&site.path("phones").join(name)));
+        PHONES
+            .iter()
+            .filter(|_| part.is_none())
+            .for_each(|name| vouch_for_state(&site.path("phones").join(name)));
         Self { site }
     }
 

@@ -3,6 +3,7 @@
 
 mod directory;
 pub mod fixture;
+mod format_2;
 mod settings;
 mod to_nodes;
 
