@@ -60,7 +60,7 @@ fn an_old_copy_of_the_folder_undoes_no_move() {
 #[test]
 fn a_job_whose_list_is_lost_is_left_out_and_named_until_it_is_created_again() {
     let stage = Stage::serving("");
-    let names = Vec::from_iter((0..5000).map(|number| format!("town-{number}")));
+    let names = Vec::from_iter((0..5000).map(|number| format!("a-town-of-the-number-{number}")));
     let column = format!("\n[[column]]\nname = 'town'\nof = 'phone'\noptional = true\nvalues = {names:?}\n");
     fs::write(stage.site.path("schema.toml"), stage.insist("schema show") + &column).unwrap();
     stage.insist("schema apply schema.toml");
