@@ -42,7 +42,7 @@ def demand(is_so: object, complaint: str) -> None:
 
 
 class LocalDeployment:
-    """`folder` holds `tally-local`, `clock.json` and the machines' logs. It begins with `program`, and phones run `sdk`."""
+    """`folder` holds `tally-local`, `clock.json` and the machines' logs. Phones run `sdk`."""
 
     def __init__(self, folder: Path, program: Path = OLD_TALLY, sdk: Path = OLD / "python") -> None:
         self.folder, self.program, self.sdk = folder, program, sdk
