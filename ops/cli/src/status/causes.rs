@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use deployment::{FrontStatus, Node, NodeStatus, Role};
 use ledger::{Missing, Why};
-use protocol::GroupId;
-use transport::Problem;
+use protocol::{Endorsers, GroupId};
+use transport::{Problem, StatusCode};
 
 use crate::run::DISK_FULL;
 
@@ -18,6 +18,8 @@ const SILENT_SECONDS: u64 = 120;
 const BUSY_HOUR_RECEIPTS: u64 = 600;
 /// An idle log is cosigned every five minutes, so a node that lacks two checkpoints in a row is not following it.
 const BEHIND_SECONDS: u64 = 10 * 60;
+const OWN_TOKEN_REVOKED: &str = "this folder's operator's token was rotated away; use the newest copy of `admin/`. If that is lost, rotate the tokens \
+     again, starting with `tally role-tokens add`";
 
 /// All that `tally status` has learnt.
 pub struct Findings<'a> {
@@ -27,13 +29,20 @@ pub struct Findings<'a> {
     pub wrong_clocks: &'a BTreeMap<String, String>,
     pub missing: &'a [Missing],
     pub witness_quorum: usize,
+    /// Those of `public/endorsers.toml`.
+    pub endorsers: &'a Result<Endorsers>,
 }
 
 impl<'a> Findings<'a> {
     /// A sentence for each thing that is wrong, causes before symptoms.
     pub fn causes(&self) -> Vec<String> {
+        // Nodes then say nothing of themselves, so every other finding would be a guess.
+        if self.answers.iter().filter_map(refusal).any(|problem| problem.code == "revoked_token") {
+            return vec![OWN_TOKEN_REVOKED.to_owned()];
+        }
         [
             Vec::from_iter(self.unknown_group()),
+            Vec::from_iter(self.other_tokens()),
             Vec::from_iter(self.wrong_clocks()),
             Vec::from_iter(self.full_disks()),
             Vec::from_iter(self.hung_disks()),
@@ -51,8 +60,10 @@ impl<'a> Findings<'a> {
             self.fronts_cut_off(),
             self.groups_behind(),
             Vec::from_iter(self.no_offer()),
+            Vec::from_iter(self.unendorsed_offer()),
             self.reported_by(&[Role::Relay]),
             Vec::from_iter(self.uploads_stopped()),
+            self.said_by(&[Role::Ledger], |status| status.probe_failure.as_slice()),
             Vec::from_iter(self.overdue_releases()),
             // These warn of what is to come, so they must not hide an outage.
             self.reported_by(&[Role::Witness, Role::Keeper, Role::Ledger, Role::Aggregator]),
@@ -66,6 +77,14 @@ impl<'a> Findings<'a> {
         let known = self.groups();
         let unknown = self.leader(None)?.weights.keys().find(|group| !known.contains(group))?;
         Some(deployment::lacks_group(*unknown))
+    }
+
+    fn other_tokens(&self) -> Option<String> {
+        let names = list(self.all().filter(|(_, answer)| refuses_token(answer)).map(|(node, _)| &node.name))?;
+        Some(format!(
+            "this folder's tokens are unknown to {names}; if it is the newest copy of `admin/`, run `tally machine update` \
+             there, and restart"
+        ))
     }
 
     fn wrong_clocks(&self) -> Option<String> {
@@ -118,7 +137,11 @@ impl<'a> Findings<'a> {
         };
         let replicated = self.groups().into_iter().filter(|group| !self.is_shard(*group));
         let replicated = [None].into_iter().chain(replicated.map(Some));
-        replicated.filter(|group| self.leader(*group).is_none()).map(describe).collect()
+        // One that refuses our token may be the leader.
+        let is_hidden = |group| {
+            self.all().any(|(node, it)| node.role.is_replicated() && node.group == group && refuses_token(it))
+        };
+        replicated.filter(|group| self.leader(*group).is_none() && !is_hidden(*group)).map(describe).collect()
     }
 
     fn no_writer(&self) -> Option<String> {
@@ -202,11 +225,15 @@ impl<'a> Findings<'a> {
         roles.into_iter().filter_map(describe).collect()
     }
 
-    /// Replicas often have the same problem, which is then said once.
     fn reported_by(&self, roles: &[Role]) -> Vec<String> {
+        self.said_by(roles, |status| &status.problems)
+    }
+
+    /// Replicas often have the same problem, which is then said once.
+    fn said_by(&self, roles: &[Role], problems: fn(&NodeStatus) -> &[String]) -> Vec<String> {
         let mut reports: Vec<(&String, Vec<&str>)> = Vec::new();
         for (node, status) in roles.iter().flat_map(|role| self.up(*role)) {
-            for problem in &status.problems {
+            for problem in problems(status) {
                 match reports.iter_mut().find(|(known, _)| *known == problem) {
                     Some((_, names)) => names.push(&node.name),
                     None => reports.push((problem, vec![&node.name])),
@@ -257,6 +284,20 @@ impl<'a> Findings<'a> {
             .as_deref()
             .unwrap_or("the ledger has one, which it has not passed on yet");
         Some(see("TallyNoOffer", format!("there is no offer for phones at {names}: {why}")))
+    }
+
+    /// The ledger goes by the configuration's endorsers, and phones by their own.
+    fn unendorsed_offer(&self) -> Option<String> {
+        let app = match self.endorsers {
+            Ok(app) => app,
+            Err(why) => return Some(format!("{why:#}")),
+        };
+        let mut days = self.leader(None)?.signers.iter().zip(["today", "tomorrow"]);
+        let (lack, day) = days.find_map(|(signers, day)| Some((signers.require(app).err()?, day)))?;
+        Some(format!(
+            "phones with public/endorsers.toml refuse {day}'s offer, because {lack}: see that its endorsers have signed, and \
+             are in [endorsers] in `tally config show`"
+        ))
     }
 
     fn uploads_stopped(&self) -> Option<String> {
@@ -329,8 +370,15 @@ impl<'a> Findings<'a> {
 }
 
 pub fn has_full_disk(answer: &Result<NodeStatus>) -> bool {
-    let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Problem>());
-    problem.is_some_and(|problem| problem.code == DISK_FULL)
+    refusal(answer).is_some_and(|problem| problem.code == DISK_FULL)
+}
+
+pub fn refuses_token(answer: &Result<NodeStatus>) -> bool {
+    refusal(answer).is_some_and(|problem| problem.status == StatusCode::UNAUTHORIZED)
+}
+
+fn refusal(answer: &Result<NodeStatus>) -> Option<&Problem> {
+    answer.as_ref().err()?.downcast_ref()
 }
 
 fn see(alert: &str, what: String) -> String {
