@@ -200,6 +200,14 @@ impl<S: Storage> Phone<S> {
         self.after_failure(Refusal::Unanswered, attempt)
     }
 
+    /// Ends a check-in whose last requests the app has not made, and will not make.
+    pub fn cancel_unsent(&mut self) -> Result<(), StorageError> {
+        match self.waiting.take().map(|waiting| waiting.stage) {
+            Some(Stage::Send { attempt, .. }) if attempt.is_first_to_leave => self.note_may_have_left(false),
+            _ => Ok(()),
+        }
+    }
+
     /// What a gateway said inside `sealed`, if that answers the encapsulated upload that is out. The phone needs no
     /// such call; it is for an app that wants the status or the `Retry-After`.
     pub fn look_inside(&self, sealed: &[u8]) -> Option<ohttp_codec::Response> {

@@ -26,6 +26,24 @@ pub enum ModelError {
 }
 
 impl CheckedModel {
+    /// As [`Phone::load_model`], for a caller that has copied the [`models`](Phone::models), so as not to hold the phone meanwhile.
+    pub fn load<'a>(
+        offered: impl IntoIterator<Item = &'a Model>,
+        version: u32,
+        mut read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
+    ) -> Result<Self, ModelError> {
+        let manifest = offered.into_iter().find(|model| model.version == version);
+        let mut files = BTreeMap::new();
+        for (name, hash) in &manifest.ok_or(ModelError::NotOffered(version))?.files {
+            let bytes = read(name, hash).ok_or_else(|| ModelError::Missing(name.clone()))?;
+            if Hash::of(&bytes) != *hash {
+                return Err(ModelError::Altered(name.clone()));
+            }
+            files.insert(name.clone(), bytes);
+        }
+        Ok(Self { version, files })
+    }
+
     /// What warnings should give as `model_version`.
     pub fn version(&self) -> u32 {
         self.version
@@ -69,17 +87,8 @@ impl<S: Storage> Phone<S> {
     pub fn load_model(
         &self,
         version: u32,
-        mut read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
+        read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
     ) -> Result<CheckedModel, ModelError> {
-        let manifest = self.models().into_iter().find(|model| model.version == version);
-        let mut files = BTreeMap::new();
-        for (name, hash) in &manifest.ok_or(ModelError::NotOffered(version))?.files {
-            let bytes = read(name, hash).ok_or_else(|| ModelError::Missing(name.clone()))?;
-            if Hash::of(&bytes) != *hash {
-                return Err(ModelError::Altered(name.clone()));
-            }
-            files.insert(name.clone(), bytes);
-        }
-        Ok(CheckedModel { version, files })
+        CheckedModel::load(self.models(), version, read)
     }
 }

@@ -238,6 +238,7 @@ impl<S: Storage> Phone<S> {
             self.state.keep_to_consent(&config);
             dropped.iter().for_each(|pending| self.state.end_upload(pending.fate_if_given_up()));
         });
+        self.fates.extend(dropped.map(|pending| (pending.slot, pending.fate_if_given_up())));
         // Commit point, which needs no room.
         let marked = File::NoDomains.write(&mut self.storage, Bytes::new());
         self.commit(|_| ()).and(marked)

@@ -24,6 +24,9 @@ const HEAD: usize = 24;
 const TAIL: usize = 10;
 const HASH_DIGITS: usize = MAX_LENGTH - HEAD - TAIL - 2 * GAP.len();
 
+/// Over four bytes for each of the 253 characters that a name can have. It bounds the time that a link takes.
+const MAX_HOST_BYTES: usize = 4096;
+
 /// What a link may bring along from the message that it was in.
 const PUNCTUATION: &str = "\"'`()<>[]{}*,;!\u{200b}\u{feff}«»‘’“”…（）「」【】，、。！";
 /// After these, browsers find a host behind any number of slashes, even none.
@@ -59,6 +62,9 @@ fn host(link: &str) -> Option<Zeroizing<String>> {
     // Browsers end the host at a backslash too, and take what comes before an @ for a user's name.
     let authority = after_scheme(&link).split(['/', '\\', '?', '#']).next()?.rsplit('@').next()?;
     let host = Zeroizing::new(percent_decode_str(authority.split(':').next()?).collect::<Vec<_>>());
+    if host.len() > MAX_HOST_BYTES {
+        return None;
+    }
     match idna::domain_to_ascii_cow(&host, AsciiDenyList::URL) {
         Ok(ascii) => Some(ascii.into_owned().into()),
         // Some browsers open a host whose Punycode is not valid.

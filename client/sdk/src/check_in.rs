@@ -1,10 +1,17 @@
 //! Driving a phone's exchanges with the front and the issuer.
 
-use std::{sync::Arc, thread};
+use std::{io, sync::Arc, thread};
 
 use phone::{Advice, Destination, Fate, Phone, Refusal, Step, StorageError, Verdict};
+use protocol::Slot;
 
-use crate::{Https, HttpsError, Tally, folder::Folder, history, schedule::now, session::Session};
+use crate::{
+    Https, HttpsError, Tally,
+    folder::Folder,
+    history::{self, Ending},
+    schedule::now,
+    session::Session,
+};
 
 /// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
 /// into the app's own metrics.
@@ -119,15 +126,7 @@ impl Tally {
         let mut phone = self.phone_in_fixed_time();
         let step = take(&mut phone);
         let seen = session.fates.replace(phone.fates().to_vec());
-        for &(slot, fate) in phone.fates().iter().filter(|it| !seen.contains(it)) {
-            let verdict = match fate {
-                Fate::Answered(verdict) => verdict,
-                Fate::Unsent => Verdict::Refused,
-                Fate::Expired | Fate::Abandoned => continue,
-            };
-            // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
-            history::confirm(&self.folder, slot, verdict).ok();
-        }
+        phone.fates().iter().filter(|it| !seen.contains(it)).for_each(|it| self.note_fate(*it));
         let step = match step {
             Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
             step => step?,
@@ -138,10 +137,26 @@ impl Tally {
             && requests.iter().any(is_upload)
         {
             // Commit point. No upload leaves that the history does not hold.
-            history::add(&self.folder, disclosure)
-                .map_err(|why| StorageError::Failed(phone::File::State, why))?;
+            if let Err(why) = history::add(&self.folder, disclosure) {
+                phone.cancel_unsent()?;
+                let why = io::Error::new(why.kind(), format!("nor can the history: {why}"));
+                return Err(StorageError::Failed(phone::File::State, why).into());
+            }
         }
         Ok(step)
+    }
+
+    /// Tells the history what became of an upload.
+    pub(crate) fn note_fate(&self, (slot, fate): (Slot, Fate)) {
+        let ending = match fate {
+            Fate::Answered(Verdict::Saved) => Ending::Saved,
+            Fate::Answered(Verdict::Closed) => Ending::Closed,
+            Fate::Answered(Verdict::Refused) => Ending::Refused,
+            Fate::Unsent => Ending::Unsent,
+            Fate::Expired | Fate::Abandoned => return,
+        };
+        // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
+        history::confirm(&self.folder, slot, ending).ok();
     }
 }
 

@@ -136,16 +136,25 @@ impl Folder {
         self.replace(name, bytes)
     }
 
+    /// The names in the folder that are `wanted`.
+    pub fn names(&self, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
+        Ok(entries
+            .iter()
+            .filter_map(|it| it.file_name().into_string().ok())
+            .filter(|it| wanted(it))
+            .collect())
+    }
+
     /// Durably removes every file whose name is `unwanted`. It needs no free space.
     pub fn remove(&self, unwanted: impl Fn(&str) -> bool) -> io::Result<()> {
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            if entry.file_name().to_str().is_some_and(&unwanted) {
-                fs::remove_file(entry.path())?;
-                self.handle.0.sync_all()?;
-            }
-        }
-        Ok(())
+        let remove = |name| fs::remove_file(self.path.join(name)).and_then(|()| self.sync());
+        self.names(unwanted)?.into_iter().try_for_each(remove)
+    }
+
+    /// Makes the names in the folder durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.handle.0.sync_all()
     }
 
     /// Durably makes a stamp.

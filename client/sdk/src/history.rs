@@ -1,16 +1,13 @@
 //! What the phone has sent, kept for its owner to read. None of it has `Debug` output.
 
-use std::io;
+mod files;
 
 use jiff::{Timestamp, tz::Offset};
-use phone::{Answer, Cohort, Disclosure, PaddedDisclosure, Value, Verdict};
-use protocol::{Slot, decode, encode};
-use zeroize::Zeroizing;
+use phone::{Answer, Cohort, Disclosure, Value};
+use protocol::Slot;
 
+pub(crate) use self::files::{Ending, add, confirm, forget_unsent, wipe};
 use crate::folder::Folder;
-
-const FILE: &str = "history";
-const MAX_KEPT: usize = 30;
 
 /// One upload. It holds this phone's own counts: show it to the user, and send it nowhere.
 #[derive(uniffi::Record)]
@@ -58,65 +55,48 @@ pub struct Job {
     pub name: String,
     /// Whether the phone told it nothing, because it passed the phone's limits or needed something that the app lacks.
     pub declined: bool,
-    /// Whether the phone had something to tell it, and held that back to stay within a privacy budget.
+    /// Whether the phone had something to tell it, and held all of that back to stay within a privacy budget.
     pub held_back: bool,
     /// One line for each group that the phone was counted in, such as `region PT: warnings 2`.
     pub counts: Vec<String>,
 }
 
-/// Newest first. A check-in moves the disclosures about unread, so neither its time nor this file's size shows what they hold.
-type Kept = Vec<(PaddedDisclosure, Option<Verdict>)>;
-
+/// Newest first.
 pub(crate) fn read(folder: &Folder) -> Vec<Upload> {
-    load(folder)
-        .iter()
-        .filter_map(|(disclosure, verdict)| Some(Upload::of(&disclosure.read()?, *verdict)))
-        .collect()
-}
-
-/// Does nothing if the upload is there already. A phone seals one upload a day, so its slot names it.
-pub(crate) fn add(folder: &Folder, disclosure: &PaddedDisclosure) -> io::Result<()> {
-    let mut kept = load(folder);
-    if kept.iter().all(|(earlier, _)| earlier.slot() != disclosure.slot()) {
-        kept.insert(0, (disclosure.clone(), None));
-        kept.truncate(MAX_KEPT);
-    }
-    store(folder, &kept)
-}
-
-pub(crate) fn confirm(folder: &Folder, slot: Slot, verdict: Verdict) -> io::Result<()> {
-    let mut kept = load(folder);
-    kept.iter_mut().filter(|(upload, _)| upload.slot() == slot).for_each(|(_, fate)| *fate = Some(verdict));
-    store(folder, &kept)
-}
-
-pub(crate) fn wipe(folder: &Folder) -> io::Result<()> {
-    folder.remove(|name| name.starts_with(FILE))
-}
-
-/// A history that is damaged or cannot be read is begun anew: nothing that the phone decides depends on it.
-fn load(folder: &Folder) -> Kept {
-    folder.read(FILE).ok().flatten().and_then(|bytes| decode(&Zeroizing::new(bytes)).ok()).unwrap_or_default()
-}
-
-fn store(folder: &Folder, kept: &Kept) -> io::Result<()> {
-    folder.replace(FILE, &Zeroizing::new(encode(kept)))
+    let upload = |(slot, entry): (Slot, Option<files::Entry>)| {
+        let whole = entry.and_then(|(disclosure, ending)| Some(Upload::of(&disclosure.read()?, ending)));
+        whole.unwrap_or_else(|| Upload::damaged(slot))
+    };
+    files::read(folder).into_iter().map(upload).collect()
 }
 
 impl Upload {
-    fn of(Disclosure { slot, readers, answers }: &Disclosure, verdict: Option<Verdict>) -> Self {
-        let (delivery, fate) = match verdict {
+    fn damaged(slot: Slot) -> Self {
+        let text = format!("On {}, this phone made one encrypted report. Its record is damaged.", hour(slot));
+        Self {
+            time: slot.time(),
+            delivery: Delivery::Unconfirmed,
+            builds: Vec::new(),
+            jobs: Vec::new(),
+            text,
+        }
+    }
+
+    fn of(Disclosure { slot, readers, answers }: &Disclosure, ending: Option<Ending>) -> Self {
+        let (delivery, fate) = match ending {
             None => {
                 (Delivery::Unconfirmed, "There is no receipt for it, so it may or may not have been counted.")
             }
-            Some(Verdict::Saved) => (Delivery::Saved, "It arrived and was counted once."),
-            Some(Verdict::Closed) => {
+            Some(Ending::Saved) => (Delivery::Saved, "It arrived and was counted once."),
+            Some(Ending::Closed) => {
                 (Delivery::Closed, "Its last try came too late, so it may not have been counted.")
             }
-            Some(Verdict::Refused) => (Delivery::Refused, "It was not counted."),
+            Some(Ending::Refused) => (Delivery::Refused, "It was not counted."),
+            Some(Ending::Unsent) => (Delivery::Refused, "It never left the phone."),
         };
+        let verb = if ending == Some(Ending::Unsent) { "made" } else { "sent" };
         let mut lines = vec![
-            format!("On {}, this phone sent one encrypted report. {fate}", hour(*slot)),
+            format!("On {}, this phone {verb} one encrypted report. {fate}", hour(*slot)),
             "Only this publicly listed software can read it:".to_owned(),
         ];
         lines.extend(readers.iter().map(|build| {
@@ -138,7 +118,7 @@ impl Upload {
             id: answer.job.to_string(),
             name: answer.name.clone(),
             declined: answer.declined.is_some(),
-            held_back: answer.held_back,
+            held_back: answer.held_back && answer.cohorts.is_empty(),
             counts: answer.cohorts.iter().map(counts).collect(),
         };
         Self {
@@ -156,7 +136,7 @@ fn explain(answer: &Answer) -> Vec<String> {
     if let Some(limit) = &answer.declined {
         return vec![format!("{question}, this phone refused to answer: {limit}.")];
     }
-    if answer.held_back {
+    if answer.held_back && answer.cohorts.is_empty() {
         return vec![format!(
             "{question}, this phone held its answer back, to stay within its privacy budget."
         )];
@@ -169,7 +149,9 @@ fn explain(answer: &Answer) -> Vec<String> {
     });
     let terms = format!("  Only totals of {} phones or more are published, {noise}.", answer.k);
     let said = answer.cohorts.iter().map(|cohort| format!("  {}", counts(cohort)));
-    [format!("{question}, it said:")].into_iter().chain(said).chain([terms]).collect()
+    let zeroed = "  It sent zeros for the narrow counts, to stay within its privacy budget.";
+    let zeroed = answer.held_back.then(|| zeroed.to_owned());
+    [format!("{question}, it said:")].into_iter().chain(said).chain(zeroed).chain([terms]).collect()
 }
 
 fn counts(Cohort { labels, counts }: &Cohort) -> String {
@@ -202,7 +184,7 @@ fn hour(slot: Slot) -> String {
 mod tests {
     use protocol::Hash;
 
-    use super::*;
+    use super::{files::MAX_KEPT, *};
 
     fn disclosure(slot: u32, answers: Vec<Answer>) -> Disclosure {
         Disclosure { slot: Slot(slot), readers: Vec::new(), answers }
@@ -225,20 +207,47 @@ mod tests {
         assert_eq!(hour(Slot::at(1_798_761_599)), "31 December 2026, after 23:00 UTC");
     }
 
-    #[test]
-    fn the_operator_cannot_write_lines_of_the_history() {
-        let forged = "x\nIt was empty.".to_owned();
-        let cohorts = vec![Cohort { labels: Vec::new(), counts: vec![(forged.clone(), 1)] }];
-        let answer = Answer {
+    fn answer(name: &str, held_back: bool) -> Answer {
+        let cohorts = vec![Cohort { labels: Vec::new(), counts: vec![(name.into(), 1)] }];
+        Answer {
             job: Hash::default(),
-            name: forged,
+            name: name.into(),
             budget: None,
             k: 1,
             declined: None,
-            held_back: false,
+            held_back,
             cohorts,
-        };
-        let text = Upload::of(&disclosure(0, vec![answer]), None).text;
+        }
+    }
+
+    #[test]
+    fn the_operator_cannot_write_lines_of_the_history() {
+        let text = Upload::of(&disclosure(0, vec![answer("x\nIt was empty.", false)]), None).text;
         assert!(text.contains("It was empty.") && !text.contains("\nIt was empty."));
+    }
+
+    #[test]
+    fn pv1_an_answer_that_lacks_only_its_narrow_counts_is_shown_as_sent() {
+        let Upload { text, jobs, .. } = Upload::of(&disclosure(0, vec![answer("warnings", true)]), None);
+        assert!(text.contains("warnings 1") && !text.contains("held its answer back"), "{text}");
+        assert!(!jobs[0].held_back);
+    }
+
+    #[test]
+    fn ap11_no_flipped_bit_makes_the_history_say_what_is_false_or_costs_another_upload() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = Folder::claim(parent.path().join("tally")).unwrap();
+        for slot in [24, 48] {
+            add(&folder, &disclosure(slot, vec![answer("warnings", false)]).padded(0)).unwrap();
+        }
+        let texts = || read(&folder).into_iter().map(|upload| upload.text).collect::<Vec<_>>();
+        let (path, older) = (parent.path().join("tally/history-48"), texts().remove(1));
+        let whole = std::fs::read(&path).unwrap();
+        for bit in 0..8 * whole.len() {
+            let mut bytes = whole.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, bytes).unwrap();
+            assert_eq!(texts(), [Upload::damaged(Slot(48)).text, older.clone()]);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeSet, HashMap},
 };
 
-use phone::{Phone, Request};
+use phone::{CheckedModel, Phone, Request};
 use protocol::Hash;
 
 use crate::{Tally, TallyError, folder::Folder, session::Session};
@@ -37,13 +37,16 @@ impl Tally {
         self.refresh(&session)?;
         let version = self.download_model(&session, version)?;
         let version = version.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
-        self.load(&self.phone_in_fixed_time(), Some(version))
+        let offered = manifests(&self.phone_in_fixed_time());
+        drop(session);
+        self.load(&offered, Some(version))
     }
 
     /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
     #[uniffi::method(default(version = None))]
     pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
-        self.load(&self.store.phone(), version)
+        let offered = manifests(&self.store.phone());
+        self.load(&offered, version)
     }
 }
 
@@ -60,9 +63,9 @@ impl Tally {
         session: &Session,
         version: Option<u32>,
     ) -> Result<Option<u32>, TallyError> {
-        let (offered, attached): (Vec<_>, _) = {
+        let (offered, attached) = {
             let phone = self.phone_in_fixed_time();
-            (phone.models().into_iter().cloned().collect(), phone.attached_models())
+            (manifests(&phone), phone.attached_models())
         };
         let version = version.or_else(|| self.best_first(offered.iter()).first().copied());
         let wanted = offered.iter().find(|model| version == Some(model.version));
@@ -90,11 +93,12 @@ impl Tally {
         versions
     }
 
-    fn load(&self, phone: &Phone<Folder>, version: Option<u32>) -> Result<Model, TallyError> {
-        let best_first = || self.best_first(phone.models().into_iter());
+    /// The caller holds no lock: the operator chooses how long this takes, and an app may do it because of a link (P7).
+    fn load(&self, offered: &[protocol::Model], version: Option<u32>) -> Result<Model, TallyError> {
+        let best_first = || self.best_first(offered.iter());
         let mut obstacle = "no model is known yet; update the model first".to_owned();
         for version in version.map_or_else(best_first, |version| vec![version]) {
-            match phone.load_model(version, |_, hash| self.folder.read(&file_name(hash)).ok()?) {
+            match CheckedModel::load(offered, version, |_, hash| self.folder.read(&file_name(hash)).ok()?) {
                 Ok(model) => {
                     return Ok(Model { version, files: model.files().clone().into_iter().collect() });
                 }
@@ -118,6 +122,11 @@ impl Tally {
     }
 }
 
+/// Those of the last offer that `phone` verified.
+fn manifests(phone: &Phone<Folder>) -> Vec<protocol::Model> {
+    phone.models().into_iter().cloned().collect()
+}
+
 /// Files go by their hashes, so no name that the operator chose becomes a path.
 fn file_name(hash: &Hash) -> String {
     format!("{PREFIX}{hash}")
@@ -139,5 +148,24 @@ mod tests {
         assert!(tally.load_model(Some(2)).is_err());
         let path = format!("/v1/blobs/{}", Hash::of(b"candidate"));
         assert_eq!(servers.0.lock().unwrap().requests.iter().filter(|it| it.path == path).count(), 1);
+    }
+
+    #[test]
+    fn pv5_a_check_in_does_not_wait_for_a_model_that_is_being_loaded() {
+        let mut world = World::new([]);
+        world.offer.models = vec![world.log_model(1, b"weights")];
+        let (parent, tally, _) = test_app::open(world);
+        tally.update_model(None).unwrap();
+        // As a pipe, the file holds whoever reads it.
+        let path = parent.path().join("tally").join(file_name(&Hash::of(b"weights")));
+        std::fs::remove_file(&path).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        std::thread::scope(|threads| {
+            threads.spawn(|| tally.load_model(None).is_ok());
+            let _being_read = std::fs::File::create(&path).unwrap();
+            let checking_in = threads.spawn(|| tally.check_in().code);
+            crate::recording::tests::wait_until(|| checking_in.is_finished());
+            assert_eq!(checking_in.join().unwrap(), "saved");
+        });
     }
 }

@@ -174,14 +174,20 @@ impl Tally {
             self.forked_rows.fetch_add(1, Relaxed);
             return;
         }
-        self.store.with_queue(|queue| match check(queue.description()) {
-            Ok(change) => queue.push(change),
-            // A phone that has opted out keeps no description, and no trace of what the app tried to record.
-            Err(_) if queue.is_opted_out() => {}
-            Err((why, allowed)) => {
-                queue.count_error(RecordingErrorKind::Refused, format!("{what} was refused: {why}"));
-                allowed.into_iter().for_each(|change| queue.push(change));
+        let description =
+            self.store.with_queue(|queue| (!queue.is_opted_out()).then(|| queue.description().clone()));
+        let Some(description) = description else { return };
+        // Outside the lock, since the sender of a link chooses how long this takes.
+        let (change, refusal) = match check(&description) {
+            Ok(change) => (Some(change), None),
+            Err((why, allowed)) => (allowed, Some(format!("{what} was refused: {why}"))),
+        };
+        self.store.with_queue(|queue| {
+            // A phone that has opted out keeps no trace of what the app tried to record.
+            if let Some(message) = refusal.filter(|_| !queue.is_opted_out()) {
+                queue.count_error(RecordingErrorKind::Refused, message);
             }
+            change.into_iter().for_each(|change| queue.push(change));
         });
     }
 

@@ -85,7 +85,7 @@ impl Session<'_> {
     }
 
     pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
-        if !self.is_for_models.get() && self.store.with_queue(|queue| queue.is_opted_out()) {
+        if !self.is_for_models.get() && self.store.is_opted_out() {
             return Err(HttpsError::NotSent { why: "the user has opted out".into() });
         }
         let is_late = Instant::now() >= self.deadline.get();

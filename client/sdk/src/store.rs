@@ -13,7 +13,10 @@
 
 use std::{
     io, mem, process,
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread::{self, JoinHandle, ThreadId},
     time::{Duration, Instant},
 };
@@ -32,6 +35,8 @@ pub(crate) struct Store {
     /// Use [`shared`](Self::shared), which checks the process.
     shared: Arc<Shared>,
     process: u32,
+    /// A task asks before each request, and must not wait for the queue to do so.
+    is_opted_out: AtomicBool,
     writer: Option<JoinHandle<()>>,
 }
 
@@ -57,6 +62,7 @@ struct Work {
 impl Store {
     pub fn open(phone: Phone<Folder>) -> io::Result<Self> {
         let queue = Queue::new(phone.description().clone(), phone.is_opted_out());
+        let is_opted_out = phone.is_opted_out().into();
         let work = Mutex::new(Work { queue, paused_by: Vec::new(), is_closing: false });
         let shared = Arc::new(Shared {
             phone: phone.into(),
@@ -67,7 +73,7 @@ impl Store {
         let for_writer = shared.clone();
         let writer =
             thread::Builder::new().name("tally-writer".into()).spawn(move || for_writer.keep_writing())?;
-        Ok(Self { shared, process: process::id(), writer: Some(writer) })
+        Ok(Self { shared, process: process::id(), is_opted_out, writer: Some(writer) })
     }
 
     /// Whether this process is a child of the one that opened it. If so, every other call panics, which the bindings throw.
@@ -89,7 +95,25 @@ impl Store {
         self.shared().phone()
     }
 
-    /// Reads or changes the queue, and wakes the writer. It never waits for the disk.
+    pub fn is_opted_out(&self) -> bool {
+        self.check_process();
+        self.is_opted_out.load(SeqCst)
+    }
+
+    /// Erases the queue. The caller holds the phone.
+    pub fn opt_out(&self) {
+        self.is_opted_out.store(true, SeqCst);
+        self.with_queue(Queue::opt_out);
+    }
+
+    /// The caller holds the phone.
+    pub fn opt_in(&self) {
+        self.with_queue(Queue::opt_in);
+        self.is_opted_out.store(false, SeqCst);
+    }
+
+    /// Reads or changes the queue, and wakes the writer. It never waits for the disk. Tasks take this lock too, so the time
+    /// that `visit` takes must not depend on anything that the app gave (P7).
     pub fn with_queue<T>(&self, visit: impl FnOnce(&mut Queue) -> T) -> T {
         let result = visit(&mut lock(&self.shared().work).queue);
         self.shared().work_changed.notify_all();

@@ -1,18 +1,26 @@
 //! The one object that an app holds: opening it, and the user's choices.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, atomic::AtomicU64},
+    io,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 
 use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{
-    Deployment, Https, TallyError, Upload, Vault, folder::Folder, history, queue::Queue, store::Store,
-    vault::vault_in_home, withdrawals::Withdrawals,
+    Deployment, Https, TallyError, Upload, Vault,
+    folder::Folder,
+    history,
+    store::{Store, lock},
+    vault::vault_in_home,
+    withdrawals::Withdrawals,
 };
 
-/// How long a step of a check-in waits for the phone, which another thread may be using to load a model.
+/// How long a step of a check-in waits for the phone, from which another thread may be copying a model's manifest.
 const HANDOVER_TIME: Duration = Duration::from_millis(150);
 /// How long a task waits for a write of warnings that may have been under way when it began.
 const WRITER_TIME: Duration = Duration::from_millis(400);
@@ -30,7 +38,7 @@ pub struct Tally {
     /// Locked for a whole session.
     pub(crate) https: Mutex<Arc<dyn Https>>,
     /// Whether the latest session has called on the issuer, or is about to.
-    pub(crate) awaits_issuer: std::sync::atomic::AtomicBool,
+    pub(crate) awaits_issuer: AtomicBool,
     pub(crate) folder: Folder,
     pub(crate) schema: Schema,
     pub(crate) withdrawals: Withdrawals,
@@ -40,6 +48,8 @@ pub struct Tally {
     pub(crate) next_id: AtomicU64,
     /// How many times a child process has tried to record. Only that child's copy counts.
     pub(crate) forked_rows: AtomicU64,
+    /// Whether domains are on, unless the disk may not agree. It is changed only under the phone's lock.
+    stored_domains_choice: Mutex<Option<bool>>,
 }
 
 #[uniffi::export]
@@ -75,8 +85,9 @@ impl Tally {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder).ok();
         }
+        let stored_domains_choice = Some(phone.names_domains()).into();
         let next_id = WarningId::random().0.into();
-        Ok(Self {
+        let tally = Self {
             store: Store::open(phone)?,
             config,
             https: https.into(),
@@ -86,7 +97,11 @@ impl Tally {
             withdrawals: Withdrawals::default(),
             next_id,
             forked_rows: 0.into(),
-        })
+            stored_domains_choice,
+        };
+        // Opening may have ended an upload, and the app may have been killed while it turned domains off.
+        tally.tidy_history(&tally.store.phone()).ok();
+        Ok(tally)
     }
 
     /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is
@@ -96,13 +111,23 @@ impl Tally {
     // agreed. It lets jobs find new scam domains: one that 900 phones named was found on 3,000 of 3,000 simulated days.
     // See journal/questions.md.
     pub fn name_domains(&self, on: bool) -> Result<(), TallyError> {
+        self.store.check_process();
+        // An app may repeat the choice whenever it is opened, which must not hold up a check-in (P7).
+        if *lock(&self.stored_domains_choice) == Some(on) {
+            return Ok(());
+        }
         let _withdrawal = (!on).then(|| self.withdrawals.begin());
         let (mut phone, flushed) = self.flush_in_fixed_time();
         if on {
             // A link that was recorded before the user agreed must be written, without its domain, before this takes effect.
             flushed?;
         }
-        Ok(phone.name_domains(on)?)
+        *lock(&self.stored_domains_choice) = None;
+        let named = phone.name_domains(on);
+        self.tidy_history(&phone)?;
+        named?;
+        *lock(&self.stored_domains_choice) = Some(phone.names_domains());
+        Ok(())
     }
 
     /// Whether it may.
@@ -116,7 +141,8 @@ impl Tally {
     pub fn opt_out(&self) -> Result<(), TallyError> {
         let _withdrawal = self.withdrawals.begin();
         let mut phone = self.store.phone();
-        self.store.with_queue(Queue::opt_out);
+        self.store.opt_out();
+        *lock(&self.stored_domains_choice) = Some(false);
         // First, since it makes room.
         let wiped = history::wipe(&self.folder);
         phone.opt_out()?;
@@ -127,14 +153,17 @@ impl Tally {
     /// lasts, so call it when the user makes it, and describe the phone afterwards.
     pub fn opt_in(&self) -> Result<(), TallyError> {
         let mut phone = self.store.phone();
-        phone.opt_in()?;
-        self.store.with_queue(Queue::opt_in);
+        // An app may repeat the choice whenever it is opened, and a write would hold up a check-in (P7).
+        if phone.is_opted_out() {
+            phone.opt_in()?;
+            self.store.opt_in();
+        }
         Ok(())
     }
 
     /// Whether the user has opted out, or has yet to opt in. It returns at once.
     pub fn is_opted_out(&self) -> bool {
-        self.store.with_queue(|queue| queue.is_opted_out())
+        self.store.is_opted_out()
     }
 
     /// The last 30 uploads, newest first, to show to the user.
@@ -151,6 +180,13 @@ impl Tally {
 }
 
 impl Tally {
+    /// Notes the uploads that ended outside a check-in. Once the user has turned domains off, none that never left may stay.
+    fn tidy_history(&self, phone: &Phone<Folder>) -> io::Result<()> {
+        phone.fates().iter().for_each(|it| self.note_fate(*it));
+        let has_withdrawn = self.folder.read(phone::File::NoDomains.name())?.is_some_and(|it| it.is_empty());
+        if has_withdrawn { history::forget_unsent(&self.folder) } else { Ok(()) }
+    }
+
     /// The phone, for a caller whose timing the operator can see. He can also send the user a link, so a pause for the
     /// lock must not tell him what the app did about it. During a session, no write of a warning holds that lock.
     pub(crate) fn phone_in_fixed_time(&self) -> MutexGuard<'_, Phone<Folder>> {

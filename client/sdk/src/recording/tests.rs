@@ -143,7 +143,7 @@ fn contents(folder: &Path) -> Vec<Option<Vec<u8>>> {
 }
 
 #[track_caller]
-fn wait_until(is_so: impl Fn() -> bool) {
+pub fn wait_until(is_so: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !is_so() {
         assert!(Instant::now() < deadline, "it never happened");
@@ -623,4 +623,17 @@ fn p7_every_task_begins_with_the_wait_that_allows_for_a_slow_disk() {
     warn(&tally, 5);
     assert!(tally.update_model(None).is_err());
     assert_eq!(tally.store.phone().events().count(), 1, "that wait writes what was recorded");
+}
+
+#[test]
+fn pv3_a_check_in_does_not_wait_for_a_row_that_is_being_checked() {
+    let handset = Handset::new();
+    let tally = Arc::new(handset.open());
+    let app = tally.clone();
+    tally.enqueue("a slow row", |_| {
+        let checking_in = thread::spawn(move || app.check_in().code);
+        wait_until(|| checking_in.is_finished());
+        assert_eq!(checking_in.join().unwrap(), "unreachable");
+        Ok(Change::Describe(Columns::default()))
+    });
 }
