@@ -38,6 +38,7 @@ pub(crate) struct Answered<'a> {
     pub job: &'a CheckedJob,
     pub question: &'a Question,
     pub cursor: Cursor,
+    pub reads_domains: bool,
     /// A test job without noise has none.
     pub tariff: Option<Tariff>,
 }
@@ -55,6 +56,8 @@ pub(crate) enum Skip {
         "it began before the app was installed, and an earlier installation may have used up its privacy budget"
     )]
     Installed,
+    #[error("it began before the app was installed, and an earlier installation may have answered it today")]
+    UntilTomorrow,
     #[error("its narrow counters do not agree with its other counters or with its budget")]
     Sample,
 }
@@ -70,7 +73,7 @@ impl<'a> Agenda<'a> {
             let (_, cost) = verified.known.jobs[&job.id()];
             let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
                 let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
-                check_needs(job, question, config, state.names_domains)?;
+                let reads_domains = check_needs(job, question, config, state.names_domains)?;
                 question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
                 let tariff = Tariff::of(job, verified.slot).map(|it| check_tariff(it, state.installed));
                 answered.push(Answered {
@@ -79,6 +82,7 @@ impl<'a> Agenda<'a> {
                     job,
                     question,
                     cursor: Cursor::of(question, job, config),
+                    reads_domains,
                     tariff: tariff.transpose()?,
                 });
                 Ok(question)
@@ -88,6 +92,11 @@ impl<'a> Agenda<'a> {
         // Jobs on check-ins come first, since they are the denominators of rates.
         answered.sort_by_key(|it| it.question.from != CHECK_INS);
         Self { items, answered, time: counting_time(allowance.work()) }
+    }
+
+    /// Whether a job that is skipped today will want the phone's rows tomorrow.
+    pub fn has_job_for_tomorrow(&self) -> bool {
+        self.items.iter().any(|item| matches!(item.question, Err(Skip::UntilTomorrow)))
     }
 }
 
@@ -99,19 +108,20 @@ fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip>
         Some(installed) if tariff.runs.start <= installed => {
             // The worst case is one upload a day, and the earlier installation may have made that day's.
             let is_later = tariff.slot.day() > installed.day();
-            tariff.for_new_installation().filter(|_| is_later).ok_or(Skip::Installed)
+            let tariff = tariff.for_new_installation().ok_or(Skip::Installed)?;
+            if is_later { Ok(tariff) } else { Err(Skip::UntilTomorrow) }
         }
         _ => Ok(tariff),
     }
 }
 
-/// Whether the app records all that the job reads.
+/// Whether the app records all that the job reads. Returns whether that includes domains.
 fn check_needs(
     job: &CheckedJob,
     question: &Question,
     config: &Config,
     names_domains: bool,
-) -> Result<(), Skip> {
+) -> Result<bool, Skip> {
     let mut reads_domains = job.is_opaque();
     if let Some(schema) = config.schema() {
         let (table, columns) = (&question.from, question.columns(job));
@@ -132,7 +142,7 @@ fn check_needs(
         }
         reads_domains |= columns.iter().any(|column| schema.holds_domains(column));
     }
-    if reads_domains && !names_domains { Err(Skip::Domains) } else { Ok(()) }
+    if reads_domains && !names_domains { Err(Skip::Domains) } else { Ok(reads_domains) }
 }
 
 /// Whether `test` names a value of a column that `schema` lacks, or a range in which it has none.

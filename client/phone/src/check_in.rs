@@ -16,10 +16,10 @@
 use std::{sync::Arc, time::Duration};
 
 use ohttp_codec::Exchange;
-use protocol::{Day, Offer, Slot, Verdict, View, decode};
+use protocol::{Offer, Slot, Verdict, View, decode};
 
 use crate::{
-    Clock, Config, Fate, File, Phone, Refusal, Request, Response, Storage, StorageError,
+    Clock, Config, Fate, File, Phone, Refusal, Request, Response, Storage, StorageError, TokenOrder,
     reading::{Reading, Want},
     relayed::{self, Wrapped},
     request::bounded,
@@ -69,7 +69,7 @@ pub(crate) struct Waiting {
 enum Stage {
     View { goal: Goal, now: u64 },
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
-    Issue { runs: Vec<Day> },
+    Issue(TokenOrder),
     Send { exchange: Option<Exchange>, attempt: Attempt },
 }
 
@@ -155,7 +155,7 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
-        self.hold_secret()?;
+        self.hold_place()?;
         if self.knows_issuer_keys(now) && !self.state.has_doubts() {
             self.ask_issuer(now)
         } else {
@@ -178,7 +178,10 @@ impl<S: Storage> Phone<S> {
                 }
                 self.read_on(reading, goal)
             }
-            Stage::Issue { runs } => self.take_tokens(runs.into_iter().zip(responses)).map(Step::Done),
+            Stage::Issue(order) => {
+                let left = self.take_tokens(order, responses)?;
+                self.send_order(left)
+            }
             Stage::Send { exchange, attempt } => match self.take_receipt(relayed::unwrap(exchange, next())) {
                 Ok((slot, verdict)) => Ok(self.after_receipt(slot, verdict, attempt)),
                 Err(why @ (Refusal::Unanswered | Refusal::ForgedReceipt)) => {
@@ -312,12 +315,17 @@ impl<S: Storage> Phone<S> {
     }
 
     fn ask_issuer(&mut self, now: u64) -> Result<Step, Refusal> {
-        let (runs, requests): (_, Vec<_>) = self.token_requests(now)?.into_iter().unzip();
-        Ok(if requests.is_empty() {
-            Step::Done(self.stocked())
+        let order = self.order_due_tokens(now)?;
+        self.send_order(order)
+    }
+
+    fn send_order(&mut self, order: TokenOrder) -> Result<Step, Refusal> {
+        let requests = order.requests();
+        if requests.is_empty() {
+            self.end_fetch(order).map(Step::Done)
         } else {
-            self.ask(requests, Stage::Issue { runs })
-        })
+            Ok(self.ask(requests, Stage::Issue(order)))
+        }
     }
 
     fn take_view(&mut self, response: Response, goal: Goal, now: u64) -> Result<Step, Refusal> {
@@ -337,16 +345,10 @@ impl<S: Storage> Phone<S> {
         if behind > self.config.limits().max_staleness_seconds {
             return Err(Refusal::Stale { hours: behind / 3600 });
         }
-        // The view may be stale, and the clock may be slow.
-        let present = now.max(head.time);
-        if self.state.installed.is_none() && !self.config.is_first_installation() {
-            self.commit(|state| state.installed = Some(Slot::at(present)))?;
-        }
-        if is_upload && self.state.recovery.is_some() && !self.state.tokens.is_empty() {
-            self.hold_secret()?;
-        }
-        if self.state.has_doubts() {
-            self.commit(|state| state.resolve_doubts(present))?;
+        let dated = self.date_by(now.max(head.time), is_upload);
+        // A model needs no vault. A later view then dates the installation.
+        if !matches!(goal, Goal::Refresh) {
+            dated?;
         }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {

@@ -35,6 +35,8 @@ pub(crate) struct Moment {
     pub slot: Slot,
     /// The hour by the clock that dates the events.
     pub now: Slot,
+    /// If not, the upload is empty, and its rows and its time wait for the next.
+    pub takes_rows: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -89,6 +91,10 @@ impl Coverage {
         has_day(&self.attempts, now.day())
     }
 
+    pub fn first_attempt(&self) -> Option<Slot> {
+        self.attempts.first().copied()
+    }
+
     pub fn note_attempt(&mut self, now: Slot) {
         if !self.has_attempt(now) {
             self.attempts.retain(|it| it.day().0.abs_diff(now.day().0) <= MAX_HOURS_COVERED / 24);
@@ -98,7 +104,7 @@ impl Coverage {
 
     pub fn seal(&mut self, moment: Moment) {
         self.note_attempt(moment.now);
-        self.sealed_until = Some(moment.hour());
+        self.sealed_until = moment.takes_rows.then(|| moment.hour());
     }
 
     /// The pending upload has counted, or may have.

@@ -58,13 +58,16 @@ pub(crate) struct Known {
 impl Known {
     pub fn load(file: Bytes, config: &Config) -> Result<Arc<Self>, Refusal> {
         config.cache().known.try_get(&[&file], || {
-            let sources = match File::Entries.open_frame(&file)? {
-                (1, body) => {
-                    let (entries, indexes, lists) = File::Entries.decode(body)?;
-                    Sources { entries, indexes, lists, attached: Attached::new() }
-                }
-                (_, body) => File::Entries.decode(body)?,
-            };
+            let body = File::Entries.open_frame(&file)?;
+            let sources: Sources = File::Entries.decode(body).or_else(|_| {
+                let format_1 = File::Entries.decode(body);
+                format_1.map(|(entries, indexes, lists)| Sources {
+                    entries,
+                    indexes,
+                    lists,
+                    attached: Attached::new(),
+                })
+            })?;
             let mut known = Self { file: file.clone(), ..Self::default() };
             for (id, entry) in &sources.entries {
                 known.add(*id, entry, &sources, config)?;

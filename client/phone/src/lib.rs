@@ -44,6 +44,7 @@ mod endorsements;
 mod event;
 mod evidence;
 mod head;
+mod issuing;
 mod known;
 mod limits;
 mod list;
@@ -68,6 +69,7 @@ mod tables;
 mod tokens;
 mod upload;
 mod validation;
+mod vault;
 
 pub use blinding::{Blinding, Token};
 pub use change::Change;
@@ -79,6 +81,7 @@ pub use event::{
     WARNINGS_SEEN, Warning, WarningId,
 };
 pub use evidence::{Evidence, Finding};
+pub use issuing::{ALREADY_ISSUED, TokenOrder};
 pub use limits::{Excess, Limits, work};
 pub use meter::{Admitted, HeldBack, Meter};
 pub use model::{CheckedModel, ModelError};
@@ -92,8 +95,8 @@ pub use refusal::{Advice, Refusal};
 pub use request::{Destination, MAX_LIST_BYTES, MAX_VIEW_BYTES, Request, Response};
 pub use rows::HOURS_TO_ACT;
 pub use schema::{Column, Frequency, Schema, SchemaError, Subject, Table, UPLOADS, Values};
-pub use storage::{File, MemoryStorage, Storage, StorageError};
-pub use tokens::{Shortage, TokenOrder};
+pub use storage::{File, MemoryStorage, Place, Storage, StorageError};
+pub use tokens::Stock;
 pub use upload::Fate;
 pub use validation::ColumnError;
 

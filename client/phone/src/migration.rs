@@ -5,8 +5,14 @@ use protocol::{Day, PublicKey, ReceiptKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Columns, Event, Meter, PaddedDisclosure, WarningId, coverage::Coverage, rows::Rows, state::State,
-    tokens::Tokens, upload::Pending,
+    Columns, Event, Meter, PaddedDisclosure, WarningId,
+    coverage::Coverage,
+    recovery::Recovery,
+    rows::Rows,
+    state::State,
+    tokens::Tokens,
+    upload::Pending,
+    vault::{Installation, Secret},
 };
 
 /// The state in format 1, which version 0.1 wrote.
@@ -48,6 +54,7 @@ impl From<State1> for State {
             tokens: old.tokens,
             meter: old.meter,
             is_meter_in_doubt: old.is_meter_in_doubt,
+            may_send_domains: true,
             ..Self::default()
         }
     }
@@ -56,5 +63,45 @@ impl From<State1> for State {
 impl From<Pending1> for Pending {
     fn from(Pending1 { slot, upload, receipt_key, gateway, disclosure }: Pending1) -> Self {
         Self { slot, upload, receipt_key, gateway, disclosure, sealed_at: slot.time(), may_have_left: true }
+    }
+}
+
+/// The state in format 2. Its pending upload is as it is today.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct State2 {
+    opted_out: bool,
+    last_day: Option<Day>,
+    installed: Option<Slot>,
+    columns: Columns,
+    rows: Rows,
+    names_domains: bool,
+    tokens: Tokens,
+    meter: Meter,
+    is_meter_in_doubt: bool,
+    recovery: Option<([u8; 32], Installation)>,
+    follows_another: bool,
+    used_by_another: Option<Day>,
+}
+
+impl From<State2> for State {
+    fn from(old: State2) -> Self {
+        let State2 { opted_out, last_day, installed, columns, names_domains, tokens, meter, .. } = old;
+        let recovery = |(bytes, name)| Recovery { name, secrets: vec![Secret { bytes, run: None }] };
+        Self {
+            opted_out,
+            last_day,
+            installed,
+            columns,
+            rows: old.rows,
+            names_domains,
+            tokens,
+            meter,
+            is_meter_in_doubt: old.is_meter_in_doubt,
+            recovery: old.recovery.map(recovery),
+            follows_another: old.follows_another,
+            used_by_another: old.used_by_another,
+            may_send_domains: true,
+            ..Self::default()
+        }
     }
 }

@@ -191,7 +191,12 @@ impl<S: Storage> Phone<S> {
 
     /// The events that wait for a later upload, oldest first. Those that wait only for their day to end are left out.
     pub fn events(&self) -> impl Iterator<Item = &Event> {
-        self.state.rows.waiting()
+        self.state.rows.waiting_for(&[Cursor::Prompt, Cursor::Settled])
+    }
+
+    /// Those of them that the jobs which read no action have yet to count.
+    pub fn events_for_next_upload(&self) -> impl Iterator<Item = &Event> {
+        self.state.rows.waiting_for(&[Cursor::Prompt])
     }
 
     /// How many events have been dropped for lack of room since the phone was opened. It follows from what the user saw.
@@ -212,8 +217,8 @@ impl<S: Storage> Phone<S> {
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
-    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, whatever
-    /// that holds: to drop only one that names a domain would tell the operator so (P7).
+    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, if that
+    /// answers a job which reads domains. To drop only one that names a domain would tell the operator so (P7).
     ///
     /// Turning it off takes effect at once even if a write fails, and on a full disk it outlasts a restart. After an error the
     /// old domains may still be on the disk, though they are never sent; call again until it succeeds.
@@ -232,7 +237,7 @@ impl<S: Storage> Phone<S> {
             self.state.names_domains = was_on || unmarked.is_ok();
             return unmarked;
         }
-        let dropped = self.state.pending.take_if(|_| was_on);
+        let dropped = self.state.pending.take_if(|_| was_on && self.state.may_send_domains);
         config.in_fixed_time(STATE_TIME, |_| {
             self.state.names_domains = false;
             self.state.keep_to_consent(&config);
@@ -256,13 +261,18 @@ impl<S: Storage> Phone<S> {
         Ok(self.state.rows.awaits_action(warning))
     }
 
-    /// Says that a check-in failed at `now`, by the phone's clock in Unix seconds. A later upload then [covers](crate::coverage)
-    /// this day, which would otherwise pass for one on which the phone was off. It writes once a day at most.
-    pub fn note_failed_check_in(&mut self, now: u64) -> Result<(), StorageError> {
+    /// Says that the app is running at `now`, by the phone's clock in Unix seconds. A later upload then [covers](crate::coverage)
+    /// this day, which without one of its own would pass for a day on which the phone was off. It writes once a day at most.
+    pub fn note_running(&mut self, now: u64) -> Result<(), StorageError> {
         if self.state.opted_out || self.state.rows.coverage.has_attempt(Slot::at(now)) {
             return Ok(());
         }
         self.commit(|state| state.rows.coverage.note_attempt(Slot::at(now)))
+    }
+
+    /// The same, for an app that says so only when a check-in has failed.
+    pub fn note_failed_check_in(&mut self, now: u64) -> Result<(), StorageError> {
+        self.note_running(now)
     }
 
     /// For tests: has the next upload count the warnings so far for every job, without waiting for what the user does.
@@ -271,7 +281,7 @@ impl<S: Storage> Phone<S> {
     }
 
     /// Stops recording and uploading, and wipes all but the checkpoint, its time, the hour of installation, the last day used and
-    /// the recovery secret. Those stay so that opting in again allows neither a second history nor a second upload that day, and
+    /// the recovery secrets. Those stay so that opting in again allows neither a second history nor a second upload that day, and
     /// gets the same tokens again.
     /// The meter is wiped as well, so its uploads are empty until 28 days after its last one, and it never again answers
     /// a job that had started by then.
@@ -348,6 +358,11 @@ impl<S: Storage> Phone<S> {
     /// The latest checkpoint that the phone accepted, and its witnessed time.
     pub fn checkpoint(&self) -> Option<(&Checkpoint, u64)> {
         self.head.as_ref().map(|head| (&head.checkpoint, head.time))
+    }
+
+    /// Whether the phone holds the entries of an offer. A new one does not, nor one that has just opted out.
+    pub fn knows_an_offer(&self) -> bool {
+        !self.known.builds.is_empty()
     }
 
     /// The certificate of a chip whose key the phone has checked, if it still holds that.

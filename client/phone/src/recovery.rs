@@ -1,74 +1,130 @@
-//! The recovery secret, with which an installation gets again the tokens that an earlier one on this device was given.
+//! Getting along with the other installations on this device, earlier ones and living ones, through the [`Vault`].
 //!
-//! The issuer signs one request for an account and a run, as often as it is sent. So all that is random in a request comes from
-//! this secret. **Whoever knows it can tell which uploads are the phone's**, so it is drawn here, follows from nothing else, and
-//! is never sent. It outlasts an opt-out in the state, and a reinstall in [`File::Secret`].
-//!
-//! Two different uploads must never carry one token on one day. So that file also names the one installation that may use the
-//! secret, and the last day that any has used. The holder writes the day there before it seals. Any other takes the file over,
-//! and seals only on later days, whatever its clock and its views say.
+//! - **Tokens.** The issuer signs one request for an account and a run, as often as it is sent. So all that is random in a request
+//!   comes from a [`Secret`], which outlasts an opt-out in the state, and a reinstall in the vault.
+//! - **One token, one upload a day.** An installation claims the day on its token before it seals.
+//! - **One meter for each [`Place`](crate::Place) (P2).** An installation that finds its place held by another takes it over, and
+//!   from then on is a new installation, since it cannot know what the other spent.
 
-use protocol::Day;
+use protocol::{Day, Slot};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroize;
 
-use crate::{File, Phone, Refusal, Storage, StorageError, random, storage::unless_damaged};
+use crate::{
+    File, Phone, Refusal, Storage, StorageError, random,
+    state::last_slot_of,
+    vault::{Claim, Installation, MAX_SECRETS, Secret, Vault},
+};
 
-/// The secret, and the installation that holds it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// A view may be this many days old, so a secret is kept that much longer than its run.
+const STALE_DAYS: u32 = 2;
+
+/// An installation's own part of the vault.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
-    pub secret: [u8; 32],
-    holder: [u8; 16],
+    pub name: Installation,
+    /// Newest first.
+    pub secrets: Vec<Secret>,
 }
 
 impl Recovery {
     pub fn new() -> Self {
-        Self { secret: *random(), holder: *random() }
+        Self { name: *random(), secrets: Vec::new() }
+    }
+
+    /// Makes `bytes` the secret of the token for `run`.
+    pub fn set_secret(&mut self, run: Day, bytes: &[u8; 32]) {
+        let secret = Secret { bytes: *bytes, run: Some(run) };
+        self.secrets.retain(|it| *it != secret);
+        self.secrets.insert(0, secret);
+        self.secrets.truncate(MAX_SECRETS);
+    }
+
+    /// Tokens that version 0.1 fetched follow from none.
+    pub fn secret_of(&self, run: Day) -> Option<&Secret> {
+        [Some(run), None].iter().find_map(|run| self.secrets.iter().find(|it| it.run == *run))
     }
 }
 
 impl<S: Storage> Phone<S> {
-    /// Returns once this installation is known to hold the secret. It draws one if the device has none.
-    pub(crate) fn hold_secret(&mut self) -> Result<(), StorageError> {
-        self.hold_secret_through(None)
+    /// Returns once the vault gives this installation its place, and holds its secrets.
+    pub(crate) fn hold_place(&mut self) -> Result<Vault, StorageError> {
+        self.update_vault(|_, _| ())
     }
 
-    /// Tells any later holder that `day` is used. This comes before each upload that has a token is sealed.
-    pub(crate) fn claim_day(&mut self, day: Day) -> Result<(), Refusal> {
-        // Tokens that version 0.1 fetched follow from no secret.
-        if self.state.recovery.is_some() {
-            self.hold_secret_through(Some(day))?;
+    /// Tells every other installation that `day` is used, by the token for `run` if there is one. This comes before each upload
+    /// is sealed.
+    pub(crate) fn claim_day(&mut self, day: Day, run: Option<Day>) -> Result<(), Refusal> {
+        if self.is_alone() {
+            return Ok(());
         }
-        // Another has held the secret since the view.
-        if self.state.follows_another { Err(Refusal::OutOfDate) } else { Ok(()) }
+        let (place, mut is_free) = (self.storage.place(), true);
+        self.update_vault(|vault, own| {
+            let claim = Claim { by: own.name, day: Some(day) };
+            vault.claim_place(place, claim);
+            is_free = run.and_then(|run| own.secret_of(run)).is_none_or(|it| vault.claim_token(it, claim));
+        })?;
+        if self.state.follows_another {
+            // Another has held the place since the view.
+            return Err(Refusal::OutOfDate);
+        }
+        if !is_free {
+            self.commit(|state| state.last_day = Some(day))?;
+            return Err(Refusal::DayUsed);
+        }
+        Ok(())
     }
 
-    fn hold_secret_through(&mut self, day: Option<Day>) -> Result<(), StorageError> {
-        let file = File::Secret.read(&mut self.storage)?.unwrap_or_default();
-        let (kept, used) = unless_damaged(File::Secret.unframe::<(Recovery, Option<Day>)>(&file))?.unzip();
-        let used = used.flatten();
-        let own = match (kept, self.state.recovery.clone()) {
-            (Some(kept), Some(own)) if kept == own && used >= day => return Ok(()),
-            (kept, Some(own)) if kept.as_ref().is_none_or(|kept| *kept == own) => own,
-            (kept, _) => {
-                let own =
-                    kept.as_ref().map_or_else(Recovery::new, |kept| Recovery { holder: *random(), ..*kept });
-                // Commit point. If the file is not written after this, the next call takes it over again.
-                self.commit(|state| {
-                    state.recovery = Some(own.clone());
-                    state.follows_another |= kept.is_some();
-                    state.used_by_another = state.used_by_another.max(used);
-                })?;
-                own
+    /// Dates a new installation, and resolves any doubts, by a timely view. That view may be stale and the clock slow, so
+    /// `present` may be too early, and the vault's last day corrects it.
+    pub(crate) fn date_by(&mut self, present: u64, is_upload: bool) -> Result<(), StorageError> {
+        let is_new = self.state.installed.is_none() && !self.config.is_first_installation();
+        if !is_new && !self.state.has_doubts() && (!is_upload || self.is_alone()) {
+            return Ok(());
+        }
+        let last_day = self.hold_place()?.last_day();
+        if !is_new && !self.state.has_doubts() {
+            return Ok(());
+        }
+        self.commit(|state| {
+            if is_new {
+                state.installed = Some(Slot::at(present)).max(last_day.map(last_slot_of));
             }
-        };
-        File::Secret
-            .write(&mut self.storage, File::Secret.frame(&(own, used.max(day).max(self.state.last_day))))
+            state.resolve_doubts(present, last_day);
+        })
     }
-}
 
-impl Drop for Recovery {
-    fn drop(&mut self) {
-        self.secret.zeroize();
+    /// Returns a test of whether a secret's token can still pay for an upload.
+    pub(crate) fn secrets_of_use(&self) -> impl Fn(&Secret) -> bool + use<S> {
+        let (length, today) =
+            (self.run_length(), self.head.as_ref().map_or(0, |it| Slot::at(it.time).day().0));
+        move |secret| secret.run.is_none_or(|run| length.last_day(run).0.saturating_add(STALE_DAYS) >= today)
+    }
+
+    /// Only a simulated phone can know that.
+    fn is_alone(&self) -> bool {
+        self.config.is_first_installation() && self.state.recovery.is_none()
+    }
+
+    fn update_vault(&mut self, change: impl FnOnce(&mut Vault, &Recovery)) -> Result<Vault, StorageError> {
+        let place = self.storage.place();
+        let kept = Vault::from_file(&File::Secret.read(&mut self.storage)?.unwrap_or_default(), place)?;
+        let own = self.state.recovery.clone().unwrap_or_else(Recovery::new);
+        let other = kept.claim_on(place).filter(|claim| claim.by != own.name);
+        if other.is_some() || self.state.recovery.is_none() {
+            // Commit point. If the vault is not written after this, the next call takes the place over again.
+            self.commit(|state| {
+                state.recovery = Some(own.clone());
+                state.follows_another |= other.is_some();
+                state.used_by_another = state.used_by_another.max(other.and_then(|it| it.day));
+            })?;
+        }
+        let mut vault = kept.clone();
+        vault.claim_place(place, Claim { by: own.name, day: self.state.last_day });
+        vault.keep_secrets(&own.secrets, self.secrets_of_use());
+        change(&mut vault, &own);
+        if vault != kept {
+            File::Secret.write(&mut self.storage, File::Secret.frame(&vault))?;
+        }
+        Ok(vault)
     }
 }

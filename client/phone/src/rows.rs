@@ -8,7 +8,7 @@ mod bounds;
 
 use std::{collections::BTreeMap, iter, mem};
 
-use protocol::{Job, Slot};
+use protocol::{Day, Job, Slot};
 use question::{Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
@@ -130,7 +130,7 @@ impl Row {
                     && hour <= moment.now.plus(24)
             }
         };
-        self.waiting & cursor.bit() != 0 && !self.event.hour.is_some_and(must_wait)
+        moment.takes_rows && self.waiting & cursor.bit() != 0 && !self.event.hour.is_some_and(must_wait)
     }
 }
 
@@ -189,10 +189,10 @@ impl Rows {
         self.rows.iter_mut().for_each(|row| row.actions.make_final());
     }
 
-    /// The events that jobs by the time of the upload have yet to count.
-    pub fn waiting(&self) -> impl Iterator<Item = &Event> {
-        let by_upload = Cursor::Prompt.bit() | Cursor::Settled.bit();
-        self.rows.iter().filter(move |row| row.waiting & by_upload != 0).flat_map(Row::events)
+    /// The events that any of `cursors` has yet to pass.
+    pub fn waiting_for(&self, cursors: &[Cursor]) -> impl Iterator<Item = &Event> {
+        let bits: Cursors = cursors.iter().map(|it| it.bit()).sum();
+        self.rows.iter().filter(move |row| row.waiting & bits != 0).flat_map(Row::events)
     }
 
     /// The events that the pending upload counts for `cursor`.
@@ -208,6 +208,12 @@ impl Rows {
     /// The time that those rows are from.
     pub fn covered(&self, moment: Moment) -> Covered<'_> {
         self.coverage.at(moment, self.rows.iter().filter_map(|row| row.event.hour))
+    }
+
+    /// Whether anything shows that the app ran before `day`.
+    pub fn has_run_before(&self, day: Day) -> bool {
+        let hours = self.rows.iter().filter_map(|row| row.event.hour);
+        hours.chain(self.coverage.first_attempt()).any(|hour| hour.day() < day)
     }
 
     pub fn events_mut(&mut self) -> impl Iterator<Item = &mut Event> {

@@ -4,7 +4,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use protocol::{Day, Slot};
+use protocol::{Day, Slot, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -13,7 +13,7 @@ use crate::{
     change_log::FreeBlocks,
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
-    migration::{Pending1, State1},
+    migration::{Pending1, State1, State2},
     pace::STATE_TIME,
     padding::{pad, unpad},
     recovery::Recovery,
@@ -45,13 +45,16 @@ pub(crate) struct State {
     /// Whether the files may have been put back, so that the phone may have spent anything up to the present. The next timely
     /// view says when that is, and wipes the meter as of then.
     pub is_meter_in_doubt: bool,
-    /// What the requests for tokens are derived from.
     pub recovery: Option<Recovery>,
-    /// Whether another installation held that secret, and so may have used its tokens up to the present. The next timely view
+    /// Whether another installation held this one's place, and so may have sealed up to the present. The next timely view
     /// says when that is.
     pub follows_another: bool,
     /// The last day that another had used by then. That view makes it `last_day`, which needs a checkpoint beside it.
     pub used_by_another: Option<Day>,
+    /// Whether the pending upload answers a job that reads domains. That follows from the offer, and not from the events.
+    pub may_send_domains: bool,
+    /// How many uploads were given up, though not known to have counted, since the app was last told.
+    pub lost_uploads: u32,
 }
 
 impl State {
@@ -76,10 +79,10 @@ impl State {
             state.rows.dropped = 0;
             free
         };
-        match File::State.open_frame(frame)? {
-            (1, body) => Self::decode::<State1, Pending1>(body, config, log),
-            (_, body) => Self::decode::<Self, Pending>(body, config, log),
-        }
+        let body = File::State.open_frame(frame)?;
+        Self::decode::<Self, Pending>(body, config, log)
+            .or_else(|_| Self::decode::<State2, Pending>(body, config, log))
+            .or_else(|_| Self::decode::<State1, Pending1>(body, config, log))
     }
 
     fn decode<S, P>(
@@ -126,19 +129,20 @@ impl State {
         self.rows.make_way();
     }
 
-    /// Takes the worst view of what a restored copy, or another installation, did up to the `present`.
-    pub fn resolve_doubts(&mut self, present: u64) {
-        if mem::take(&mut self.is_meter_in_doubt) {
-            self.meter = self.meter.wiped(Some(Slot::at(present).day()));
-            // The original may still be using them, on another device.
-            self.tokens.clear();
-        }
+    /// Takes the worst view of what a restored copy, or another installation, did up to the `present`, or up to the `last_day` that
+    /// the device used, if that is later.
+    pub fn resolve_doubts(&mut self, present: u64, last_day: Option<Day>) {
         if mem::take(&mut self.follows_another) {
             self.last_day = self.last_day.max(self.used_by_another.take());
-            // The other may be sealing even now.
+            // The other may be sealing even now, and with the same token.
             let last = Slot::at(present.saturating_add(MAX_TIME_TO_SEAL.as_secs()));
-            (self.last_day, self.installed) =
-                (self.last_day.max(Some(last.day())), self.installed.max(Some(last)));
+            self.installed = self.installed.max(Some(last)).max(last_day.map(last_slot_of));
+            self.last_day = self.last_day.max((!self.tokens.is_empty()).then_some(last.day()));
+        }
+        if mem::take(&mut self.is_meter_in_doubt) {
+            self.meter = self.meter.wiped(last_day.max(Some(Slot::at(present).day())));
+            // The original may still be using them, on another device.
+            self.tokens.clear();
         }
     }
 
@@ -149,7 +153,16 @@ impl State {
     /// Destroys the pending upload, and erases its rows or keeps them for the next.
     pub fn end_upload(&mut self, fate: Fate) {
         self.pending = None;
-        if fate.carries() { self.rows.carry_sealed() } else { self.rows.erase_sealed() }
+        // An upload of format 1 is not listed, since it has no rows to carry.
+        let held = self.rows.uploads().len().max(1);
+        if fate.carries() {
+            self.rows.carry_sealed()
+        } else {
+            self.rows.erase_sealed()
+        }
+        if fate != Fate::Answered(Verdict::Saved) {
+            self.lost_uploads += (held - self.rows.uploads().len()) as u32;
+        }
     }
 
     /// Wipes every domain, unless the app has turned them on.
@@ -158,4 +171,8 @@ impl State {
             self.rows.events_mut().for_each(|event| event.wipe_domains(config));
         }
     }
+}
+
+pub(crate) fn last_slot_of(day: Day) -> Slot {
+    Slot(day.slots().end.0 - 1)
 }

@@ -26,7 +26,15 @@ pub trait Storage {
     fn holds_a_copy(&mut self) -> io::Result<bool> {
         Ok(false)
     }
+
+    /// Storage that shares [`File::Secret`] with another installation's, as for a second account, must implement this.
+    fn place(&self) -> Place {
+        Place::default()
+    }
 }
+
+/// Where on its device an installation is, such as a hash of its folder's path. One that replaces another has the same.
+pub type Place = [u8; 16];
 
 /// One of a phone's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +54,7 @@ pub enum File {
     OptOut,
     /// It is empty while the user has turned domains off, for the same reasons.
     NoDomains,
-    /// The recovery secret. Keep it where it outlasts a reinstall, and where **neither the operator nor any other device** can
+    /// The vault, with the recovery secrets. Keep it where it outlasts a reinstall, and where **neither the operator nor any other device** can
     /// ever read it. Storage that has no such place may forget it at once.
     Secret,
 }
@@ -118,8 +126,13 @@ impl File {
     }
 
     /// The format in which the file is written. The state's stands for the whole folder, so raise it when any file changes.
+    /// The checksum leaves it out, so a reader goes by the body alone: **no format's body may decode as an earlier one's**.
     fn format(self) -> u8 {
-        if matches!(self, Self::State | Self::Entries) { 2 } else { 1 }
+        match self {
+            Self::State => 3,
+            Self::Entries | Self::Secret => 2,
+            _ => 1,
+        }
     }
 
     /// The file's bytes: a format number, `value` and a checksum. **No format may change this frame**, since it is how an older
@@ -129,16 +142,11 @@ impl File {
         Bytes::from_owner(Zeroizing::new([&[self.format()][..], &body, &self.checksum(&body).0].concat()))
     }
 
-    /// The format and the body of a frame that is whole, and that this version or an earlier one wrote.
-    pub(crate) fn open_frame(self, bytes: &[u8]) -> Result<(u8, &[u8]), StorageError> {
-        let parts = bytes.split_first().and_then(|(format, rest)| Some((*format, rest.split_last_chunk()?)));
-        let whole = parts.filter(|(_, (body, checksum))| self.checksum(body).0 == **checksum);
-        let (format, (body, _)) = whole.ok_or(StorageError::Damaged(self))?;
-        if (1..=self.format()).contains(&format) {
-            Ok((format, body))
-        } else {
-            Err(StorageError::UnknownFormat(self))
-        }
+    /// The body of a frame that is whole.
+    pub(crate) fn open_frame(self, bytes: &[u8]) -> Result<&[u8], StorageError> {
+        let parts = bytes.get(1..).and_then(<[u8]>::split_last_chunk);
+        let whole = parts.filter(|(body, checksum)| self.checksum(body).0 == **checksum);
+        whole.map(|(body, _)| body).ok_or(StorageError::Damaged(self))
     }
 
     /// `body` has passed its checksum, so it is not damaged, whatever it holds.
@@ -148,7 +156,7 @@ impl File {
 
     /// For a file that has had only one format.
     pub(crate) fn unframe<T: Serialize + DeserializeOwned>(self, bytes: &[u8]) -> Result<T, StorageError> {
-        self.decode(self.open_frame(bytes)?.1)
+        self.decode(self.open_frame(bytes)?)
     }
 
     fn checksum(self, body: &[u8]) -> Hash {

@@ -41,7 +41,7 @@ impl<'a> Tables<'a> {
         let ever = Action::EVER.map(|it| config.fills_in(it.0).then_some(it));
         let mut tables = BTreeMap::<_, Vec<_>>::new();
         let covered = state.rows.covered(moment);
-        for cursor in Cursor::ALL {
+        for cursor in Cursor::ALL.into_iter().filter(|_| moment.takes_rows) {
             let mut seen = BTreeMap::<_, i64>::new();
             for row in state.rows.due(cursor, moment) {
                 let days_ago = match row.event.hour.and_then(|hour| covered.days_ago(hour.day())) {

@@ -6,12 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Day, IssuerKey, Offer, OfferError, RunLength, Slot};
+use protocol::{Day, IssuerKey, Offer, RunLength, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Blinding, MemoryStorage, Outcome, Phone, Refusal, Request, Response, Storage, StorageError, Token, random,
-};
+use crate::{Blinding, MemoryStorage, Outcome, Phone, Refusal, Storage, StorageError, Token, random};
 
 /// A token is due at least this many days before its run begins, which leaves two whole days for retries.
 const MARGIN_DAYS: u32 = 3;
@@ -27,58 +25,50 @@ pub(crate) enum Progress {
     Signed(Token),
 }
 
-/// How a phone stands for tokens, which decides what a run that is the day's only one must do.
+/// How a phone stands for tokens.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Shortage {
-    /// It holds no token for today.
-    pub is_today: bool,
-    /// It lacks one that it needs within three days, and can ask for it without reading the ledger.
-    pub is_near: bool,
-}
-
-/// Requests for the issuer that are out, whatever else the phone is doing.
-#[must_use]
-pub struct TokenOrder {
-    runs: Vec<Day>,
-    /// Give their responses to [`Phone::receive_tokens`], in this order.
-    pub requests: Vec<Request>,
+pub struct Stock {
+    /// For how many days in a row, from today on, it has a token or has uploaded already.
+    pub days: u32,
+    /// Whether it knows that an upload needs a token, and that it has none for today.
+    pub is_out: bool,
+    /// Whether [`Phone::fetch_tokens`] would make a request.
+    pub is_due: bool,
+    /// Whether it could ask for a token, due or not, without reading the ledger.
+    pub can_grow: bool,
 }
 
 impl<S: Storage> Phone<S> {
     /// By the phone's clock, `now`.
-    pub fn token_shortage(&self, now: u64) -> Shortage {
-        let today = self.today(now);
-        let mut needed = self.state.tokens.range(..=Day(today.0 + MARGIN_DAYS));
-        let can_ask = self.knows_issuer_keys(now) && !self.state.has_doubts();
-        Shortage {
-            is_today: !self.token_days().contains(&today),
-            is_near: can_ask && needed.any(|(_, (_, progress))| !matches!(progress, Progress::Signed(_))),
+    pub fn token_stock(&self, now: u64) -> Stock {
+        let (today, first, paid) = (self.today(now), self.first_unused_day(now), self.token_days());
+        let end = (first.0..).find(|day| !paid.contains(&Day(*day))).unwrap_or(first.0);
+        // A copy's tokens are about to be dropped.
+        let days = if self.state.is_meter_in_doubt { 0 } else { end - today.0 };
+        let must_read = !self.knows_issuer_keys(now) || self.state.has_doubts();
+        let due = self.state.tokens.values().filter_map(|(_, progress)| match progress {
+            Progress::Due(day) => Some(*day),
+            Progress::Asked(_) => Some(today),
+            Progress::Signed(_) => None,
+        });
+        let due = due.min();
+        Stock {
+            days,
+            is_out: days == 0 && !self.state.tokens.is_empty(),
+            is_due: must_read || due.is_some_and(|day| day <= today),
+            can_grow: !must_read && due.is_some(),
         }
     }
 
-    /// Begins a fetch of tokens that can go on beside a check-in, so that neither waits for the other's server. It asks for nothing
-    /// if it would have to read the ledger first. The issuer learns roughly when that check-in was, so prefer
-    /// [`fetch_tokens`](Self::fetch_tokens) at another time.
-    pub fn order_tokens(&mut self, now: u64) -> Result<TokenOrder, Refusal> {
-        if self.state.opted_out {
-            return Err(Refusal::OptedOut);
-        }
-        self.hold_secret()?;
-        let due = if self.state.has_doubts() { Vec::new() } else { self.token_requests(now)? };
-        let (runs, requests) = due.into_iter().unzip();
-        Ok(TokenOrder { runs, requests })
-    }
-
-    /// Ends that fetch. Call it only once the check-in has ended, or the issuer would decide whether there is an upload.
-    pub fn receive_tokens(
-        &mut self,
-        order: TokenOrder,
-        responses: Vec<Response>,
-    ) -> Result<Outcome, Refusal> {
-        if self.state.opted_out {
-            return Err(Refusal::OptedOut);
-        }
-        self.take_tokens(order.runs.into_iter().zip(responses))
+    /// Makes every token whose key the phone knows due at once.
+    pub fn hasten_tokens(&mut self) -> Result<(), StorageError> {
+        self.commit(|state| {
+            for (_, progress) in state.tokens.values_mut() {
+                if let Progress::Due(day) = progress {
+                    *day = Day(0);
+                }
+            }
+        })
     }
 
     /// The days on which the phone's tokens can still pay for an upload.
@@ -121,45 +111,6 @@ impl<S: Storage> Phone<S> {
             && earlier.all(|(_, (_, progress))| matches!(progress, Progress::Signed(_)))
     }
 
-    /// One request for each token that is due at `now` and has not come.
-    pub(crate) fn token_requests(&mut self, now: u64) -> Result<Vec<(Day, Request)>, Refusal> {
-        let (mut tokens, mut requests) = (self.state.tokens.clone(), Vec::new());
-        let recovery = self.state.recovery.as_ref().ok_or(Refusal::OutOfStep)?;
-        for (run, (key, progress)) in &mut tokens {
-            if matches!(progress, Progress::Due(due) if *due <= self.today(now)) {
-                let blinding = Blinding::derive(&recovery.secret, key, self.config.digest(), *run)
-                    .ok_or(OfferError::Issuers)?;
-                *progress = Progress::Asked(blinding);
-            }
-            if let Progress::Asked(blinding) = progress {
-                requests.push((*run, Request::token(*run, blinding.request())));
-            }
-        }
-        // Commit point. The issuer signs one request for a run, so only these bytes may ever leave. It is written even if
-        // nothing is new: requests and tokens found at a restart may come from a write that a power cut could yet undo.
-        self.commit(|state| state.tokens = tokens)?;
-        Ok(requests)
-    }
-
-    /// Keeps every token that came, and then complains of any that did not.
-    pub(crate) fn take_tokens(
-        &mut self,
-        answers: impl Iterator<Item = (Day, Response)>,
-    ) -> Result<Outcome, Refusal> {
-        let (mut tokens, mut refusal) = (self.state.tokens.clone(), None);
-        for (run, response) in answers {
-            let Some((_, progress)) = tokens.get_mut(&run) else { continue };
-            let Progress::Asked(blinding) = progress else { continue };
-            match response.map(|response| blinding.finish(&response)) {
-                Some(Some(token)) => *progress = Progress::Signed(token),
-                Some(None) => refusal = Some(Refusal::ForgedToken),
-                None => refusal = refusal.or(Some(Refusal::Unissued)),
-            }
-        }
-        self.commit(|state| state.tokens = tokens)?;
-        refusal.map_or_else(|| Ok(self.stocked()), Err)
-    }
-
     pub(crate) fn stocked(&self) -> Outcome {
         Outcome::Stocked { days: self.token_days().len() }
     }
@@ -180,7 +131,7 @@ impl<S: Storage> Phone<S> {
     }
 
     /// By `now` or by the last witnessed time, whichever is later.
-    fn today(&self, now: u64) -> Day {
+    pub(crate) fn today(&self, now: u64) -> Day {
         Slot::at(self.head.as_ref().map_or(now, |head| head.time.max(now))).day()
     }
 

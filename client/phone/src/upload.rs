@@ -104,8 +104,13 @@ impl<S: Storage> Phone<S> {
         let header = Header { offer: verified.offer.id(), key: key.public, slot };
         let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
-        let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
-            let tables = Tables::of(&self.state, Moment { slot, now }, &self.config);
+        let has_job_for_tomorrow = agenda.has_job_for_tomorrow();
+        let (record, meter, moment) = self.config.in_fixed_time(agenda.time, |cutoff| {
+            // Jobs miss the day of installation only if that is truly the phone's first, and a newer job wants its rows.
+            let takes_rows = !has_job_for_tomorrow
+                || !agenda.answered.is_empty() && !self.state.rows.has_run_before(now.day());
+            let moment = Moment { slot, now, takes_rows };
+            let tables = Tables::of(&self.state, moment, &self.config);
             let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
             meter.read_clock(now.day());
@@ -113,7 +118,7 @@ impl<S: Storage> Phone<S> {
             if let Some(disclosure) = &mut disclosure {
                 disclosure.fill(&metered, is_in_time, verified, &agenda);
             }
-            (metered.record, metered.meter)
+            (metered.record, metered.meter, moment)
         });
         let plaintext = Zeroizing::new([&record, token].concat());
         let sealed = protocol::seal(self.config.digest(), &header, &key.ml_kem, &plaintext, &random());
@@ -129,17 +134,16 @@ impl<S: Storage> Phone<S> {
         };
         let first_try = relayed::wrap(&self.config, &pending)?;
         let length = self.run_length();
-        if !token.is_empty() {
-            self.claim_day(slot.day())?;
-        }
+        let may_send_domains = agenda.answered.iter().any(|it| it.reads_domains);
+        self.claim_day(slot.day(), (!token.is_empty()).then(|| length.run_of(slot.day())))?;
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
         // Crash later: the cursors have moved, the day is used, the meter is charged, and only these bytes can be sent.
         self.commit_if(
             |config| began.check_is_recent(config),
             |state| {
                 (state.last_day, state.pending) = (Some(slot.day()), Some(pending));
-                state.rows.seal(Moment { slot, now });
-                state.meter = meter;
+                state.rows.seal(moment);
+                (state.meter, state.may_send_domains) = (meter, may_send_domains);
                 state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
             },
         )?;
@@ -151,6 +155,15 @@ impl<S: Storage> Phone<S> {
     /// One whose events were carried is listed again if they are [abandoned](Fate::Abandoned).
     pub fn fates(&self) -> &[(Slot, Fate)] {
         &self.fates
+    }
+
+    /// How many uploads have ended in a [loss](Fate::is_loss) since this last succeeded, in or outside a check-in.
+    pub fn take_losses(&mut self) -> Result<u32, StorageError> {
+        let losses = self.state.lost_uploads;
+        if losses > 0 {
+            self.commit(|state| state.lost_uploads = 0)?;
+        }
+        Ok(losses)
     }
 
     /// The uploads whose events the phone still holds, oldest first: those that did not count, and then any that is pending.
@@ -202,7 +215,10 @@ impl<S: Storage> Phone<S> {
         let overdue = self.state.rows.overdue(slot);
         if overdue > 0 {
             let held = self.held_uploads().to_vec();
-            self.commit(|state| state.rows.abandon(overdue))?;
+            self.commit(|state| {
+                state.rows.abandon(overdue);
+                state.lost_uploads += overdue as u32;
+            })?;
             self.note_abandoned(held);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Driving a phone's exchanges with the front and the issuer.
 
-use std::{io, sync::Arc, thread};
+use std::{io, sync::Arc};
 
 use phone::{Advice, Destination, Fate, Phone, Refusal, Step, StorageError, Verdict};
 use protocol::Slot;
@@ -9,8 +9,9 @@ use crate::{
     Https, HttpsError, Tally,
     folder::Folder,
     history::{self, Ending},
-    schedule::now,
+    schedule::{DAY, now, pause_for},
     session::Session,
+    timetable::Timetable,
 };
 
 /// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
@@ -23,7 +24,8 @@ pub struct CheckIn {
     pub code: String,
     /// For logs.
     pub detail: String,
-    /// How many days' uploads this call gave up without knowing that they had counted. If there are any, the code is never `saved`.
+    /// How many days' uploads were given up since the last check-in, without knowing that they had counted.
+    /// If there are any, the code is never `saved`.
     #[uniffi(default = 0)]
     pub days_lost: u32,
 }
@@ -51,11 +53,11 @@ impl Tally {
     /// `do_daily_work` calls it. An app that keeps its own timers must call it every day, warnings or not.
     pub fn check_in(&self) -> CheckIn {
         let Some(session) = self.session_for_upload() else {
-            let detail =
-                "tokens are being fetched; check in later, at a time of the app's own choosing".to_owned();
-            return CheckIn { outcome: Outcome::Retry, code: "busy".to_owned(), detail, days_lost: 0 };
+            return CheckIn::busy(
+                "tokens are being fetched; check in later, at a time of the app's own choosing",
+            );
         };
-        CheckIn::of(self.upload(&session), &session)
+        self.upload(&session, |_| false)
     }
 
     /// Fetches the anonymous token that pays for the next run of days, if it is due. Call it every day, at a time that
@@ -64,18 +66,71 @@ impl Tally {
     /// `issuer` sends requests to the deployment's issuer, and adds the account's credential. It gets no other request.
     pub fn fetch_tokens(&self, issuer: Arc<dyn Https>) -> CheckIn {
         let session = self.session();
-        CheckIn::of(self.exchange(&session, Some(&*issuer), Phone::fetch_tokens), &session)
+        self.flush_for(&session);
+        let stock = self.phone_in_fixed_time().token_stock(now());
+        if stock.is_due && stock.days > 0 && self.timetable(&session).objects_to_a_fetch(now()) {
+            return CheckIn::busy(
+                "the token can wait, and must be fetched apart from the daily work's check-in",
+            );
+        }
+        CheckIn::of(self.exchange(&session, Some(&*issuer), Phone::fetch_tokens), 0, &session)
     }
 }
 
 impl Tally {
-    pub(crate) fn upload(&self, session: &Session) -> Result<phone::Outcome, Refusal> {
-        // If this write fails, the rows stay in the queue, for a later upload.
-        drop(self.flush_in_fixed_time());
-        session.has_flushed.set(true);
-        // If this write fails, the day is only missing from the next upload's coverage.
-        let note_failure = |_: &Refusal| drop(self.phone_in_fixed_time().note_failed_check_in(now()));
-        self.exchange(session, None, Phone::check_in).inspect_err(note_failure)
+    /// Checks in, as often as `tries_again` says, and tells the timetable.
+    pub(crate) fn upload(&self, session: &Session, mut tries_again: impl FnMut(&Refusal) -> bool) -> CheckIn {
+        self.flush_for(session);
+        let (day, is_seen) = (now() / DAY, !self.is_opted_out());
+        let bar_fetch = |timetable: &mut Timetable| {
+            if is_seen {
+                timetable.fetch.bar(now())
+            }
+        };
+        // A disk that cannot take the timetable cannot take a request for a token either, and a pending upload must still leave.
+        self.change_timetable(session, |it| {
+            it.begin_check_in(now());
+            bar_fetch(it);
+        })
+        .ok();
+        let mut result = self.exchange(session, None, Phone::check_in);
+        while result.as_ref().is_err_and(&mut tries_again) {
+            result = self.exchange(session, None, Phone::check_in);
+        }
+        let mut phone = self.phone_in_fixed_time();
+        let done_through = match &result {
+            // The ledger's day may be behind the phone's, whose upload is then still to come.
+            Ok(_) | Err(Refusal::DayUsed) => phone.last_day().map(|last| day.min(last.0.into())),
+            Err(Refusal::OptedOut) => None,
+            Err(why) => (why.advice() != Advice::Retry).then_some(day),
+        };
+        // If this write fails, a later check-in reports them.
+        let days_lost = phone.take_losses().unwrap_or(0);
+        drop(phone);
+        self.change_timetable(session, |it| {
+            it.done_through = done_through.unwrap_or(it.done_through);
+            bar_fetch(it);
+        })
+        .ok();
+        CheckIn::of(result, days_lost, session)
+    }
+
+    /// Writes what has been recorded, once in a session. The fixed time of a step would not hide a write that is under way.
+    pub(crate) fn flush_for(&self, session: &Session) {
+        if !session.has_flushed.replace(true) {
+            // If these writes fail, the rows stay in the queue, and the day is only missing from the next upload's coverage.
+            self.flush_in_fixed_time().0.note_running(now()).ok();
+        }
+    }
+
+    /// Has `ask` call the issuer, and bars the check-in from before that until well after it.
+    pub(crate) fn with_issuer<T>(&self, session: &Session, ask: impl FnOnce() -> T) -> io::Result<T> {
+        let bar = || self.change_timetable(session, |it| it.check_in.bar(now()));
+        bar()?;
+        let answer = ask();
+        // If this fails, the first bar still outlasts the session.
+        bar().ok();
+        Ok(answer)
     }
 
     pub(crate) fn exchange(
@@ -87,15 +142,19 @@ impl Tally {
         let has_withdrawn = self.withdrawals.watch();
         self.awaits_issuer.fetch_or(issuer.is_some(), std::sync::atomic::Ordering::Relaxed);
         let send = |request: &phone::Request| {
-            thread::sleep(request.pause);
+            pause_for(request.pause);
             let https = if request.to == Destination::Front { Some(session.front()) } else { issuer };
             let https = https.filter(|_| request.body.is_none() || !has_withdrawn());
-            session.send_through(https.ok_or(HttpsError::NotSent { why: String::new() })?, request)
+            let https = https.ok_or(HttpsError::NotSent { why: String::new() })?;
+            let send = || session.send_through(https, request);
+            match request.to {
+                Destination::Front => send(),
+                Destination::Issuer => self
+                    .with_issuer(session, send)
+                    .map_err(|why| HttpsError::NotSent { why: why.to_string() })?,
+            }
         };
-        if !session.has_flushed.replace(true) {
-            // The fixed time of the first step would not hide a write that is under way.
-            drop(self.flush_in_fixed_time());
-        }
+        self.flush_for(session);
         let mut step = self.step(session, |phone| begin(phone, now()))?;
         loop {
             match step {
@@ -161,8 +220,11 @@ impl Tally {
 }
 
 impl CheckIn {
-    pub(crate) fn of(result: Result<phone::Outcome, Refusal>, session: &Session) -> Self {
-        let days_lost = session.fates.borrow().iter().filter(|(_, fate)| fate.is_loss()).count() as u32;
+    fn busy(detail: &str) -> Self {
+        Self { outcome: Outcome::Retry, code: "busy".to_owned(), detail: detail.to_owned(), days_lost: 0 }
+    }
+
+    pub(crate) fn of(result: Result<phone::Outcome, Refusal>, days_lost: u32, session: &Session) -> Self {
         let (outcome, code, detail) = match result {
             Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => (
                 Outcome::Done,

@@ -2,27 +2,23 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    thread,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use phone::{Phone, Refusal, Shortage};
+use phone::{Advice, Phone, Refusal};
 
 use crate::{
-    CheckIn, Https, HttpsError, Outcome, Request, Response, Tally, TallyError,
-    schedule::{LONGEST_RETRY, now},
+    CheckIn, Https, Outcome, Tally, TallyError,
+    schedule::{DAY, LONGEST_RETRY, now, pause_for},
     session::Session,
-    timetable::{Ending, Task, Timetable},
+    timetable::{Standing, Task, Timetable, Tries},
 };
 
 const FILE: &str = "timetable";
 /// The least time that a run is taken to have. It fits in a background task on iOS.
 const MIN_SPARE_SECONDS: u32 = 20;
-/// Between two rounds of tries in the day's last run.
+/// Between the first two rounds of tries in a run.
 const ROUND_PAUSE: Duration = Duration::from_secs(3);
 
 /// What the app allows one run.
@@ -36,7 +32,8 @@ pub(crate) struct Run<'a> {
 /// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
 #[derive(Default, uniffi::Record)]
 pub struct DailyWork {
-    /// When to run again, which is within eight hours. Sooner does no harm, and once a day is enough.
+    /// When to run again, which is by the end of the next UTC day. A day's first run checks in, so only that time spreads
+    /// a fleet's uploads over the day. Once a day is enough.
     pub seconds_until_next_run: u64,
     /// How the check-in ended, if it was due. If the outcome is `Report`, tell the app's maker.
     pub check_in: Option<CheckIn>,
@@ -48,16 +45,16 @@ pub struct DailyWork {
 
 #[uniffi::export]
 impl Tally {
-    /// Does whichever is due of the daily check-in and the fetch of tokens, each at a random time of its own, with
-    /// retries. After a check-in it downloads the newest model. It blocks on the network, and never throws.
+    /// Makes the day's check-in, or else fetches tokens if they are due, with retries. It then downloads the newest model.
+    /// It blocks on the network, and never throws.
     ///
     /// Call it from a background task, at the first launch and then whenever it says, and never because of a warning.
     /// `issuer` is as for `fetch_tokens`. Leave it out if the deployment has no issuer, or nobody is signed in.
     ///
     /// Unless the user has opted in, it makes no request. With `always_update_model`, it then keeps the model fresh all the same.
     ///
-    /// `spare_seconds` is how long the system lets a run wait, and is at least 20. Only a run that is likely to be the day's last
-    /// uses them: to go on asking for its receipt, and to set a fetch of tokens apart from its upload.
+    /// `spare_seconds` is how long the system lets a run wait, and is at least 20. The day's first check-in spends them on
+    /// retries. A phone that is run less than twice a week also uses them to set a fetch of tokens apart from its upload.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
@@ -72,7 +69,7 @@ impl Tally {
         let run = Run { issuer: issuer.as_deref(), always_update_model, spare };
         let mut work = DailyWork::default();
         work.seconds_until_next_run = match self.do_due_tasks(run, &mut work) {
-            Ok(timetable) => timetable.next_run().saturating_sub(now()),
+            Ok(next_run) => next_run.saturating_sub(now()),
             Err(error) => {
                 work.problem = Some(TallyError::from(error).to_string());
                 LONGEST_RETRY
@@ -83,119 +80,147 @@ impl Tally {
 
     /// For the app's tests: has the next `do_daily_work` check in, instead of waiting for its random moment.
     pub fn test_make_check_in_due(&self) -> Result<(), TallyError> {
-        let _session = self.session();
-        Ok(self.save_timetable(self.load_timetable().with_check_in_due(now()))?)
+        let session = self.session();
+        Ok(self.change_timetable(&session, |it| it.make_check_in_due(now()))?)
     }
 }
 
 impl Tally {
-    pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<Timetable> {
-        let session = self.session();
-        let mut timetable = self.load_timetable().woken(now());
-        // If this fails, the next run only seems later than it is.
-        self.save_timetable(timetable).ok();
-        let (mut first, mut until) = (None, Instant::now());
-        if timetable.is_last_chance(now()) {
-            first =
-                timetable.first_task(run.issuer.map(|_| self.token_shortage(&session)).unwrap_or_default());
-            until += run.spare;
-        }
-        while let Some(task) = first.take().or(timetable.due_task(now())) {
-            // If the app is killed during the task, the next run finds that a server saw it and that it needs a retry.
-            self.save_timetable(timetable.after(task, Ending { needs_retry: true, was_seen: true }, now()))?;
-            let ending = match task {
-                Task::FetchTokens => self.fetch_tokens_task(&session, run.issuer, work),
-                Task::CheckIn => self.check_in_task(&session, run.always_update_model, until, work),
-                Task::Both => {
-                    let check_in = || self.check_in_task(&session, run.always_update_model, until, work);
-                    let (ending, fetched) = self.fetch_tokens_beside(&session, run, check_in);
-                    work.tokens = Some(fetched);
-                    ending
+    /// Returns when to run again. Each task is written down before it begins, since the app may be killed during it.
+    pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<u64> {
+        let session = &self.session();
+        self.flush_for(session);
+        // A pending upload can leave even from a full disk.
+        self.change_timetable(session, |it| it.begin_run(now())).ok();
+        let mut standing = self.standing(run);
+        // Each is tried once. Both are only if the first reached no server that bars the second.
+        loop {
+            let untried = Standing { has_issuer: standing.has_issuer && work.tokens.is_none(), ..standing };
+            match self.timetable(session).due_task(untried, now()) {
+                Some(Task::FetchTokens) => {
+                    self.change_timetable(session, |it| it.put_off_check_in(standing, now()))?;
+                    self.begin_fetch(session, standing)?;
+                    let fetched = self.exchange(session, run.issuer, Phone::fetch_tokens);
+                    self.end_fetch(session, work.tokens.insert(CheckIn::of(fetched, 0, session)))?;
                 }
-            };
-            timetable = timetable.after(task, ending, now());
-            self.save_timetable(timetable)?;
+                Some(Task::Both) => {
+                    self.begin_fetch(session, standing)?;
+                    let (checked_in, fetched) =
+                        self.fetch_tokens_beside(session, run, || self.check_in_task(session, run))?;
+                    work.check_in = Some(checked_in);
+                    self.end_fetch(session, work.tokens.insert(fetched))?;
+                }
+                Some(Task::CheckIn) if work.check_in.is_none() => {
+                    work.check_in = Some(self.check_in_task(session, run))
+                }
+                _ => break,
+            }
+            standing = self.standing(run);
         }
-        Ok(timetable)
+        if self.timetable(session).check_in.is_barred(now()) {
+            self.change_timetable(session, |it| it.put_off_check_in(standing, now()))?;
+        }
+        // Last, since it can outlast the run.
+        if (run.always_update_model || !standing.is_opted_out) && self.timetable(session).may_download(now())
+        {
+            self.download_task(session, run, work)?;
+        }
+        Ok(self.timetable(session).next_run(standing, now()))
     }
 
-    fn token_shortage(&self, session: &Session) -> Shortage {
-        session.has_flushed.set(true);
-        let phone = self.flush_in_fixed_time().0;
-        // The fetch waits for a pending upload to end. Bytes that went out beside two fetches would be known as the account's.
-        if phone.pending().is_some() { Shortage::default() } else { phone.token_shortage(now()) }
+    fn standing(&self, run: Run) -> Standing {
+        let phone = self.phone_in_fixed_time();
+        Standing {
+            is_opted_out: phone.is_opted_out(),
+            is_pending: phone.pending().is_some(),
+            has_issuer: run.issuer.is_some(),
+            stock: phone.token_stock(now()),
+            days_per_token: self.config.trust().days_per_token.days(),
+        }
     }
 
-    fn fetch_tokens_task(
+    fn begin_fetch(&self, session: &Session, standing: Standing) -> io::Result<()> {
+        if self.timetable(session).wants_token_early(standing) {
+            self.phone_in_fixed_time().hasten_tokens().map_err(io::Error::other)?;
+        }
+        self.change_timetable(session, |it| it.fetch.add(now()))
+    }
+
+    fn end_fetch(&self, session: &Session, fetched: &CheckIn) -> io::Result<()> {
+        if fetched.outcome == Outcome::Retry {
+            Ok(())
+        } else {
+            self.change_timetable(session, |it| it.fetch.use_up(now()))
+        }
+    }
+
+    /// The day's first goes on trying for its spare time, since the next run may come too late.
+    fn check_in_task(&self, session: &Session, run: Run) -> CheckIn {
+        let is_first = self.timetable(session).check_in.today(now()) == 0;
+        let until = Instant::now() + if is_first { run.spare } else { Duration::ZERO };
+        let mut pause = ROUND_PAUSE;
+        self.upload(session, |why| {
+            let may_pass =
+                why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
+            let tries_again = may_pass && Instant::now() + pause < until;
+            if tries_again {
+                pause_for(pause);
+                pause *= 2;
+            }
+            tries_again
+        })
+    }
+
+    fn download_task(&self, session: &Session, run: Run, work: &mut DailyWork) -> io::Result<()> {
+        self.change_timetable(session, |it| it.download.add(now()))?;
+        let has_tried_the_ledger = [&work.check_in, &work.tokens]
+            .into_iter()
+            .flatten()
+            .any(|it| it.code != Refusal::OptedOut.code());
+        let (is_opted_out, is_behind) = {
+            let phone = self.phone_in_fixed_time();
+            let is_of_today = phone.checkpoint().is_some_and(|(_, time)| time / DAY >= now() / DAY);
+            (phone.is_opted_out(), !phone.knows_an_offer() || phone.is_opted_out() && !is_of_today)
+        };
+        session.is_for_models.set(run.always_update_model);
+        // This also dates a new installation that fetches no token, so that its second day is not taken for its first.
+        let refreshed = if is_behind && !has_tried_the_ledger { self.refresh(session) } else { Ok(()) };
+        // A check-in will say what is wrong with the ledger.
+        let is_news = refreshed.is_ok() || is_opted_out;
+        let downloaded = refreshed.and_then(|()| self.download_model(session, None));
+        session.is_for_models.set(false);
+        match downloaded {
+            Ok(_) => self.change_timetable(session, |it| it.download = Tries::default())?,
+            Err(why) => {
+                work.problem = is_news.then(|| why.to_string());
+                // Its retries follow on from a check-in, so none may bring a fetch.
+                self.change_timetable(session, |it| it.fetch.bar(now()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// One that is missing, damaged or unreadable is begun anew, from what the phone's state shows.
+    pub(crate) fn timetable(&self, session: &Session) -> Timetable {
+        let stored = || Timetable::from_file(&self.folder.read(FILE).ok()??);
+        let timetable = session.timetable.get().or_else(stored).unwrap_or_else(|| {
+            let phone = self.phone_in_fixed_time();
+            let has_past = phone.checkpoint().is_some_and(|(_, time)| time / DAY < now() / DAY);
+            Timetable::new(now(), !has_past && phone.last_day().is_none())
+        });
+        session.timetable.set(Some(timetable));
+        timetable
+    }
+
+    /// The session goes by the change even if it cannot be written.
+    pub(crate) fn change_timetable(
         &self,
         session: &Session,
-        issuer: Option<&dyn Https>,
-        work: &mut DailyWork,
-    ) -> Ending {
-        let Some(issuer) = issuer else { return Ending { needs_retry: false, was_seen: false } };
-        let issuer = Watched { https: issuer, was_asked: AtomicBool::new(false) };
-        let result = self.exchange(session, Some(&issuer), Phone::fetch_tokens);
-        let result = work.tokens.insert(CheckIn::of(result, session));
-        Ending { needs_retry: result.outcome == Outcome::Retry, was_seen: issuer.was_asked.into_inner() }
-    }
-
-    fn check_in_task(
-        &self,
-        session: &Session,
-        always_update_model: bool,
-        until: Instant,
-        work: &mut DailyWork,
-    ) -> Ending {
-        let result = self.upload_until(session, until);
-        // A phone without a token waits for tomorrow. If it kept trying, it would upload just after each fetch.
-        let lacks_token = matches!(result, Err(Refusal::NoToken));
-        let has_opted_out = matches!(result, Err(Refusal::OptedOut));
-        let needs_retry =
-            work.check_in.insert(CheckIn::of(result, session)).outcome == Outcome::Retry && !lacks_token;
-        if !needs_retry && (always_update_model || !has_opted_out) {
-            session.is_for_models.set(always_update_model);
-            // A check-in has just read the ledger, unless the user has opted out.
-            let refreshed = if has_opted_out { self.refresh(session) } else { Ok(()) };
-            let downloaded = refreshed.and_then(|()| self.download_model(session, None));
-            session.is_for_models.set(false);
-            work.problem = downloaded.err().map(|why| why.to_string());
-        }
-        Ending { needs_retry, was_seen: true }
-    }
-
-    /// Checks in, and goes on sending an upload that has no receipt, since the next run may come too late for its verdict.
-    fn upload_until(&self, session: &Session, until: Instant) -> Result<phone::Outcome, Refusal> {
-        let (mut result, mut pause) = (self.upload(session), ROUND_PAUSE);
-        while matches!(result, Err(Refusal::Unanswered)) && Instant::now() + pause < until {
-            thread::sleep(pause);
-            let earlier = session.fates.take();
-            result = self.exchange(session, None, Phone::check_in);
-            session.fates.borrow_mut().extend(earlier);
-            pause *= 2;
-        }
-        result
-    }
-
-    /// One that is missing, damaged or unreadable is begun anew: only the times of requests depend on it.
-    fn load_timetable(&self) -> Timetable {
-        let kept = self.folder.read(FILE).ok().flatten().and_then(|bytes| Timetable::from_file(&bytes));
-        kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now()))
-    }
-
-    pub(crate) fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
+        change: impl FnOnce(&mut Timetable),
+    ) -> io::Result<()> {
+        let mut timetable = self.timetable(session);
+        change(&mut timetable);
+        session.timetable.set(Some(timetable));
         self.folder.replace(FILE, &timetable.to_file())
-    }
-}
-
-/// Notes whether any request was made.
-struct Watched<'a> {
-    https: &'a dyn Https,
-    was_asked: AtomicBool,
-}
-
-impl Https for Watched<'_> {
-    fn send(&self, request: Request) -> Result<Response, HttpsError> {
-        self.was_asked.store(true, Relaxed);
-        self.https.send(request)
     }
 }

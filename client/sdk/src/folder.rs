@@ -44,9 +44,10 @@ const RESERVED: u64 = 32 << 10;
 /// A folder that stays locked until the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Folder {
-    path: PathBuf,
+    /// Canonical.
+    pub path: PathBuf,
     handle: Arc<Locked>,
-    /// Where [`phone::File::Secret`] is. The state holds the secret too, but a phone never uses that of a copy.
+    /// Where [`phone::File::Secret`] is. The state holds the secrets too, but a phone never uses those of a copy.
     pub vault: Option<Arc<dyn Vault>>,
     /// Tests replace it, to stand for a system that does not tell.
     created: fn(&Metadata) -> io::Result<SystemTime>,
@@ -78,13 +79,24 @@ impl Drop for Locked {
 impl Folder {
     /// Makes the folder, if need be, in a parent that exists.
     pub fn claim(path: PathBuf) -> Result<Self, TallyError> {
+        Self::lock(path, FlockOperation::NonBlockingLockExclusive)
+    }
+
+    /// The same, for a folder that others hold only for a moment.
+    pub fn wait_for(path: PathBuf) -> Result<Self, TallyError> {
+        Self::lock(path, FlockOperation::LockExclusive)
+    }
+
+    fn lock(path: PathBuf, how: FlockOperation) -> Result<Self, TallyError> {
         match DirBuilder::new().mode(0o700).create(&path) {
             Ok(()) => File::open(path.join(".."))?.sync_all()?,
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             Err(error) => return Err(error.into()),
         }
+        // The app may change its directory later, and may spell the path in another way at its next launch.
+        let path = path.canonicalize()?;
         let handle = File::open(&path)?;
-        match flock(&handle, FlockOperation::NonBlockingLockExclusive) {
+        match flock(&handle, how) {
             Ok(()) => {
                 let folder = Self {
                     path,
@@ -260,6 +272,13 @@ impl phone::Storage for Folder {
         };
         let has_mark = has_reserved_space(&stamp) || self.mark(&stamp).is_ok_and(|it| it == mark);
         Ok(stamp.ino() != inode || !has_mark)
+    }
+
+    fn place(&self) -> phone::Place {
+        *protocol::Hash::of(self.path.as_os_str().as_encoded_bytes())
+            .0
+            .first_chunk()
+            .expect("a hash is longer")
     }
 
     fn overwrite(&mut self, file: phone::File, offset: usize, bytes: Bytes) -> io::Result<()> {

@@ -57,7 +57,7 @@ impl From<UnexpectedUniFFICallbackError> for HttpsError {
     }
 }
 
-/// The body of a 200 response, which is all that a phone heeds, or else why there is none.
+/// What a phone heeds of the response, or else why there is nothing.
 pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes, HttpsError> {
     let response = https.send(Request {
         path: request.path.clone(),
@@ -67,6 +67,7 @@ pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes
     });
     match response? {
         Response { status: 200, body } => Ok(body.into()),
+        Response { status: 409, .. } if request.to == phone::Destination::Issuer => Ok(phone::ALREADY_ISSUED),
         Response { status, .. } => Err(HttpsError::NoResponse { why: format!("HTTP status {status}") }),
     }
 }

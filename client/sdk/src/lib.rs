@@ -10,10 +10,14 @@ mod error;
 mod folder;
 mod history;
 mod https;
+#[cfg(test)]
+mod lives;
 mod models;
 mod public_text;
 mod queue;
 mod recording;
+#[cfg(test)]
+mod released;
 mod schedule;
 mod session;
 mod shared_run;

@@ -1,6 +1,6 @@
 //! When to wake up. Neither answer depends on what the phone recorded: the operator sees who uploads when.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 pub(crate) const DAY: u64 = 24 * 3600;
 const FIRST_RETRY: u64 = 30;
@@ -29,13 +29,37 @@ pub fn seconds_until_retry(failures: u32) -> u64 {
 
 /// The phone's clock, in Unix seconds.
 pub(crate) fn now() -> u64 {
+    #[cfg(test)]
+    if let Some(time) = CLOCK.get() {
+        return time;
+    }
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+}
+
+/// Waits before a retry.
+pub(crate) fn pause_for(time: Duration) {
+    #[cfg(test)]
+    if CLOCK.get().is_some() {
+        return;
+    }
+    std::thread::sleep(time);
 }
 
 pub(crate) fn random_below(bound: u64) -> u64 {
     let mut bytes = [0; 8];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
     u64::from_le_bytes(bytes) % bound
+}
+
+#[cfg(test)]
+thread_local! {
+    static CLOCK: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
+}
+
+/// Stops the clock at `time`, for this thread.
+#[cfg(test)]
+pub(crate) fn set_clock(time: u64) {
+    CLOCK.set(Some(time));
 }
 
 #[cfg(test)]

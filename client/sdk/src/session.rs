@@ -14,6 +14,7 @@ use crate::{
     Https, HttpsError, Tally,
     https::fetch,
     store::{Pause, Store, lock},
+    timetable::Timetable,
 };
 
 /// A session makes no request once it has lasted this long, and a second more for each so many bytes that it has received.
@@ -33,6 +34,8 @@ pub(crate) struct Session<'a> {
     pub has_flushed: Cell<bool>,
     /// Whether the app has asked for a model, which alone needs no consent.
     pub is_for_models: Cell<bool>,
+    /// Once it has been read.
+    pub timetable: Cell<Option<Timetable>>,
     store: &'a Store,
     _pause: Pause<'a>,
 }
@@ -68,6 +71,7 @@ impl Tally {
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
             is_for_models: Cell::new(false),
+            timetable: Cell::new(None),
             store: &self.store,
             _pause: self.store.pause_writer(),
         }

@@ -1,4 +1,4 @@
-//! A fetch of tokens in the same run as a check-in, for a phone that gets no other run.
+//! A fetch of tokens in the same run as a check-in, for a phone that is run too rarely to give a run to each.
 //!
 //! The operator runs both servers, and only the issuer knows the account. So neither request may follow from the other:
 //!
@@ -9,7 +9,7 @@
 //! Whatever either server delays or refuses, he learns only that the account was awake then, as were all who uploaded within the
 //! run's spare time. See `journal/bug-s10-one-run-a-day.md`.
 
-use std::{thread, time::Duration};
+use std::{io, thread, time::Duration};
 
 use crate::{
     CheckIn, HttpsError, Tally,
@@ -26,29 +26,29 @@ impl Tally {
         session: &Session,
         run: Run,
         check_in: impl FnOnce() -> T,
-    ) -> (T, CheckIn) {
+    ) -> io::Result<(T, CheckIn)> {
         let has_withdrawn = self.withdrawals.watch();
         self.awaits_issuer.store(true, std::sync::atomic::Ordering::Relaxed);
         let order = self.phone_in_fixed_time().order_tokens(now());
-        let requests = order.as_ref().map_or(&[][..], |order| &order.requests);
+        let requests = order.as_ref().map(phone::TokenOrder::requests).unwrap_or_default();
         let delay = Duration::from_millis(random_below(run.spare.as_millis() as u64));
         let send = |request| match run.issuer.filter(|_| !has_withdrawn()) {
             Some(issuer) => fetch(issuer, request),
             None => Err(HttpsError::NotSent { why: "the user has withdrawn consent".into() }),
         };
-        let (checked_in, answers) = thread::scope(|threads| {
-            let fetching = threads.spawn(|| {
-                thread::sleep(delay);
-                requests.iter().map(send).collect::<Vec<_>>()
-            });
-            (check_in(), fetching.join().expect("a request does not panic"))
-        });
-        // Those have been reported with the check-in.
-        session.fates.take();
+        let (checked_in, answers) = self.with_issuer(session, || {
+            thread::scope(|threads| {
+                let fetching = threads.spawn(|| {
+                    thread::sleep(delay);
+                    requests.iter().map(send).collect::<Vec<_>>()
+                });
+                (check_in(), fetching.join().expect("a request does not panic"))
+            })
+        })?;
         session.last_failure.set(answers.iter().find_map(|it| Some(it.as_ref().err()?.to_string())));
         let responses = answers.into_iter().map(Result::ok).collect();
         let fetched = order.and_then(|order| self.phone_in_fixed_time().receive_tokens(order, responses));
-        (checked_in, CheckIn::of(fetched, session))
+        Ok((checked_in, CheckIn::of(fetched, 0, session)))
     }
 }
 

@@ -23,10 +23,12 @@ use std::{
 
 use phone::{Config, Phone, StorageError};
 
-use crate::{TallyError, folder::Folder, queue::Queue};
+use crate::{TallyError, folder::Folder, queue::Queue, schedule::now};
 
 /// How long the writer waits after a write has failed.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// An app may stay open for days on which it records nothing and has no network.
+const NOTE_RUNNING_EVERY: Duration = Duration::from_mins(20);
 /// For freeing the changes of a full queue, or putting them back.
 const TIDYING_TIME: Duration = Duration::from_millis(25);
 
@@ -260,11 +262,17 @@ impl Shared {
     /// Returns false when the store is closing.
     fn wait_for_work(&self) -> bool {
         let is_idle = |work: &mut Work| !work.is_closing && (work.queue.is_empty() || work.is_paused());
-        !self
-            .work_changed
-            .wait_while(lock(&self.work), is_idle)
-            .unwrap_or_else(PoisonError::into_inner)
-            .is_closing
+        let waited = self.work_changed.wait_timeout_while(lock(&self.work), NOTE_RUNNING_EVERY, is_idle);
+        let (work, waited) = waited.unwrap_or_else(PoisonError::into_inner);
+        let is_closing = work.is_closing;
+        drop(work);
+        if waited.timed_out() {
+            let mut phone = self.phone();
+            if !lock(&self.work).is_paused() {
+                phone.note_running(now()).ok();
+            }
+        }
+        !is_closing
     }
 
     fn flush_unless_paused(&self) -> Result<(), StorageError> {

@@ -15,6 +15,7 @@ use crate::{
     Deployment, Https, TallyError, Upload, Vault,
     folder::Folder,
     history,
+    schedule::now,
     store::{Store, lock},
     vault::vault_in_home,
     withdrawals::Withdrawals,
@@ -77,10 +78,11 @@ impl Tally {
         let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
         let config = deployment.config.clone().with_schema(schema.clone());
         let config = if encapsulate { config.encapsulating() } else { config };
-        let vault = vault.map_or_else(|| vault_in_home(&folder), Ok)?;
-        let mut folder = Folder::claim(folder.into())?;
-        folder.vault = Some(vault);
-        let phone = Phone::open(config.clone(), folder.clone())?;
+        let (given, mut folder) = (&folder, Folder::claim((&folder).into())?);
+        folder.vault = if vault.is_some() { vault } else { vault_in_home(&mut folder, given)? };
+        let mut phone = Phone::open(config.clone(), folder.clone())?;
+        // A day on which the app could have recorded counts in every rate, whether or not it does record, or check in.
+        phone.note_running(now()).ok();
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder).ok();
@@ -157,6 +159,7 @@ impl Tally {
         if phone.is_opted_out() {
             phone.opt_in()?;
             self.store.opt_in();
+            phone.note_running(now()).ok();
         }
         Ok(())
     }

@@ -1,8 +1,15 @@
-//! Where the recovery secret outlasts a reinstall, which the app's platform supplies.
+//! Where the recovery secrets outlast a reinstall, which the app's platform supplies.
 
 use std::{
-    env, fs, io,
-    path::{self, PathBuf},
+    env,
+    ffi::OsString,
+    fs::{self, DirBuilder},
+    io,
+    os::unix::{
+        ffi::OsStringExt,
+        fs::{DirBuilderExt, symlink},
+    },
+    path::{self, Path, PathBuf},
     sync::Arc,
 };
 
@@ -12,7 +19,12 @@ use uniffi::UnexpectedUniFFICallbackError;
 
 use crate::folder::Folder;
 
-/// Keeps about 80 bytes that Tally draws, with which a reinstalled app gets its tokens again. **Whoever reads them can tell which
+/// The folder of the default vaults, in the user's home.
+const VAULTS: &str = ".tally-vaults";
+/// The file in Tally's folder that holds the path of its default vault.
+const NOTE: &str = "vault-path";
+
+/// Keeps Tally's recovery secrets, under 2 KiB, with which a reinstalled app gets its tokens again. **Whoever reads them can tell which
 /// uploads are this phone's.** So keep them where the operator can never read them, and on this device alone: never in an account,
 /// a cloud backup or a transfer to a new phone. Its calls must not call Tally.
 #[uniffi::export(with_foreign)]
@@ -38,17 +50,43 @@ pub enum VaultError {
 /// A vault for a computer, in a private folder that an uninstall leaves, apart from Tally's own. A copy of it is empty.
 #[uniffi::export]
 pub fn vault_in_folder(folder: String) -> Arc<dyn Vault> {
-    Arc::new(InFolder(folder.into()))
+    Arc::new(InFolder(path::absolute(&folder).unwrap_or_else(|_| folder.into())))
 }
 
-/// The vault of an app that gives none. It is named by the path of Tally's `folder`, which is the same after a reinstall.
-pub(crate) fn vault_in_home(folder: &str) -> io::Result<Arc<dyn Vault>> {
-    // A phone's system deletes an app's home with the app.
-    let home = env::home_dir().filter(|_| !cfg!(any(target_os = "android", target_os = "ios")));
-    let home =
-        home.ok_or_else(|| io::Error::other("no home outlasts the app here, so give Tally a vault"))?;
-    let name = Hash::of(path::absolute(folder)?.as_os_str().as_encoded_bytes());
-    Ok(Arc::new(InFolder(home.join(".tally-vaults").join(name.to_string()))))
+/// The vault of an app that gives none, and that opened `folder` by the path `given`.
+pub(crate) fn vault_in_home(folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
+    if cfg!(any(target_os = "android", target_os = "ios")) {
+        return Err(io::Error::other("no home outlasts the app here, so give Tally a vault"));
+    }
+    env::home_dir().map_or(Ok(None), |home| vault_under(&home, folder, given))
+}
+
+/// It is named by the folder's path, which is the same after a reinstall. A folder that is moved keeps the vault that it had, so
+/// that no secret is ever in two. A `home` that can hold no vault gives none, and a reinstall there waits for its token.
+fn vault_under(home: &Path, folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
+    let vaults = path::absolute(home.join(VAULTS))?;
+    let named_by = |path: &Path| vaults.join(Hash::of(path.as_os_str().as_encoded_bytes()).to_string());
+    let own = named_by(&folder.path);
+    // A copy's note is about the original.
+    let note = if folder.holds_a_copy()? { None } else { Folder::read(folder, NOTE).ok().flatten() };
+    let noted = note.map(|it| PathBuf::from(OsString::from_vec(it)));
+    // Format 2 named it by the path as it was spelt.
+    let earlier = [noted.clone(), Some(named_by(&path::absolute(given)?))].into_iter().flatten();
+    let mut earlier = earlier.filter(|it| it.parent().is_some_and(|it| it.ends_with(VAULTS)));
+    let path = earlier.find(|it| it.is_dir()).unwrap_or_else(|| own.clone());
+    if DirBuilder::new().recursive(true).mode(0o700).create(&path).is_err() {
+        return Ok(None);
+    }
+    // These serve only a later reinstall or move, and the next opening tries again.
+    if path != own && path.parent() == own.parent() {
+        symlink(&path, &own).ok();
+    }
+    if noted.as_ref() != Some(&path) {
+        let sync = |parent| fs::File::open(parent)?.sync_all();
+        let synced = path.ancestors().skip(1).take(2).try_for_each(sync);
+        synced.and_then(|()| folder.replace(NOTE, path.as_os_str().as_encoded_bytes())).ok();
+    }
+    Ok(Some(Arc::new(InFolder(path))))
 }
 
 /// It keeps its bytes as a [`Folder`] keeps a state, with a stamp that no copy has.
@@ -58,9 +96,10 @@ impl InFolder {
     fn with<T>(&self, work: impl FnOnce(&mut Folder) -> io::Result<T>) -> Result<T, VaultError> {
         let done = || {
             self.0.parent().map(fs::create_dir_all).transpose()?;
-            Ok(work(&mut Folder::claim(self.0.clone())?)?)
+            Ok(work(&mut Folder::wait_for(self.0.clone())?)?)
         };
-        done().map_err(|why: crate::TallyError| VaultError::Unavailable { why: why.to_string() })
+        let explain = |why: crate::TallyError| format!("the vault in {}: {why}", self.0.display());
+        done().map_err(|why| VaultError::Unavailable { why: explain(why) })
     }
 }
 
@@ -99,5 +138,29 @@ mod tests {
             Command::new("cp").args(["-a", "own", "copy"]).current_dir(&parent).status().unwrap().success()
         );
         assert_eq!(["own", "copy"].map(|name| vault(name).read().unwrap()), [Some(b"secret".into()), None]);
+    }
+
+    fn default_vault(home: &Path, folder: &Path) -> Option<Arc<dyn Vault>> {
+        vault_under(home, &mut Folder::claim(folder.into()).unwrap(), folder.to_str().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn ap3_a_folder_has_one_vault_however_it_is_spelt_moved_or_reinstalled() {
+        let home = tempfile::tempdir().unwrap();
+        let path = |name| home.path().join(name);
+        let vault = |name| default_vault(home.path(), &path(name)).unwrap();
+        vault("app/").write(b"first".into()).unwrap();
+        assert_eq!(vault("app").read().unwrap().unwrap(), b"first");
+        fs::rename(path("app"), path("moved")).unwrap();
+        vault("moved").write(b"second".into()).unwrap();
+        fs::remove_dir_all(path("moved")).unwrap();
+        assert_eq!(["app", "moved"].map(|name| vault(name).read().unwrap().unwrap()), [b"second"; 2]);
+        assert_eq!(vault("another").read().unwrap(), None);
+    }
+
+    #[test]
+    fn dl15_a_home_that_can_hold_no_vault_gives_none() {
+        let parent = tempfile::tempdir().unwrap();
+        assert!(default_vault(Path::new("/dev/null"), &parent.path().join("app")).is_none());
     }
 }

@@ -374,7 +374,7 @@ fn the_age_of_an_event_does_not_depend_on_how_the_phones_clock_is_set() {
 
 #[test]
 fn turning_domains_off_drops_an_upload_that_may_name_one() {
-    let mut world = World::new([job_with("any", |_| ())]);
+    let mut world = World::new([job_with("domains", |job| job.dimensions[0].domain = Domain::Opaque)]);
     let mut phone = world.phone();
     for was_on in [false, true] {
         phone.name_domains(was_on).unwrap();

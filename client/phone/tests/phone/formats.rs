@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// `body` as any version would frame it.
-fn framed(file: File, format: u8, body: &[u8]) -> Bytes {
+pub fn framed(file: File, format: u8, body: &[u8]) -> Bytes {
     let checksum = Hash::of_parts(&[file.name().as_bytes(), b"\n", body]);
     let frame = [&[format], body, &checksum.0].concat();
     let length = (frame.len() as u32).to_le_bytes();
@@ -81,4 +81,22 @@ fn no_recovery_turns_collection_on() {
     let mut storage = phone.into_storage();
     storage.write(File::OptOut, "no".into()).unwrap();
     assert!(is_out_after_damage(open(storage), None));
+}
+
+#[test]
+fn jn30_a_flipped_bit_in_the_number_of_a_files_format_loses_nothing() {
+    let mut world = World::new([job("a")]).with_tokens();
+    let mut phone = world.phone();
+    world.fetch_tokens_via(&mut phone, |_, response| response).unwrap();
+    phone.record(warning(1)).unwrap();
+    for (file, place) in [(File::State, 4), (File::Checkpoint, 0), (File::Entries, 0), (File::Secret, 0)] {
+        for bit in 0..8 {
+            let mut storage = phone.clone().into_storage();
+            let mut bytes = storage.read(file).unwrap().unwrap().to_vec();
+            bytes[place] ^= 1 << bit;
+            storage.write(file, bytes.into()).unwrap();
+            let mut phone = Phone::open(world.config(), storage).unwrap();
+            assert_eq!(world.collect(&mut phone), [[(1, vec![1])]], "{file:?} {bit}");
+        }
+    }
 }

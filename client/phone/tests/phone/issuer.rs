@@ -19,7 +19,7 @@ impl Issuer {
     pub fn answer(&mut self, day: Day, request: &Bytes) -> Response {
         let (first, response) =
             self.issued.entry(day).or_insert_with(|| (request.clone(), sign(day, request).unwrap()));
-        (first == request).then(|| response.clone())
+        Some(if first == request { response.clone() } else { phone::ALREADY_ISSUED })
     }
 }
 

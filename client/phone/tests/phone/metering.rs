@@ -261,11 +261,14 @@ fn noise_for_the_worst_case_keeps_a_long_job_within_its_pace() {
 
 /// A real phone with empty storage, which cannot know whether it has had the app before.
 pub fn install(world: &World) -> Phone<MemoryStorage> {
-    let config = Config::new(world.trust.clone(), world.endorsers.clone(), Limits::default());
-    let config = config.with_clock(std::sync::Arc::new(crate::change_log::Stopped));
-    let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+    let mut phone = Phone::open(real_config(world), MemoryStorage::default()).unwrap();
     phone.opt_in().unwrap();
     phone
+}
+
+pub fn real_config(world: &World) -> Config {
+    let config = Config::new(world.trust.clone(), world.endorsers.clone(), Limits::default());
+    config.with_clock(std::sync::Arc::new(crate::change_log::Stopped))
 }
 
 #[test]
@@ -387,4 +390,21 @@ fn a_new_installation_answers_a_running_job_from_its_second_day_if_the_noise_cov
     assert_eq!(answers(&|job| job.budget.as_mut().unwrap().epsilon *= 0.999), [false; 2]);
     assert_eq!(answers(&|job| job.counters[0].cap += 1), [false; 2]);
     assert_eq!(answers(&|job| job.max_cohorts += 1), [false; 2]);
+}
+
+#[test]
+fn ph4_an_upload_on_the_day_of_the_first_view_leaves_the_rows_for_the_jobs_that_it_must_skip() {
+    for has_newer_job in [false, true] {
+        let newer =
+            has_newer_job.then(|| job_with("newer", |job| job.slots = Slots::starting(slot(1, 11), 48)));
+        let mut world = World::new([job_with("running", |_| ())].into_iter().chain(newer));
+        let mut phone = install(&world);
+        phone.record(phone::Event::from(warning(1)).at(world.time)).unwrap();
+        world.pass(24);
+        world.refresh(&mut phone).unwrap();
+        world.pass(2);
+        assert!(world.collect(&mut phone).iter().all(Vec::is_empty));
+        world.pass(24);
+        assert!(world.collect(&mut phone).iter().all(|cells| *cells == [(1, vec![1])]));
+    }
 }

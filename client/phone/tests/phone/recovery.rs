@@ -8,7 +8,7 @@ use protocol::{Day, Hash, IssuerKey, RunLength, Slot, TOKEN_BYTES, Upload};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    metering::{Restored, two_uploads},
+    metering::{Restored, real_config, two_uploads},
     world::{World, job, warning},
 };
 
@@ -16,7 +16,7 @@ use crate::{
 type Vault = Rc<RefCell<MemoryStorage>>;
 
 /// One installation's files.
-struct Installed<S>(S, Vault);
+struct Installed<S>(S, Vault, phone::Place);
 
 impl<S: Storage> Storage for Installed<S> {
     fn read(&mut self, file: File) -> io::Result<Option<Bytes>> {
@@ -34,18 +34,34 @@ impl<S: Storage> Storage for Installed<S> {
     fn holds_a_copy(&mut self) -> io::Result<bool> {
         self.0.holds_a_copy()
     }
+
+    fn place(&self) -> phone::Place {
+        self.2
+    }
 }
 
 type App = Phone<Installed<Restored>>;
 
 fn install(world: &World, vault: &Vault) -> App {
-    Phone::open(world.config(), Installed(Restored(MemoryStorage::default(), false), vault.clone())).unwrap()
+    install_at(0, world.config(), vault)
+}
+
+fn install_at(place: u8, config: phone::Config, vault: &Vault) -> App {
+    Phone::open(config, Installed(Restored(MemoryStorage::default(), false), vault.clone(), [place; 16]))
+        .unwrap()
+}
+
+/// One that cannot know whether it is the first.
+fn install_real(world: &World, vault: &Vault) -> App {
+    let mut app = install_at(0, real_config(world), vault);
+    app.opt_in().unwrap();
+    app
 }
 
 /// Returns the app, and a copy of its folder on the device that has `vault`.
 fn copy(world: &World, app: App, vault: &Vault) -> [App; 2] {
     let files = app.into_storage();
-    let copy = Installed(Restored(files.0.0.clone(), true), vault.clone());
+    let copy = Installed(Restored(files.0.0.clone(), true), vault.clone(), files.2);
     [files, copy].map(|files| Phone::open(world.config(), files).unwrap())
 }
 
@@ -214,4 +230,105 @@ fn a_request_follows_from_the_secret_the_deployment_the_run_and_the_key_as_the_p
     ] {
         assert_ne!(other, pinned);
     }
+}
+
+/// Records a warning, checks in and goes on to the next day. Returns whether the first job was told of it.
+fn tells(world: &mut World, app: &mut App) -> bool {
+    app.record(warning(1)).unwrap();
+    let is_told = world.check_in(app).is_ok() && !world.read(world.posts().last().unwrap())[0].is_empty();
+    world.pass(24);
+    is_told
+}
+
+#[test]
+fn pv2_a_reinstall_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget() {
+    let (mut world, vault) = (with_long_runs([two_uploads(1, 28)]), Vault::default());
+    let (mut past, mut told) = (world.clone(), 0);
+    world.pass(24);
+    for _installation in 0..3 {
+        let mut app = install_real(&world, &vault);
+        fetch(&mut past, &mut app).unwrap();
+        told += (0..3).filter(|_| tells(&mut world, &mut app)).count();
+    }
+    assert_eq!(told, 2);
+}
+
+#[test]
+fn pv7_a_restore_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget() {
+    let (mut world, vault) = (with_long_runs([two_uploads(33, 28)]), Vault::default());
+    let (mut past, mut app) = (world.clone(), install_real(&world, &vault));
+    fetch(&mut past, &mut app).unwrap();
+    let [mut app, mut backup] = copy(&world, app, &vault);
+    world.pass(33 * 24);
+    fetch(&mut world, &mut app).unwrap();
+    assert_eq!((0..3).filter(|_| tells(&mut world, &mut app)).count(), 2);
+    fetch(&mut past, &mut backup).unwrap();
+    fetch(&mut world, &mut backup).unwrap();
+    assert_eq!((0..3).filter(|_| tells(&mut world, &mut backup)).count(), 0);
+}
+
+#[test]
+fn k4c_a_folder_that_is_moved_aside_and_back_answers_no_job_twice_a_day_without_tokens() {
+    let (mut world, vault) = (World::new([job("a")]), Vault::default());
+    let mut apps = [(); 2].map(|()| install_real(&world, &vault));
+    apps.iter_mut().for_each(|app| _ = world.refresh(app).unwrap());
+    world.pass(24);
+    world.collect(&mut apps[1]);
+    assert_eq!(world.check_in(&mut apps[0]).unwrap_err().code(), "day-used");
+}
+
+#[test]
+fn ph8_a_second_account_on_a_device_never_sends_the_request_of_the_first() {
+    for is_reinstalled in [false, true] {
+        let (mut first, vault) = (with_long_runs([job("a")]), Vault::default());
+        let (mut second, mut app) = (first.clone(), install(&first, &vault));
+        fetch(&mut first, &mut app).unwrap();
+        app.opt_out().and_then(|()| app.opt_in()).unwrap();
+        if is_reinstalled {
+            app = install(&first, &vault);
+        }
+        second.fetch_tokens_via(&mut app, crate::world::drop_tokens).unwrap_err();
+        fetch(&mut second, &mut app).unwrap();
+        assert!(second.requests.iter().all(|it| it.body.is_none() || !first.requests.contains(it)));
+        app.opt_out().and_then(|()| app.opt_in()).unwrap();
+        fetch(&mut first, &mut app).expect("the first account gets its token again");
+    }
+}
+
+#[test]
+fn ap2_two_folders_with_one_vault_upload_once_a_day_for_each_account() {
+    for accounts in [1, 2] {
+        let (mut world, vault) = (with_long_runs([job("a")]), Vault::default());
+        let mut apps = [0, 1].map(|place| install_at(place, world.config(), &vault));
+        for app in &mut apps {
+            fetch(&mut world, app).unwrap();
+            world.issuer = if accounts == 2 { Some(Default::default()) } else { world.issuer };
+        }
+        for _ in 0..4 {
+            world.pass(24);
+            apps.reverse();
+            assert_eq!(apps.iter_mut().filter_map(|app| world.check_in(app).ok()).count(), accounts);
+        }
+        let token = |upload: &Bytes| world.open(upload).plaintext.last_chunk::<TOKEN_BYTES>().copied();
+        assert_eq!(
+            world.posts().iter().map(token).collect::<std::collections::BTreeSet<_>>().len(),
+            accounts
+        );
+    }
+}
+
+/// Its one secret gave the request for every run.
+#[test]
+fn a_vault_of_format_1_gives_a_reinstalled_app_its_token_and_the_day_on_which_that_was_used() {
+    let (mut world, vault) = (with_long_runs([job("a")]), Vault::default());
+    let (secret, today) = ([7; 32], Slot::at(world.time).day());
+    let blinding = Blinding::derive(&secret, &world.offer.issuers[0], &world.trust.digest(), today).unwrap();
+    world.issuer.as_mut().unwrap().answer(today, &blinding.request());
+    let body = protocol::encode(&(secret, [8u8; 16], Some(today)));
+    vault.borrow_mut().write(File::Secret, crate::formats::framed(File::Secret, 1, &body)).unwrap();
+    let mut app = install_at(1, world.config(), &vault);
+    fetch(&mut world, &mut app).unwrap();
+    assert_eq!(world.refusal(&mut app), "day-used");
+    world.pass(24);
+    world.collect(&mut app);
 }

@@ -75,7 +75,8 @@ fn a_new_installation_sends_narrow_counts_only_if_the_job_needs_no_meter() {
         let mut world = World::new([with_less_noise(sampled("narrow", 28, &[24]), NARROW, divisor)]);
         world.pass(48);
         let mut phone = install(&world);
-        assert_eq!(counts_on_each_day(&mut world, &mut phone, 2), [vec![], vec![3, narrow, 0]]);
+        // The first day's warnings wait for the second.
+        assert_eq!(counts_on_each_day(&mut world, &mut phone, 2), [vec![], vec![6, narrow, 0]]);
     }
 }
 

@@ -591,7 +591,7 @@ fn a_session_that_has_lasted_too_long_makes_no_more_requests() {
     let tally = handset.open();
     let session = tally.session();
     session.use_up_patience();
-    let ended = crate::CheckIn::of(tally.upload(&session), &session);
+    let ended = tally.upload(&session, |_| false);
     assert_eq!(ended.detail, "the front did not answer (the server is too slow)");
 }
 

@@ -1,32 +1,36 @@
-//! The daily work of a phone that the system runs once a day.
+//! The daily work of a phone that the system runs once a week.
 
 use std::{
     sync::{Arc, Condvar, Mutex},
     time::Duration,
 };
 
+use protocol::RunLength;
+
 use crate::{
     DailyWork,
     daily_work::Run,
-    schedule::{DAY, now},
+    schedule::{DAY, now, set_clock},
     test_app::{is_fetch, open},
     timetable::Timetable,
     world::World,
 };
 
-/// Runs in a row of a phone that lacks the token for the day after tomorrow, and has been run only once a day.
+/// Runs in a row of a phone that lacks the token for the day after tomorrow, and has been run only once a week.
 fn lone_runs<const N: usize>(
     spare_seconds: u64,
     gate: impl Fn(&str) -> bool + Send + Sync + 'static,
 ) -> [DailyWork; N] {
-    let (_folder, tally, servers) = open(World::new([]).with_tokens());
+    // The last day but one of a run.
+    set_clock(20_014 * DAY + DAY / 2);
+    let (_folder, tally, servers) = open(World::with_runs_of(RunLength::DEFAULT, []).with_tokens());
     let withheld = format!("/v1/tokens/{}", now() / DAY + 2);
     *servers.1.lock().unwrap() = Arc::new(move |path| path != withheld);
     assert_eq!(tally.fetch_tokens(servers.clone()).code, "unissued");
 
     *servers.1.lock().unwrap() = Arc::new(gate);
     std::array::from_fn(|_| {
-        tally.save_timetable(Timetable::new(now() - 2 * DAY).woken(now() - DAY)).unwrap();
+        tally.change_timetable(&tally.session(), |it| *it = Timetable::new(now() - 7 * DAY, false)).unwrap();
         let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
         tally
             .do_due_tasks(Run { issuer: Some(&*servers), always_update_model: false, spare }, &mut work)

@@ -163,14 +163,16 @@ fn a_token_is_unguessable_and_nothing_in_it_leads_to_its_request() {
 
 #[test]
 fn a_phones_recovery_secret_is_unguessable() {
-    let phone = Operator::start().phone(&[]);
+    let operator = Setup { shape: Shape { tokens: true, ..Shape::default() }, ..Setup::default() }.start();
+    let (mut phone, now) = (operator.phone(&[]), operator.now());
+    persist("the issuer's keys", || phone.refresh_with(now, |request| operator.front(request)));
     assert_unguessable("a recovery secret", || {
         let mut phone = phone.clone();
         phone.opt_in().unwrap();
-        drop(phone.fetch_tokens(0).unwrap());
+        drop(phone.fetch_tokens(now).unwrap());
         let kept = phone::Storage::read(&mut phone.into_storage(), phone::File::Secret).unwrap().unwrap();
-        // The secret follows the byte of the format.
-        ((), kept.slice(1..33))
+        // The first secret follows the byte of the format, and the number of secrets.
+        ((), kept.slice(2..34))
     });
 }
 

@@ -1,0 +1,159 @@
+//! Whatever befalls its requests and its files.
+
+use std::fs;
+
+use protocol::{Dimension, Domain, Entry};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Mishap::*, *};
+
+fn code(work: Option<DailyWork>) -> String {
+    work.unwrap().check_in.unwrap().code
+}
+
+fn publish_model(life: &Life, version: u32) {
+    let world = &mut lock(&life.servers).world;
+    world.offer.models = vec![world.log_model(version, &version.to_le_bytes())];
+    world.publish();
+}
+
+#[test]
+fn every_warning_is_counted_once_or_held_or_reported_lost_whatever_goes_wrong() {
+    for seed in 0..16 {
+        let (mut life, mut dice, mut time) = (Life::new(), ChaCha8Rng::seed_from_u64(seed), START);
+        let mut missing = 0;
+        for version in 1..=8 {
+            let mut faults = ChaCha8Rng::seed_from_u64(dice.random());
+            let all = [NoConnection, LostRequest, LostResponse, KilledBefore, KilledAfter];
+            life.set_network(move |_| all.get(faults.random_range(0..12)).copied());
+            publish_model(&life, version);
+            for _ in 0..8 {
+                let names = ["timetable", "entries", "checkpoint", "opt-out", "../vault/state"];
+                match dice.random_range(0..10) {
+                    0 => life.clock_error = dice.random_range(-7200..7200),
+                    1 => _ = fs::remove_file(life.path("app").join(names[dice.random_range(0..names.len())])),
+                    2 => life.open().name_domains(dice.random()).unwrap(),
+                    _ => {}
+                }
+                time += dice.random_range(1..DAY);
+                life.run_at(time);
+            }
+            // One healthy day puts everything right.
+            life.befall("/", None);
+            time = time.next_multiple_of(DAY);
+            for _ in 0..4 {
+                time += 4 * HOUR;
+                life.run_at(time);
+            }
+            assert!(days_of(&life.times_of("/v1/upload")).contains(&(time / DAY)), "seed {seed}");
+            assert_eq!(life.open().load_model(None).unwrap().version, version, "seed {seed}");
+            let (before, reported) = (missing, std::mem::take(&mut life.days_lost));
+            missing = life.missing_warnings();
+            assert!(
+                missing == before || missing > before && reported > 0,
+                "seed {seed}: {before}, {missing}"
+            );
+        }
+    }
+}
+
+#[test]
+fn ap1_a_download_that_outlasts_every_run_stops_neither_tokens_nor_uploads() {
+    for hours in [&[20][..], &[4, 20]] {
+        let mut life = Life::new();
+        publish_model(&life, 1);
+        life.befall("/v1/blobs", Some(KilledAfter));
+        (1..32).for_each(|day| hours.iter().for_each(|hour| _ = life.run_at(at(day, *hour))));
+        assert_eq!(life.times_of("/v1/upload").len(), if hours.len() == 1 { 29 } else { 31 });
+    }
+}
+
+#[test]
+fn ap4_a_model_is_downloaded_at_the_next_run_whatever_became_of_the_last_download_or_the_upload() {
+    for start in ["/v1/blobs", "/v1/upload"] {
+        let mut life = Life::new();
+        publish_model(&life, 1);
+        life.befall(start, Some(LostRequest));
+        assert!(life.run_at(at(1, 1)).unwrap().seconds_until_next_run <= LONGEST_RETRY);
+        life.befall("/v1/upload", Some(LostRequest));
+        life.run_at(at(1, 1) + LONGEST_RETRY);
+        assert_eq!(life.open().load_model(None).unwrap().version, 1);
+    }
+}
+
+#[test]
+fn dl13_the_days_first_check_in_asks_again_for_its_view() {
+    let (mut life, mut views) = (Life::new(), 0..);
+    life.set_network(move |path| {
+        (path.starts_with("/v1/view") && views.next() == Some(0)).then_some(NoConnection)
+    });
+    assert_eq!(code(life.run_at(at(1, 20))), "saved");
+}
+
+#[test]
+fn dl14_a_pending_upload_is_sent_though_the_timetable_is_lost() {
+    let mut life = Life::new();
+    life.befall("/v1/upload", Some(KilledBefore));
+    assert!(life.run_at(at(1, 20)).is_none());
+    fs::remove_file(life.path("app/timetable")).unwrap();
+    life.befall("/", None);
+    assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 3));
+}
+
+#[test]
+fn ap5_an_upload_that_the_history_had_no_room_for_is_carried() {
+    let mut life = Life::new();
+    fs::create_dir(life.path(&format!("app/history-{}.new", at(1, 20) / HOUR))).unwrap();
+    assert_eq!(code(life.run_at(at(1, 20))), "storage");
+    assert_eq!((code(life.run_at(at(4, 8))), life.totals()[0]), ("saved".into(), 3));
+}
+
+/// Its user turns domains off while an upload that has met `mishap` is pending.
+fn withdraws_domains(is_asked_for_them: bool, mishap: Mishap) -> Life {
+    let mut life = Life::new();
+    if is_asked_for_them {
+        let world = &mut lock(&life.servers).world;
+        let dimensions = vec![Dimension { column: "link".into(), domain: Domain::Opaque }];
+        let job = world.log(Entry::Job(Job { dimensions, ..job("domains") }.calibrated().unwrap()));
+        world.offer.jobs.push(job);
+    }
+    life.open().name_domains(true).unwrap();
+    life.befall("/v1/upload", Some(mishap));
+    assert_eq!(code(life.run_at(at(1, 20))), "unanswered");
+    life.befall("/", None);
+    assert_eq!(life.open().history().unwrap()[0].text.contains("private.example"), is_asked_for_them);
+    life.open().name_domains(false).unwrap();
+    life
+}
+
+#[test]
+fn ph10_turning_domains_off_leaves_none_that_was_never_sent() {
+    let life = withdraws_domains(true, NoConnection);
+    for file in fs::read_dir(life.path("app")).unwrap().map(|it| it.unwrap().path()) {
+        assert!(
+            !String::from_utf8_lossy(&fs::read(&file).unwrap_or_default()).contains("private.example"),
+            "{file:?}"
+        );
+    }
+}
+
+#[test]
+fn h15_turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_the_loss_of_any_other() {
+    let mut life = withdraws_domains(false, LostRequest);
+    assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 3));
+    let mut life = withdraws_domains(true, LostRequest);
+    assert_eq!([2, 3].map(|day| code(life.run_at(at(day, 8)))), ["earlier-lost", "saved"]);
+    assert_eq!(life.days_lost, 1);
+}
+
+#[test]
+fn ap10_an_upload_that_a_move_to_another_deployment_gave_up_is_reported() {
+    let mut life = Life::new();
+    life.befall("/v1/upload", Some(KilledBefore));
+    life.run_at(at(1, 20));
+    life.befall("/", None);
+    lock(&life.servers).world = World::with_origin("tally.test/other", RunLength::DEFAULT, []);
+    drop(life.open());
+    assert_eq!((code(life.run_at(at(2, 8))), life.days_lost), ("earlier-lost".into(), 1));
+}

@@ -1,0 +1,157 @@
+//! Whenever the system runs the app.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::timetable::LONGEST_BAR;
+
+/// Runs an app at these times, with healthy servers, and checks all that the timetable promises.
+fn live(times: impl IntoIterator<Item = u64>) -> Life {
+    let mut life = Life::new();
+    for time in times {
+        life.go_to(time);
+        assert!(life.open().store.phone().token_stock(time).days > 0, "its token ran out at {:?}", life.runs);
+        life.run_at(time);
+    }
+    let (uploads, fetches) = (days_of(&life.times_of("/v1/upload")), life.times_of("/v1/tokens"));
+    for run in life.runs.iter().filter(|run| **run >= at(1, 0) && !uploads.contains(&(**run / DAY))) {
+        let is_barred = fetches.iter().any(|fetch| (*fetch..=fetch + LONGEST_BAR).contains(run));
+        assert!(is_barred, "the run at {run} made no check-in: {:?}", life.runs);
+    }
+    let days = days_of(&life.runs);
+    assert!(days_of(&fetches).len() as u64 <= 2 + (days.last().unwrap() - START / DAY) / 16);
+    for day in life.matches().iter().map(|time| time / DAY) {
+        assert!(days.range(day - 3..day).next().is_none(), "day {day} shared a run: {:?}", life.runs);
+    }
+    assert_eq!((life.missing_warnings(), life.days_lost), (0, 0));
+    life
+}
+
+fn assert_covers_every_day(life: &Life) {
+    let last = life.times_of("/v1/upload").pop().unwrap() / DAY;
+    assert_eq!(life.totals()[1], days_of(&life.runs).range(..last).count() as u64);
+}
+
+#[test]
+fn ph1_a_phone_that_is_run_at_uneven_hours_checks_in_on_every_day() {
+    let nights = live((1..=40).flat_map(|day| [at(day, 1), at(day, 3)]));
+    assert_eq!(nights.times_of("/v1/upload").len(), 40);
+    assert_covers_every_day(&live((1..=40).map(|day| at(day, [3, 20][day as usize % 2]))));
+}
+
+#[test]
+fn s10_a_phone_that_is_run_once_a_day_never_fetches_beside_an_upload_and_covers_the_days_of_its_fetches() {
+    let life = live((1..=47).map(|day| at(day, 2)));
+    assert_eq!((life.matches().len(), life.times_of("/v1/upload").len()), (0, 47 - 3));
+    assert_covers_every_day(&life);
+}
+
+#[test]
+fn ph5_a_phone_that_is_run_only_every_few_days_keeps_its_token_and_covers_its_days() {
+    for gap in 2..=7 {
+        assert_covers_every_day(&live((1..=17).map(|run| at(run * gap, 12))));
+    }
+}
+
+#[test]
+fn any_pattern_of_runs_keeps_the_timetables_promises() {
+    for seed in 0..12 {
+        let (mut dice, mut time) = (ChaCha8Rng::seed_from_u64(seed), START);
+        live((0..60).map(|_| {
+            let longest = [600, 3 * HOUR, DAY, 2 * DAY, 6 * DAY][dice.random_range(0..5)];
+            time += dice.random_range(1..longest);
+            time
+        }));
+    }
+}
+
+/// Runs the app whenever it asks, for so many days.
+fn obey(life: &mut Life, days: u64) {
+    let mut time = START;
+    while time < at(days + 1, 0) {
+        time += life.run_at(time).unwrap().seconds_until_next_run;
+    }
+}
+
+#[test]
+fn a_phone_that_is_run_when_it_asks_checks_in_daily_at_any_hour() {
+    let mut life = Life::new();
+    obey(&mut life, 100);
+    let uploads = life.times_of("/v1/upload");
+    // A day is skipped only if three in a row have their moments in the last hour. Two such days come once in 10^7 lives.
+    assert!(uploads.len() >= 99 && life.matches().is_empty() && life.runs.len() < 120);
+    // A quarter of the day stays empty with a chance of 4 × 0.75^99, or 2 in 10^12.
+    assert_eq!(uploads.iter().map(|time| time % DAY / (6 * HOUR)).collect::<BTreeSet<_>>().len(), 4);
+}
+
+#[test]
+fn an_issuer_that_always_fails_is_asked_a_few_times_a_day_and_does_not_stop_check_ins() {
+    let mut life = Life::new();
+    life.befall("/v1/tokens", Some(Mishap::LostResponse));
+    (2 * 24..2 * 24 * 16).for_each(|half| _ = life.run_at(at(0, 0) + half * HOUR / 2));
+    assert!(life.times_of("/v1/tokens").len() <= 16 * 8 && life.matches().is_empty());
+    assert_eq!(life.times_of("/v1/upload").len(), 15);
+}
+
+#[test]
+fn a_check_in_that_keeps_failing_is_retried_soon_and_does_not_stop_the_fetch() {
+    let mut life = Life::new();
+    (1..=2).for_each(|run| _ = life.run_at(at(2 * run, 1)));
+    life.befall("/v1/upload", Some(Mishap::LostResponse));
+    life.go_to(at(12, 0));
+    assert_eq!(life.open().check_in().code, "unanswered");
+    assert!(life.run_at(at(12, 0)).unwrap().seconds_until_next_run <= LONGEST_RETRY);
+    (1..24).for_each(|run| _ = life.run_at(at(12, 0) + 600 * run));
+    assert_eq!((life.times_of("/v1/tokens").len(), life.matches().len()), (2, 0));
+}
+
+#[test]
+fn jn19_a_day_on_which_the_app_is_open_is_covered_though_it_has_no_event_and_no_run() {
+    let mut life = Life::new();
+    for day in 1..=3 {
+        life.go_to(at(day, 9));
+        life.open();
+    }
+    life.run_at(at(4, 9));
+    assert_eq!(life.totals()[1], 4);
+}
+
+#[test]
+fn ph4_runs_before_consent_do_not_put_off_the_first_fetch() {
+    let mut life = Life::installed(RunLength::DEFAULT);
+    life.open().opt_out().unwrap();
+    life.run_at(START);
+    assert!(life.times_of("/").is_empty());
+    life.opt_in();
+    assert_eq!(life.run_at(START + 1).unwrap().tokens.unwrap().code, "stocked");
+}
+
+#[test]
+fn ph2_the_apps_own_fetch_is_kept_apart_from_the_daily_upload_and_cannot_starve_it() {
+    for fetches_first in [true, false] {
+        let mut life = Life::installed(RunLength::ONE_DAY);
+        life.opt_in();
+        for day in 0..12 {
+            life.go_to(at(day, 12));
+            for is_fetch in [fetches_first, !fetches_first] {
+                if is_fetch {
+                    _ = life.open().fetch_tokens(life.servers.clone())
+                } else {
+                    _ = life.run_at(at(day, 12))
+                }
+            }
+        }
+        assert!(life.matches().is_empty() && life.times_of("/v1/upload").len() >= 5, "{fetches_first}");
+    }
+}
+
+#[test]
+fn ph7_a_check_in_that_comes_before_the_ledgers_midnight_is_made_again() {
+    let mut life = Life::new();
+    life.clock_error = 1800;
+    life.run_at(at(1, 12));
+    let early = life.run_at(at(2, 0) - 60).unwrap();
+    assert!(early.seconds_until_next_run <= LONGEST_RETRY && early.check_in.unwrap().code == "day-used");
+    assert_eq!(life.run_at(at(2, 1)).unwrap().check_in.unwrap().code, "saved");
+}
