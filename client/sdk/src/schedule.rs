@@ -36,13 +36,15 @@ pub(crate) fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
 }
 
-/// Waits before a retry.
-pub(crate) fn pause_for(time: Duration) {
+/// Returns what waits for `time`, on whichever thread calls it.
+pub(crate) fn pause(time: Duration) -> impl FnOnce() {
     #[cfg(test)]
-    if CLOCK.get().is_some() {
-        return;
-    }
-    std::thread::sleep(time);
+    let time = CLOCK.get().map_or(time, |_| Duration::ZERO);
+    move || std::thread::sleep(time)
+}
+
+pub(crate) fn pause_for(time: Duration) {
+    pause(time)();
 }
 
 pub(crate) fn random_below(bound: u64) -> u64 {

@@ -15,7 +15,7 @@ use crate::{
     CheckIn, HttpsError, Tally,
     daily_work::Run,
     https::fetch,
-    schedule::{now, random_below},
+    schedule::{now, pause, random_below},
     session::Session,
 };
 
@@ -31,7 +31,7 @@ impl Tally {
         self.awaits_issuer.store(true, std::sync::atomic::Ordering::Relaxed);
         let order = self.phone_in_fixed_time().order_tokens(now());
         let requests = order.as_ref().map(phone::TokenOrder::requests).unwrap_or_default();
-        let delay = Duration::from_millis(random_below(run.spare.as_millis() as u64));
+        let delay = pause(Duration::from_millis(random_below(run.spare.as_millis() as u64)));
         let send = |request| match run.issuer.filter(|_| !has_withdrawn()) {
             Some(issuer) => fetch(issuer, request),
             None => Err(HttpsError::NotSent { why: "the user has withdrawn consent".into() }),
@@ -39,7 +39,7 @@ impl Tally {
         let (checked_in, answers) = self.with_issuer(session, || {
             thread::scope(|threads| {
                 let fetching = threads.spawn(|| {
-                    thread::sleep(delay);
+                    delay();
                     requests.iter().map(send).collect::<Vec<_>>()
                 });
                 (check_in(), fetching.join().expect("a request does not panic"))

@@ -62,7 +62,7 @@ pub(crate) struct Timetable {
     /// An app that keeps its own timers has none.
     has_runs: bool,
     /// It spreads over several days the runs that the fleet gives to fetches.
-    lot: u32,
+    lot: u8,
 }
 
 /// One task's attempts.
@@ -84,7 +84,7 @@ impl Timetable {
             put_off_since: None,
             last_run: (now / DAY, 0),
             has_runs: false,
-            lot: random_below(1 << 16) as u32,
+            lot: random_below(256) as u8,
         }
     }
 
@@ -211,7 +211,7 @@ impl Timetable {
     }
 
     fn low_days(&self, Standing { days_per_token, .. }: Standing) -> u32 {
-        LOW_DAYS.min(days_per_token / 2) + self.lot % (days_per_token / 4).max(1)
+        LOW_DAYS.min(days_per_token / 2) + u32::from(self.lot) % (days_per_token / 4).max(1)
     }
 }
 
