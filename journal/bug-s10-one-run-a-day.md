@@ -54,3 +54,6 @@ Two designs would end the match, and neither is the phone's alone. We built neit
 |---|---|
 | The relay holds an encrypted request for hours, and keeps the answer for the next day | Relays would need disks, and a credential would have to outlive the wait |
 | One anonymous credential that yields each run's token, so that only the first fetch names the account | A new proof inside the enclave, and a ban would never take effect |
+
+## Later
+Phones with a run on most days stopped sharing one in [the timetable's redesign](a-timetable-that-guesses-nothing.md). They skip that check-in, and the next upload covers the day.

@@ -16,6 +16,8 @@ Nothing had been checking, and the list of public suffixes had arrived since.
 | Much later, with cursors and the draw of a cohort | 2,773,224 |
 | `idna` with ICU's tables, the recovery secret and shared rows added | 2,981,384 |
 | The history's date without `strftime`, measured with other changes to the tree | 2,828,488 |
+| Format 3, with the new timetable and vault | 3,002,432 |
+| Identical functions folded by the linker | 2,967,744 |
 
 We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB.
 

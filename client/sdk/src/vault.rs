@@ -74,17 +74,23 @@ fn vault_under(home: &Path, folder: &mut Folder, given: &str) -> io::Result<Opti
     let earlier = [noted.clone(), Some(named_by(&path::absolute(given)?))].into_iter().flatten();
     let mut earlier = earlier.filter(|it| it.parent().is_some_and(|it| it.ends_with(VAULTS)));
     let path = earlier.find(|it| it.is_dir()).unwrap_or_else(|| own.clone());
-    if DirBuilder::new().recursive(true).mode(0o700).create(&path).is_err() {
-        return Ok(None);
+    if !own.exists() {
+        // It may be a link to a vault that is gone.
+        fs::remove_file(&own).ok();
+    }
+    if !path.is_dir() {
+        // Only a trial: it is made durably when it is first used.
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        if made.and_then(|()| fs::remove_dir(&path)).is_err() {
+            return Ok(None);
+        }
     }
     // These serve only a later reinstall or move, and the next opening tries again.
-    if path != own && path.parent() == own.parent() {
-        symlink(&path, &own).ok();
+    if path != own {
+        fs::create_dir_all(&vaults).and_then(|()| symlink(&path, &own)).ok();
     }
     if noted.as_ref() != Some(&path) {
-        let sync = |parent| fs::File::open(parent)?.sync_all();
-        let synced = path.ancestors().skip(1).take(2).try_for_each(sync);
-        synced.and_then(|()| folder.replace(NOTE, path.as_os_str().as_encoded_bytes())).ok();
+        folder.replace(NOTE, path.as_os_str().as_encoded_bytes()).ok();
     }
     Ok(Some(Arc::new(InFolder(path))))
 }

@@ -92,7 +92,7 @@ impl Handset {
             }
             if is_lost && self.fleet == Fleet::TenthLost {
                 // This has the phone give its upload up without a verdict.
-                [true, false].into_iter().for_each(|is_on| self.phone.name_domains(is_on).unwrap());
+                [false, true].into_iter().for_each(|is_on| self.phone.name_domains(is_on).unwrap());
             }
         }
         // The user acts only after the check-in.
@@ -147,6 +147,8 @@ async fn rates_and_days_are_right_however_phones_upload() {
     let every_day = ", max_groups_contributed = 7) event_date,";
     let jobs = [
         ("uploaded", ")", "COUNT(*)"),
+        // Only an upload that answers such a job is given up when domains are turned off.
+        ("domains", ")", "COUNTIF(link_domain = 'example.com')"),
         ("drawn", ") event_date,", "COUNT(*)"),
         ("dated", every_day, "COUNT(*, contribution_bounds_per_group => (0, 30))"),
         ("acted", every_day, "COUNTIF(action = 'reported', contribution_bounds_per_group => (0, 30))"),
@@ -172,6 +174,7 @@ async fn rates_and_days_are_right_however_phones_upload() {
     let handset = |(fleet, region), number| {
         let mut phone = Phone::open(network.config.clone(), MemoryStorage::default()).unwrap();
         phone.describe(Columns::default().name("region", region)).unwrap();
+        phone.name_domains(fleet == Fleet::TenthLost).unwrap();
         Handset { phone, fleet, region, number }
     };
     let mut handsets: Vec<_> =

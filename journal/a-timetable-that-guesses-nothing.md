@@ -1,0 +1,32 @@
+# A timetable that guesses nothing
+
+## The problem
+The timetable stored a due time for each task, and took the day's check-in early only if it guessed that the next run would fall tomorrow. That was its third repair. Its tests woke phones at even intervals, and at uneven ones it skipped 19 and 20 check-ins of 40 (PH1).
+The same stored times lost tokens (PH5, AP1), days (PH7) and uploads (DL14).
+
+## The options
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A better guess, from more past runs | Any guess skips a day for some pattern |
+| Only a late run takes the check-in | A phone that is opened at 23:00, and then only at 01:00, is not late |
+| **A run does whatever is owed. Tally only asks for the next at a random moment** | Chosen. What is owed follows from the phone's state, so the file holds only counts of tries and two bars |
+
+The cost is that the app, and not Tally, spreads the uploads. An app that ignores the time that is asked for, and runs every hour, uploads in the day's first hour. And since any run checks in, Tally cannot ask for a fetch before the day's check-in, so a fetch shows that the account's upload came at least 15 minutes earlier that day.
+
+## One run, two tasks
+| Option | Verdict |
+|---|---|
+| Share the run, as before | It puts the account's upload among 20 seconds of them (S10) |
+| Give a run to the fetch only when the token has run out | Every such phone skips the same day, and an outage of the issuer then stops them all |
+| **Give a run to the fetch when 7 to 10 days are left** | Chosen. A phone with one run a day uploaded on 44 days of 47, and its uploads covered all of them. Jobs that count check-ins miss a quarter of such phones on four days in 16 |
+| The same for weekly phones | Their uploads would be 14 days apart, and logged jobs by `event_date` have room for seven. So phones whose last two runs were over three days apart still share one |
+
+A phone that gives a run to the fetch, and then stays away for most of a week, can still leave more than seven days between uploads.
+
+Fetching earlier puts the fleet's fetches on 7 days of a run, and not 13. By arithmetic the busiest has 130 a second for 40 million phones, against 36.
+
+## The test
+`client/sdk/src/lives` drives the SDK's own calls against servers in memory. One seeded test draws the times of runs. Another also draws lost requests, kills, clock errors, missing files and changes of consent to domains.
+Our first version of it took 274 s, because shared runs slept through their real spare seconds.
