@@ -17,9 +17,11 @@
 //! ```
 
 mod aggregate;
+mod amounts;
 mod budget;
 mod caveats;
 mod chances;
+mod coalesce;
 mod compile;
 pub mod coverage;
 mod crowd;
@@ -40,8 +42,10 @@ mod noise;
 mod nulls;
 mod numbers;
 mod options;
+mod paired;
 mod parse;
 mod plan;
+mod revision;
 mod sampling;
 mod scalar;
 mod select;
