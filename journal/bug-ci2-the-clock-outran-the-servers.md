@@ -6,7 +6,7 @@
 
 **Cause.** A run plays a day in some seconds, and strikes at fixed times, whatever the servers have managed. On starved cores it ended, or lost its disks, before there were uploads and releases to judge. So the tests were wrong: their assertions needed evidence, and nothing made sure of it.
 
-**Fix.** A workload's `paced_s` stops both of the run's clocks at each hour, until all is done that was due an hour before: witnessed time, the check-ins that the servers owe an answer, and the releases. What the workload loses or delays on purpose is not waited for, and lasts as many simulated hours as before. A wait of a minute fails the run, so a stall still shows.
+**Fix.** A workload's `paced_s` stops both of the run's clocks at each hour, until all is done that was due an hour before: witnessed time, the check-ins that the servers owe an answer, and the releases. What the workload loses or delays on purpose is not waited for, and lasts as many simulated hours as before. Ten seconds without progress fail the run, as they do under random faults. We first allowed a minute for each hold, and an independent reader called that looser than the old tests. Those could also fail by a shorter stall, which no promise rules out.
 
 Four tests of phones are paced throughout. The five that lose most disks are paced only up to their fault, so that recovery still races the clock. No workload, seed or assertion changed.
 

@@ -71,11 +71,11 @@ impl Analysts {
         (self.settled.lock().unwrap().len(), self.schedule.len())
     }
 
-    /// Whether a release that was due by the protocol time `time` has no final answer yet.
-    pub fn awaits_one_due_by(&self, time: u64) -> bool {
+    /// How many releases that were due by the protocol time `time` have no final answer yet.
+    pub fn unsettled_by(&self, time: u64) -> usize {
         let is_due = |(_, slots): &&Release| slots.end.time() + GRACE_SECONDS <= time;
         let settled = self.settled.lock().unwrap().iter().map(|(release, _)| release).filter(is_due).count();
-        settled < self.schedule.iter().filter(is_due).count()
+        self.schedule.iter().filter(is_due).count() - settled
     }
 
     /// How the releases stand, the serial job's included.

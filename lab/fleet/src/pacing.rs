@@ -15,10 +15,8 @@ use tokio::{
 };
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
-use crate::{TestCluster, analysts::Analysts, world::World};
+use crate::{TestCluster, analysts::Analysts, recovery::DEAD_AFTER_S, world::World};
 
-/// A longer hold is a stall, and fails the run.
-const LONGEST_HOLD: Duration = Duration::from_secs(60);
 /// A release is not behind until it has had this long, however short the hours are.
 const RELEASE_TAKES_S: f64 = 1.5;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -33,18 +31,23 @@ impl Unanswered {
         self.0.lock().unwrap().entry(since).or_default().token()
     }
 
-    fn any_before(&self, slot: Slot) -> bool {
-        self.0.lock().unwrap().range(..slot).any(|(_, waiting)| !waiting.is_empty())
+    fn before(&self, slot: Slot) -> usize {
+        self.0.lock().unwrap().range(..slot).map(|(_, waiting)| waiting.len()).sum()
     }
 }
 
-/// Lets the clock past each of its stops, once all is done that was due an hour before it.
+/// Lets the clock past each of its stops, once all is done that was due an hour before it. Slow progress is
+/// waited for, but a stall fails the run.
 pub async fn pace(world: Arc<World>, analysts: Arc<Analysts>, cluster: Arc<TestCluster>) -> Result<()> {
     while let Some(stop) = world.timeline.next_stop() {
         world.timeline.until(stop.at_s - world.workload.hour_s()).await;
-        let deadline = world.timeline.at(stop.at_s).max(Instant::now()) + LONGEST_HOLD;
+        let (mut last, mut since) = (None, Instant::now());
         while let Some(awaited) = awaited_before(Slot(stop.slot.0 - 1), &world, &analysts) {
-            ensure!(Instant::now() < deadline, "the clock waited {} s for {awaited}", LONGEST_HOLD.as_secs());
+            if last.replace(awaited) != Some(awaited) {
+                since = Instant::now();
+            }
+            let (is_stalled, (count, what)) = (since.elapsed().as_secs_f64() > DEAD_AFTER_S, awaited);
+            ensure!(!is_stalled, "the clock waited {DEAD_AFTER_S} s for {count} {what}, and none came");
             sleep(LOOK_EVERY).await;
         }
         block_in_place(|| cluster.set_clock(&world.timeline.pass_stop(&world.workload)))?;
@@ -52,13 +55,14 @@ pub async fn pace(world: Arc<World>, analysts: Arc<Analysts>, cluster: Arc<TestC
     Ok(())
 }
 
-fn awaited_before(slot: Slot, world: &World, analysts: &Analysts) -> Option<&'static str> {
-    if world.mirror.borrow().catalog.position().time() < slot.time() {
-        Some("witnessed time")
-    } else if world.unanswered.any_before(slot) {
-        Some("the answer to a check-in")
-    } else {
-        let allowed = RELEASE_TAKES_S / world.workload.hour_s() * 3600.0;
-        analysts.awaits_one_due_by(slot.time().saturating_sub(allowed as u64)).then_some("a release")
-    }
+/// How many of what are missing.
+fn awaited_before(slot: Slot, world: &World, analysts: &Analysts) -> Option<(usize, &'static str)> {
+    let witnessed = world.mirror.borrow().catalog.position().time();
+    let allowed = RELEASE_TAKES_S / world.workload.hour_s() * 3600.0;
+    let awaited = [
+        (slot.time().saturating_sub(witnessed) as usize, "seconds of witnessed time"),
+        (world.unanswered.before(slot), "answers to check-ins"),
+        (analysts.unsettled_by(slot.time().saturating_sub(allowed as u64)), "releases"),
+    ];
+    awaited.into_iter().find(|(count, _)| *count > 0)
 }
