@@ -40,7 +40,7 @@ pub use crate::{
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + (1 << 20);
 /// How many bytes of batches may wait for the disk.
 const MAX_WAITING_BYTES: usize = 4 * MAX_BATCH_BYTES;
-/// How many threads a slow disk may hold up, besides one for each segment that is being written.
+/// How many threads a slow disk may hold up with reads, and as many with changes, besides one for each segment that is being written.
 const MAX_THREADS: usize = 16;
 
 /// One machine's store. Clones are the same store. Every call is safe to cancel and to repeat.
@@ -54,7 +54,9 @@ struct Inner {
     files: Blobs<FileName>,
     reserve_bytes: u64,
     room: Arc<Semaphore>,
-    threads: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
+    /// Apart, so that a disk whose syncs hang can still be copied.
+    changers: Arc<Semaphore>,
 }
 
 impl Store {
@@ -74,7 +76,8 @@ impl Store {
                 files: Blobs::open(Folder::open(&folder, "files")?)?,
                 reserve_bytes,
                 room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
-                threads: Arc::new(Semaphore::new(MAX_THREADS)),
+                readers: Arc::new(Semaphore::new(MAX_THREADS)),
+                changers: Arc::new(Semaphore::new(MAX_THREADS)),
             })))
         };
         open().with_context(|| format!("cannot open the store in {}", folder.path().display()))
@@ -121,12 +124,12 @@ impl Store {
 
     /// A blob, if it is here.
     pub async fn get_blob(&self, hash: Hash) -> Result<Option<Bytes>, Error> {
-        self.on_thread(move |store| store.blobs.get(hash)).await
+        self.on_thread(&self.0.readers, move |store| store.blobs.get(hash)).await
     }
 
     /// How many bytes a blob's file has, if it is here. They are not checked.
     pub async fn blob_length(&self, hash: Hash) -> Result<Option<u64>, Error> {
-        self.on_thread(move |store| store.blobs.length(hash)).await
+        self.on_thread(&self.0.readers, move |store| store.blobs.length(hash)).await
     }
 
     /// The blobs that are here, in order.
@@ -136,19 +139,19 @@ impl Store {
 
     /// Deletes a blob. It works on a full disk.
     pub async fn delete_blob(&self, hash: Hash) -> Result<(), Error> {
-        self.on_thread(move |store| store.blobs.delete(hash)).await
+        self.on_thread(&self.0.changers, move |store| store.blobs.delete(hash)).await
     }
 
     /// Stores a file.
     pub async fn put_file(&self, name: FileName, bytes: Bytes) -> Result<(), Error> {
         Error::demand_at_most(MAX_LABEL_BYTES, &name.label)?;
         Error::demand_at_most(MAX_BLOB_BYTES, &bytes)?;
-        self.on_thread(move |store| store.files.put(|_| name, &bytes).map(drop)).await
+        self.on_thread(&self.0.changers, move |store| store.files.put(|_| name, &bytes).map(drop)).await
     }
 
     /// A file, if it is here.
     pub async fn get_file(&self, name: FileName) -> Result<Option<Bytes>, Error> {
-        self.on_thread(move |store| store.files.get(name)).await
+        self.on_thread(&self.0.readers, move |store| store.files.get(name)).await
     }
 
     /// The files that are here, in order.
@@ -158,17 +161,18 @@ impl Store {
 
     /// Deletes a file. It works on a full disk.
     pub async fn delete_file(&self, name: FileName) -> Result<(), Error> {
-        self.on_thread(move |store| store.files.delete(name)).await
+        self.on_thread(&self.0.changers, move |store| store.files.delete(name)).await
     }
 
     /// How many bytes of its disk are free.
     pub async fn free_bytes(&self) -> Result<u64, Error> {
-        self.on_thread(|store| Ok(store.batches.free_bytes()?)).await
+        self.on_thread(&self.0.readers, |store| Ok(store.batches.free_bytes()?)).await
     }
 
     async fn put_blob_as(&self, name: Option<Hash>, bytes: Bytes) -> Result<Hash, Error> {
         Error::demand_at_most(MAX_BLOB_BYTES, &bytes)?;
-        self.on_thread(move |store| store.blobs.put(|hash| name.unwrap_or(hash), &bytes)).await
+        self.on_thread(&self.0.changers, move |store| store.blobs.put(|hash| name.unwrap_or(hash), &bytes))
+            .await
     }
 
     /// A segment that was never put gives the default.
@@ -178,14 +182,15 @@ impl Store {
         work: impl FnOnce(&Log) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(queue) = lock(&self.0.segments).get(&segment).cloned() else { return Ok(T::default()) };
-        self.on_thread(move |_| work(queue.log())).await
+        self.on_thread(&self.0.readers, move |_| work(queue.log())).await
     }
 
     async fn on_thread<T: Send + 'static>(
         &self,
+        threads: &Arc<Semaphore>,
         work: impl FnOnce(&Inner) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let turn = self.0.threads.clone().acquire_owned().await.map_err(|_| Error::stopped())?;
+        let turn = threads.clone().acquire_owned().await.map_err(|_| Error::stopped())?;
         let store = self.0.clone();
         let work = move || {
             let _turn = turn;

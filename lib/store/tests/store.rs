@@ -236,6 +236,23 @@ fn a_hung_disk_acknowledges_nothing_and_what_waits_for_it_is_bounded() {
 }
 
 #[test]
+fn nd4_a_disk_whose_syncs_hang_is_still_read_however_many_files_wait() {
+    let folder = tempdir().unwrap();
+    let disk = Disk::holding(folder.path()).unwrap();
+    let life = async |store: Store| {
+        put(&store, name(1, 0)).await.unwrap();
+        disk.set_syncs(Syncs::Hang);
+        for number in 0..100 {
+            let file = FileName { label: vec![number].into(), hash: Hash::of(b"") };
+            assert_eq!(store.put_file(file, Bytes::new()).now_or_never(), None);
+        }
+        assert_eq!(tokio::time::timeout(PATIENCE, held(&store, 1)).await, Ok(vec![0]));
+    };
+    let runtime = std::mem::ManuallyDrop::new(Builder::new_current_thread().enable_time().build().unwrap());
+    disk.run(|| runtime.block_on(life(open(folder.path(), 0).unwrap()))).unwrap();
+}
+
+#[test]
 fn puts_that_wait_share_a_sync_and_outlast_their_callers() {
     let folder = tempdir().unwrap();
     let disk = Disk::holding(folder.path()).unwrap();

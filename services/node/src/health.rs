@@ -16,7 +16,8 @@ impl Node {
     /// What keeps it from being ready, in the same words. Its triple can spare no other machine until then.
     fn lacks(&self) -> Option<String> {
         let seal = || awaits_a_seal(self).then(|| "the seal of a segment that names a lost store".to_owned());
-        self.lacks_for_receipts().or_else(seal).or_else(|| self.counter.lacks())
+        let disk = self.disk_trouble.borrow().clone();
+        disk.or_else(|| self.lacks_for_receipts()).or_else(seal).or_else(|| self.counter.lacks())
     }
 
     /// What a person should look at, though the node may be ready. Each is a sentence.

@@ -7,6 +7,7 @@
 mod config;
 mod configured;
 mod counter;
+mod disk_probe;
 mod health;
 mod intake;
 mod keys;

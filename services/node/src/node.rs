@@ -16,6 +16,7 @@ use witness_client::Seat;
 
 use crate::{
     Log, NodeConfig, configured, counter,
+    disk_probe::{self, DiskTrouble},
     intake::Intake,
     keys::{self, Keys, Launcher},
     log,
@@ -51,6 +52,7 @@ pub struct Node {
     pub(crate) intake: Intake,
     pub(crate) writing: Writing,
     pub(crate) counter: counter::Counter,
+    pub(crate) disk_trouble: DiskTrouble,
 }
 
 /// Runs one node until SIGTERM or SIGINT.
@@ -77,6 +79,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
         log: watch::Sender::new(log),
         configuration: watch::Sender::new(Arc::new(configuration)),
         counter: Default::default(),
+        disk_trouble: DiskTrouble::new(Some("its disk, to take a first write".to_owned())),
         config,
         trust,
         folder,
@@ -89,6 +92,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
     tokio::spawn(counter::run(node.clone()));
+    tokio::spawn(disk_probe::run(node.clone()));
     let (stop_writing, stopped) = oneshot::channel();
     let writing = tokio::spawn(writing::run(node.clone(), appends, stopped));
     let stopping = async {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use deployment::{Options, Process, Role};
 use phone::Verdict;
 use power_cut::{Survivors, Syncs};
@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::{
     operator::{insist, run_while, workload},
     stage::{GRACE, Stage, cut_power, eventually, hours, with_nodes},
+    triple::until_status_says,
 };
 
 async fn on_volatile_disks() -> Stage {
@@ -21,15 +22,6 @@ async fn on_volatile_disks() -> Stage {
 fn lose_power(stage: &Stage, victims: &[&Process]) {
     victims.iter().for_each(|victim| victim.pause());
     victims.iter().for_each(|victim| stage.disks.lose_unsynced(victim, Survivors::ALL[0]).unwrap());
-}
-
-async fn until_status_says(stage: &Stage, words: &str) {
-    eventually(words, async || {
-        let complaint = stage.tally("status").err().context("the status is good")?;
-        ensure!(complaint.contains(words), "{complaint}");
-        Ok(())
-    })
-    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, process::Command};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use deployment::{Core, MachineFolder, Process, Role};
 use node::NodeConfig;
 
@@ -58,6 +58,15 @@ pub async fn give(stage: &Stage, line: &str) -> String {
 pub async fn until_status_passes(stage: &Stage) {
     stage.cluster.start_all().unwrap();
     give(stage, "status").await;
+}
+
+pub async fn until_status_says(stage: &Stage, words: &str) {
+    eventually(words, async || {
+        let complaint = stage.tally("status").err().context("the status is good")?;
+        ensure!(complaint.contains(words), "{complaint}");
+        Ok(())
+    })
+    .await;
 }
 
 /// Moves the clock to each of these hours in turn, since witnessed time may not leap by a day.

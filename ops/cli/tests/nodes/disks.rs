@@ -1,0 +1,42 @@
+//! One node's disk hangs or fails.
+
+use deployment::Options;
+use power_cut::{Survivors, Syncs};
+
+use crate::{
+    stage::{Stage, hours, with_nodes},
+    triple::{nodes, until_status_passes, until_status_says},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nd3_the_status_names_a_disk_that_fails_or_hangs_though_its_node_has_nothing_to_write() {
+    let stage = Stage::shaped(Options::default(), true, with_nodes).await;
+    let [sick, ..] = nodes(&stage);
+    let disk = stage.disks.of_node(sick).unwrap();
+    until_status_passes(&stage).await;
+    disk.set_syncs(Syncs::Fail);
+    stage.until_waiting_for(vec![sick], "its disk, which fails").await;
+    disk.set_syncs(Syncs::Work);
+    until_status_passes(&stage).await;
+    disk.set_syncs(Syncs::Hang);
+    until_status_says(&stage, &format!("the disk hangs on {}", sick.node().name)).await;
+    stage.save_some().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nd4_a_node_that_restarts_beside_a_hung_disk_saves_and_releases() {
+    let stage = Stage::shaped(Options::default(), true, with_nodes).await;
+    let [hung, _, restarted] = nodes(&stage);
+    stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
+    stage.save_some().await;
+    stage.go_to(12).await;
+    stage.release(stage.hourly, hours(10, 1)).await.unwrap();
+    restarted.restart().unwrap();
+    stage.save_some().await;
+    stage.go_to(14).await;
+    stage.assert_whole(1).await;
+    stage.assert_whole(12).await;
+    hung.pause();
+    stage.disks.lose_unsynced(hung, Survivors::ALL[0]).unwrap();
+    until_status_passes(&stage).await;
+}
