@@ -18,15 +18,15 @@ use crate::{
     triple::nodes,
 };
 
-fn installed() -> Vec<u8> {
+pub fn installed() -> Vec<u8> {
     fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap()
 }
 
-fn another_build() -> Vec<u8> {
+pub fn another_build() -> Vec<u8> {
     [&installed()[..], b"!"].concat()
 }
 
-async fn build_of(stage: &Stage, upload: &Upload) -> Hash {
+pub async fn build_of(stage: &Stage, upload: &Upload) -> Hash {
     eventually("the log", async || stage.log().await).await.key(&upload.header.key).unwrap().0.build()
 }
 

@@ -1,5 +1,6 @@
 //! The core that stores, commits and then counts, on the real binaries.
 
+mod builds;
 mod counting;
 mod disks;
 mod fleets;

@@ -11,7 +11,7 @@ use axum::{
 };
 use enclave_host::KeyName;
 use protocol::{
-    Catalog, Closing, Day, GroupId, Key, KeyTerms, PublicKey, decode, encode,
+    Catalog, Closing, Day, GroupId, Hash, Key, KeyTerms, PublicKey, decode, encode,
     service::{CHIP_PATH, GROUP_HEADER, KEYS_PATH, KeyRequest},
 };
 use transport::{HeaderMap, Problem, StatusCode, read_body};
@@ -86,7 +86,8 @@ async fn held_or_drawn(
     for public in Vec::from_iter(held.into_iter().filter(|public| !quoted.contains_key(public))) {
         quoted.insert(public, build.enclave.call(Request::QuoteKey(public)).await.map_err(no_key)?);
     }
-    let choice = choose(&node.log.borrow().catalog, quoted.values().map(|key| &key.terms), shard, &request);
+    let held = quoted.values().map(|key| &key.terms);
+    let choice = choose(&node.log.borrow().catalog, build.measurement, held, shard, &request);
     match choice {
         Choice::Held(public) => return Ok(quoted[&public].clone()),
         Choice::Logged(name) if !build.holdings.borrow().sought_in_vain.contains(&name) => {
@@ -122,6 +123,7 @@ pub(super) enum Choice {
 /// Nodes that hold the same keys choose the same: the last to be logged, or else the lowest.
 pub(super) fn choose<'a>(
     catalog: &Catalog,
+    build: Hash,
     held: impl Iterator<Item = &'a KeyTerms>,
     shard: GroupId,
     request: &KeyRequest,
@@ -133,7 +135,9 @@ pub(super) fn choose<'a>(
     };
     let place = |key: &KeyTerms| catalog.key(&key.public).and_then(|(_, id)| catalog.index_of(&id));
     let held = Vec::from_iter(held.filter(fits));
-    let logged = catalog.keys().map(|key| &***key).filter(fits).max_by_key(|key| place(key));
+    // Another build's key may have the same readers, and no peer can give us that.
+    let ours = catalog.keys().filter(|key| key.build() == build);
+    let logged = ours.map(|key| &***key).filter(fits).max_by_key(|key| place(key));
     let waiting = held.iter().filter(|key| place(key).is_none()).min_by_key(|key| key.public);
     match (logged, waiting) {
         (Some(key), _) if held.contains(&key) => Choice::Held(key.public),
