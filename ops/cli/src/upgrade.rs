@@ -35,6 +35,7 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
         build.display()
     );
     let (publisher, survey) = (target.client(Role::Publisher)?, &mut Survey::of(&folder.open()?).await?);
+    survey.require_runnable(&binary, core)?;
     let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit, core).await?;
     say!("Build {measurement} is logged.");
     if folder.open()?.trial_endorsers()?.is_empty() {

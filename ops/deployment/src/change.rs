@@ -22,7 +22,7 @@ use crate::{
     Binaries, Core, Group, Machine, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
     survey::{follow_to_the_end, persist},
-    triples::triples_of,
+    triples::{require_runs_on_nodes, triples_of},
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
@@ -74,6 +74,9 @@ impl Survey {
                 let (at, beside) =
                     if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
                 let core = core.unwrap_or(like.core());
+                if core == Core::Segments && like.core() == Core::Raft {
+                    require_runs_on_nodes(&binary)?;
+                }
                 if core == Core::Segments && self.config.document.triples.is_empty() {
                     self.deployment.ready_keepers(&editing).await?;
                 }

@@ -4,9 +4,15 @@ use anyhow::{Result, ensure};
 use configuration::{Configuration, Triple};
 use protocol::{Day, Hash};
 
-use crate::{Node, Operator, Survey, survey::follow_to_the_end};
+use crate::{Core, Node, Operator, Survey, survey::follow_to_the_end, triples::require_runs_on_nodes};
 
 impl Survey {
+    /// Fails if an upgrade to `binary`, whose new groups have this `core`, would have nodes run a build that they cannot.
+    pub fn require_runnable(&self, binary: &[u8], core: Core) -> Result<()> {
+        let is_for_nodes = core == Core::Segments || self.has_shards_to_switch(Hash::of(binary));
+        if is_for_nodes { require_runs_on_nodes(binary) } else { Ok(()) }
+    }
+
     /// Whether some shard that is not drained has yet to be [switched](Self::switch_shards) to `build`.
     pub fn has_shards_to_switch(&self, build: Hash) -> bool {
         let (document, day) = (&self.config.document, self.first_unsettled_day());

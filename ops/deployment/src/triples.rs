@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use configuration::{Document, Triple};
 use node::NodeConfig;
-use protocol::{GroupId, Slot};
+use protocol::{GroupId, Hash, Slot};
 use segment::{NodeId, Record, Round};
 use serde_json::json;
 use transport::{Client, Party};
@@ -66,6 +66,17 @@ pub(crate) fn node_config(
         callers,
         peer_seed,
     })
+}
+
+/// Fails if `binary` is of release 0.1. Every later enclave has these words, with which it refuses a Raft group's requests on a node.
+pub(crate) fn require_runs_on_nodes(binary: &[u8]) -> Result<()> {
+    const WORDS: &[u8] = b"a node's enclave does not answer that";
+    ensure!(
+        binary.windows(WORDS.len()).any(|bytes| bytes == WORDS),
+        "build {} is too old to run on nodes; give `tally upgrade --core segments` a newer one. Nothing was changed",
+        Hash::of(binary).short()
+    );
+    Ok(())
 }
 
 impl Deployment {
