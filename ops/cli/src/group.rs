@@ -267,6 +267,10 @@ fn describe(phase: Phase) -> (&'static str, String) {
             "must keep running until its drain is witnessed; see `tally status`, and give `tally group drain` again"
                 .to_owned(),
         ),
+        Phase::Storing => (
+            "draining",
+            "stores other groups' uploads or counts; it can be stopped once their releases are out".to_owned(),
+        ),
         Phase::Finished => ("finished", "can be stopped now".to_owned()),
     }
 }

@@ -284,16 +284,16 @@ impl Survey {
     }
 
     async fn require_finished(&mut self, group: GroupId) -> Result<()> {
+        let phase = self.phase(self.group(group)?.id).await?;
         ensure!(
-            self.phase(self.group(group)?.id).await? == Phase::Finished,
+            matches!(phase, Phase::Finished | Phase::Storing),
             "group {group} is still needed; once it is drained, `tally group list` says until when"
         );
         ensure!(
-            !self.stores_uncounted_uploads(group)?,
-            "group {group} is still needed, since its stores may hold other groups' uploads that are not counted yet; \
-             try again once `tally status` shows no overdue release"
+            phase == Phase::Finished && !self.stores_others_counts(group).await?,
+            "group {group} is still needed, since it stores other groups' uploads or counts until their releases are out"
         );
-        self.require_no_others_counts(group).await
+        Ok(())
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This

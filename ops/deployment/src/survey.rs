@@ -75,6 +75,8 @@ pub enum Phase {
     },
     /// It is drained, but the witnessed log does not show that yet, and so may lack its keys too.
     Unwitnessed,
+    /// Its own work is done, but its triple stores uploads or counts that other groups need.
+    Storing,
     /// It is drained, and nothing will ever need it again.
     Finished,
 }
@@ -163,6 +165,12 @@ impl Survey {
         }
         let idle = if self.shows_drain(group) { Phase::Finished } else { Phase::Unwitnessed };
         let until = ends.iter().map(|end| end.time() + GRACE_SECONDS).chain(self.verdicts_end(group)).max();
+        if (until, idle) == (None, Phase::Finished)
+            && (self.stores_uncounted_uploads(group)?
+                || matches!(self.stores_others_counts(group).await, Ok(true)))
+        {
+            return Ok(Phase::Storing);
+        }
         Ok(until.map_or(idle, |until| Phase::Draining { releases: ends.len() - open_keys, until }))
     }
 

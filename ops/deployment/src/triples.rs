@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use configuration::{Document, Triple};
 use node::NodeConfig;
 use protocol::{GroupId, Hash, Slot};
@@ -98,35 +98,37 @@ impl Deployment {
 }
 
 impl Survey {
-    /// Fails if the triple of `group` keeps another shard's counts, as it does after that shard's own triple was down.
-    pub(crate) async fn require_no_others_counts(&self, group: GroupId) -> Result<()> {
+    /// Whether the triple of `group` keeps another shard's counts, or a draft, as it does after that shard's own triple was down.
+    /// Unless one store does, it fails if any is silent, since the others may have lost their disks.
+    pub(crate) async fn stores_others_counts(&self, group: GroupId) -> Result<bool> {
         let document = &self.config.document;
         let client =
             Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
-        let (mut asked, mut answered) = (0, 0);
-        for node in self.writers_of(group)? {
+        let is_needed = |file| {
+            node::is_draft(&file)
+                || node::shard_of(&file).is_some_and(|it| it != group && document.is_shard(it))
+        };
+        let mut outcome = Ok(false);
+        for node in self.writers_of(group)?.into_iter().filter(|_| document.shards().any(|it| it != group)) {
             let Ok((_, id)) = find(&document.triples, &node.machine) else { continue };
             if document.lost_nodes.contains(&id) {
                 continue;
             }
-            asked += 1;
             let store =
                 store::Remote::new(client.clone(), NodeId(id), node.address(Service::Main), LIST_TIMEOUT);
-            let Ok(files) = store.list_files().await else { continue };
-            answered += 1;
-            if let Some(other) =
-                files.iter().filter_map(node::shard_of).find(|it| *it != group && document.is_shard(*it))
-            {
-                bail!(
-                    "group {group} is still needed, since it keeps counts of group {other} until their releases are out"
-                );
+            match store.list_files().await.map(|files| files.into_iter().any(is_needed)) {
+                Ok(true) => return Ok(true),
+                Ok(false) => {}
+                Err(_) => {
+                    let machine = node.machine;
+                    outcome = Err(anyhow!(
+                        "group {group} may keep other groups' counts, and {machine} does not answer; start it, or run \
+                         `tally machine lost {machine}`"
+                    ));
+                }
             }
         }
-        ensure!(
-            asked == 0 || 2 * answered > asked,
-            "group {group} may keep other groups' counts, and too few of its stores answer; start them, or run `tally machine lost`"
-        );
-        Ok(())
+        outcome
     }
 
     /// Whether `group` runs Raft, or has a node that serves. A shard's key shows nothing of that, since any node gives it.
@@ -141,7 +143,7 @@ impl Survey {
         Ok(nodes.filter(|node| node.writes_segments() && node.group == Some(group)).collect())
     }
 
-    /// Whether a segment on the triple of `group` is open, or has a slot that some shard has not closed.
+    /// Whether a segment on the triple of `group` may hold uploads that some shard has not counted.
     pub(crate) fn stores_uncounted_uploads(&self, group: GroupId) -> Result<bool> {
         let document = &self.config.document;
         let Some(triple) = document.triples.get(&group) else { return Ok(false) };
@@ -149,7 +151,12 @@ impl Survey {
         let unclosed = keys.flat_map(|key| {
             key.slots.iter().filter(|slot| self.catalog.closing(&key.public, *slot).is_none())
         });
-        let first_unclosed = u64::from(unclosed.min().unwrap_or(Slot(u32::MAX)).0);
+        let first_unclosed = unclosed.min();
+        // The last triple goes on opening segments, to which nobody can upload.
+        if first_unclosed.is_none() && document.shards().all(|shard| self.config.drained.contains(&shard)) {
+            return Ok(false);
+        }
+        let first_unclosed = u64::from(first_unclosed.unwrap_or(Slot(u32::MAX)).0);
         let mut open = BTreeSet::new();
         for entry in self.catalog.entries() {
             for record in Round::decode(entry)?.into_iter().flat_map(|round| round.records) {

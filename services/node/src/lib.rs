@@ -19,7 +19,7 @@ mod stores;
 mod writing;
 
 pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
-pub use counter::files::shard_of;
+pub use counter::files::{is_draft, shard_of};
 #[cfg(fuzzing)]
 pub use counter::fuzzing;
 pub use keys::Launcher;

@@ -1,11 +1,16 @@
 //! When a drained group may be removed, on either core.
 
-use deployment::{Options, Phase, Shape, Survey, Topology};
+use std::fs;
+
+use anyhow::ensure;
+use deployment::{Core, Options, Phase, Role, Shape, Survey, Topology};
+use ledger_client::Ledger;
 use protocol::GroupId;
+use segment::{Open, ProcessId, Record, SegmentId};
 
 use crate::{
-    stage::{Stage, eventually, hours, slot, with_nodes},
-    triple::{give, live_through},
+    stage::{Stage, cut_power, eventually, hours, job, slot, with_nodes},
+    triple::{folder, give, live_through, settings},
 };
 
 fn two_groups(one: Topology) -> Topology {
@@ -44,4 +49,80 @@ async fn ph3_a_raft_group_stays_for_as_long_as_it_owes_verdicts() {
 #[tokio::test(flavor = "multi_thread")]
 async fn ph3_a_shard_stays_for_as_long_as_it_owes_verdicts() {
     a_group_stays_until_its_last_key_has_expired(|one| with_nodes(two_groups(one))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op3_the_only_triple_is_removed_beside_a_raft_group() {
+    let mixed = |one| {
+        let mut topology = two_groups(one);
+        let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
+        aggregators.skip(3).for_each(|aggregator| aggregator.core = Core::Segments);
+        topology
+    };
+    let stage = Stage::shaped(Options::default(), false, mixed).await;
+    stage.save_some().await;
+    give(&stage, "group drain 1").await;
+    live_through(&stage, [20, 40, 60, 72]).await;
+    give(&stage, "group remove 1").await;
+    stage.assert_whole(1).await;
+}
+
+async fn until_phase(stage: &Stage, wanted: Phase) {
+    eventually("that phase", async || {
+        let phase = Survey::of(stage.cluster.deployment()).await?.phase(GroupId(1)).await?;
+        ensure!(phase == wanted, "it is {phase:?}, and not {wanted:?}");
+        Ok(())
+    })
+    .await;
+}
+
+async fn assert_it_is_kept(stage: &Stage) {
+    until_phase(stage, Phase::Storing).await;
+    assert!(!give(stage, "group list").await.contains("can be stopped now"));
+    eventually("the refusal", async || {
+        let refusal = stage.tally("group remove 1").unwrap_err();
+        refusal.contains("stores other groups'").then_some(()).ok_or(refusal)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jn9_a_triple_is_kept_while_it_stores_another_shards_uploads_or_counts() {
+    let stage = Stage::shaped(Options::default(), false, |one| with_nodes(two_groups(one))).await;
+    give(&stage, "group drain 1").await;
+    live_through(&stage, [20, 40, 60]).await;
+    let long = stage.publish(&job(73, 6, 6)).await;
+    stage.go_to(73).await;
+    let key = stage.save_some().await[0].header.key;
+    until_phase(&stage, Phase::Finished).await;
+
+    // As if one of its nodes had been slow to learn of the drain.
+    let all = stage.all(Role::Aggregator);
+    let drained = Vec::from_iter(all[3..].iter().map(|node| settings(&folder(&stage, node))));
+    let (segment, writer) = (SegmentId { first_slot: slot(73), nonce: [1; 16] }, ProcessId(1));
+    let (stores, keepers) = (drained.iter().map(|it| it.id).collect(), vec![Some(writer); 4]);
+    let open = Open { segment, node: drained[0].id, writer, stores, copies: 2, keepers };
+    let (ledger, tip) = (Ledger::new(drained[0].ledger.clone(), &drained[0].token), open.first_tip());
+    eventually("the open", async || ledger.record(&Record::Open(open.clone())).await).await;
+    assert_it_is_kept(&stage).await;
+    eventually("the seal", async || ledger.record(&Record::Seal(segment, Some(tip))).await).await;
+    until_phase(&stage, Phase::Finished).await;
+
+    // As if the shard's own triple had been unable to store its checkpoint.
+    stage.go_to(75).await;
+    eventually("the close", async || {
+        stage.log().await.ok().and_then(|log| log.closing(&key, slot(73))).ok_or("it is open")
+    })
+    .await;
+    cut_power(all.clone());
+    for (own, other) in all.iter().zip(&all[3..]) {
+        for file in fs::read_dir(own.data_folder().join("store/files")).unwrap().map(Result::unwrap) {
+            fs::rename(file.path(), other.data_folder().join("store/files").join(file.file_name())).unwrap();
+        }
+    }
+    stage.recover().await;
+    assert_it_is_kept(&stage).await;
+    live_through(&stage, [80, 100, 121]).await;
+    assert_eq!(stage.counted(long, hours(73, 6)).await, stage.acknowledged(hours(73, 6)));
+    give(&stage, "group remove 1").await;
 }

@@ -95,6 +95,11 @@ pub fn shard_of(name: &FileName) -> Option<GroupId> {
     }
 }
 
+/// Whether a store's file holds a release's numbers that are still sealed. Its label does not say whose they are.
+pub fn is_draft(name: &FileName) -> bool {
+    matches!(Label::of(name), Some(Label::Draft { .. }))
+}
+
 impl Kind {
     pub fn of(name: PartName) -> Self {
         match name {
