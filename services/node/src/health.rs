@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use protocol::Hash;
 use transport::{Health, Metrics};
 
 use crate::{Node, counter::awaits_a_seal};
@@ -18,6 +19,12 @@ impl Node {
         let seal = || awaits_a_seal(self).then(|| "the seal of a segment that names a lost store".to_owned());
         let disk = self.disk_trouble.borrow().clone();
         disk.or_else(|| self.lacks_for_receipts()).or_else(seal).or_else(|| self.counter.lacks())
+    }
+
+    /// The build that the configuration names, unless it runs only others.
+    fn current_build(&self) -> Option<Hash> {
+        let configured = self.configuration.borrow().document.build;
+        self.keys.measurements().into_iter().rev().max_by_key(|it| Some(*it) == configured)
     }
 
     /// What a person should look at, though the node may be ready. Each is a sentence.
@@ -39,6 +46,31 @@ impl Health for Node {
         let position = self.log.borrow().catalog.position().clone();
         metrics.log(position.size(), position.time());
         self.keys.chip.measure(metrics);
+        let (is_serving, awaits_keepers) =
+            (self.lacks_for_receipts().is_none(), self.writing.awaits_keepers());
+        metrics.gauge(
+            "serving",
+            "1 while it can give receipts, or its triple is drained.",
+            is_serving.into(),
+        );
+        metrics.gauge(
+            "awaits_witnesses",
+            "1 while too few keepers answer for it to give receipts.",
+            awaits_keepers.into(),
+        );
+        metrics.gauge(
+            "keys_made_today",
+            "The most keys that it has for one shard and day.",
+            self.keys.most_drawn(),
+        );
+        let last =
+            self.log.borrow().catalog.uploads_until(self.counter.last_counted(), position.size()).next();
+        let help = "Uploads that all groups counted in the last hour that had any, each token once.";
+        metrics.gauge("last_hour_uploads", help, last.map_or(0, |(_, uploads)| uploads));
+        if let Some(build) = self.current_build() {
+            metrics.describe("build_info", "gauge", "The build, as its chip measured it.");
+            metrics.sample(&format!("build_info{{measurement=\"{build}\"}}"), 1);
+        }
         self.intake.measure(metrics);
         self.counter.measure(metrics, self.config.reserve_bytes);
     }
@@ -46,10 +78,9 @@ impl Health for Node {
 
 pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let position = node.log.borrow().catalog.position().clone();
-    let build = node.configuration.borrow().document.build;
     let status = serde_json::json!({
         "node": node.config.id,
-        "measurement": node.keys.measurements().into_iter().max_by_key(|it| Some(*it) == build),
+        "measurement": node.current_build(),
         "builds": node.keys.measurements(),
         "log_size": position.size(),
         "witnessed_time": position.time(),

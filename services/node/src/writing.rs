@@ -44,6 +44,7 @@ struct Standing {
     can_commit: bool,
     is_resting: bool,
     awaits_publishing: bool,
+    awaits_keepers: bool,
     awaited_stores: Vec<(SegmentId, NodeId)>,
     /// Why calls fail, if that keeps it from committing.
     troubles: String,
@@ -63,6 +64,11 @@ impl Writing {
     /// Whether a batch would be saved now, as far as is known.
     pub fn can_commit(&self) -> bool {
         self.standing.borrow().can_commit
+    }
+
+    /// Whether too few keepers answer for a batch to be saved.
+    pub fn awaits_keepers(&self) -> bool {
+        self.standing.borrow().awaits_keepers
     }
 
     /// Adds a batch to this node's segment, and waits for its fate.
@@ -191,6 +197,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
             can_commit,
             is_resting,
             awaits_publishing: writer.awaits_publishing(),
+            awaits_keepers: !can_commit && !is_resting && troubles.leave_no_quorum_of(node.keepers.seats()),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },
         };

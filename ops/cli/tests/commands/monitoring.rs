@@ -113,8 +113,11 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
         words.filter(|word| word.starts_with("tally_") && !word.ends_with('_')).map(str::to_owned).collect()
     };
     let (wanted, given) = (words(&(read("deploy/alerts.yml") + &manual)), words(&pages));
-    // That one exists only while a disk is full, which `outages` brings about.
-    assert_eq!(wanted.difference(&given).collect::<Vec<_>>(), ["tally_disk_full"]);
+    // The first exists only while a disk is full, which `outages` brings about. The others are nodes', whose own tests read them.
+    assert_eq!(
+        wanted.difference(&given).collect::<Vec<_>>(),
+        ["tally_disk_full", "tally_last_hour_uploads", "tally_serving"]
+    );
 
     for process in cluster.processes().iter() {
         let log = fs::read_to_string(process.log_path()).unwrap();

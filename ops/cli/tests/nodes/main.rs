@@ -5,6 +5,7 @@ mod counting;
 mod disks;
 mod fleets;
 mod keys;
+mod metrics;
 mod operating;
 #[path = "../fleet/operator.rs"]
 mod operator;

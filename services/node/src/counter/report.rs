@@ -7,7 +7,7 @@ use std::{
 
 use axum::{Router, extract::State, routing::get};
 use protocol::{
-    encode,
+    Slot, encode,
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use transport::{Callers, Metrics, Party, Problem};
@@ -54,6 +54,11 @@ impl Counter {
             format!("its store takes no new batches, with {} MiB free; give it a larger disk", free >> 20)
         }));
         problems
+    }
+
+    /// The latest slot that every shard has closed.
+    pub fn last_counted(&self) -> Slot {
+        Slot(self.agenda().all_counted_below().0.saturating_sub(1))
     }
 
     pub fn measure(&self, metrics: &mut Metrics, reserve_bytes: u64) {

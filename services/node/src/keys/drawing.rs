@@ -33,6 +33,19 @@ pub(super) struct Drawn {
     for_drafts: BTreeMap<Day, SealingKeyId>,
 }
 
+impl super::Keys {
+    /// The most keys that any enclave holds for one shard and day. One that is drawing a key just now is left out.
+    pub fn most_drawn(&self) -> u64 {
+        let mut counts = BTreeMap::new();
+        for build in self.running() {
+            for Key { terms, .. } in build.drawn.try_lock().iter().flat_map(|drawn| drawn.quoted.values()) {
+                *counts.entry((build.measurement, terms.group, terms.slots.start.day())).or_insert(0) += 1;
+            }
+        }
+        counts.into_values().max().unwrap_or(0)
+    }
+}
+
 /// What the ledger may ask.
 pub(crate) fn routes() -> Router<Arc<Node>> {
     let chip = async |State(node): State<Arc<Node>>| encode(&node.keys.chip.evidence);

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use register::Seats;
 use segment::{Call, NodeId, Record, Reply, Request};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -121,6 +122,11 @@ impl Troubles {
 
     pub fn has(&self, store: NodeId) -> bool {
         self.0.contains_key(&Callee::Store(store))
+    }
+
+    pub fn leave_no_quorum_of(&self, seats: Seats) -> bool {
+        (0..seats.count()).filter(|seat| !self.0.contains_key(&Callee::Keeper(*seat))).count()
+            < seats.quorum()
     }
 
     /// Each after a semicolon.
