@@ -18,7 +18,7 @@ repair was 30 s away. Tests' deployments make that 1.5 s, which hid it. Keys had
 | **Copy from every mate** | Chosen |
 
 One more case has the same effect. A store confirms a batch, is wiped, and is refilled before a second store has it. The writer then counts both. So a starting node first waits for the puts that its mates have in hand, of batches, first
-batches, files and keys. Confirming twice would cost every receipt a round trip. Waiting for every node's puts would let one dead node anywhere hold up every restart, so a counter of another triple lists its files again instead.
+batches, files and keys. Confirming twice would cost every receipt a round trip. Waiting for every node's puts would let one dead node anywhere hold up every restart, so a counter of another triple lists its files again instead, and a sealer has its copies confirmed twice.
 A mate that runs `0a02a54c` cannot say, and is not waited for, or a rolling restart could never begin.
 
 **Test.** `refilling::nd1_*`, with a real deployment's waits. Without the fix it failed with "it is ready, and lacks saved uploads". The wait for puts has only a unit test, and the keys' part has none of its own.
