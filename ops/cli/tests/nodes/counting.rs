@@ -213,6 +213,21 @@ async fn a_checkpoint_that_every_node_lacks_costs_its_slots_and_no_later_ones() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_hour_with_no_uploads_is_not_lost_with_an_earlier_checkpoint() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    cut_power(nodes(&stage));
+    nodes(&stage).into_iter().for_each(|node| delete(node, "files"));
+    stage.recover().await;
+    stage.go_to(5).await;
+    for hour in [2, 3] {
+        assert_eq!(stage.counted(stage.hourly, hours(hour, 1)).await, BTreeSet::new());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_every_node_lacks_costs_only_the_slots_with_its_uploads() {
     let stage = Stage::on_nodes().await;
     let uploads = stage.save_some().await;

@@ -9,11 +9,11 @@ use segment::{Contents, Digest, Section};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{
-    agenda::{Count, NO_CHECKPOINT, closes},
+    agenda::{Count, NO_CHECKPOINT, Needs, closes},
     build_of,
     chain::{Chain, Link},
     checkpoints::{self, GONE, NewCheckpoint},
-    files::pages,
+    files::{RootName, pages},
     losses,
     turns::Turn,
 };
@@ -91,7 +91,7 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
 
     let (mark, first_uses) = match tally {
         Some(tally) => tally.finish(keys).await?,
-        None => (previous.map_or(NO_CHECKPOINT, |root| root.mark), BTreeMap::new()),
+        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new()),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
         let closing = match secrets[key] {
@@ -106,6 +106,12 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
     turn.close(shard, keys.iter().flat_map(close).collect()).await;
     Ok(())
+}
+
+/// The mark of a slot with no uploads. If it named a checkpoint that is gone, that loss would take this slot too.
+async fn repeated_mark(turn: &Turn, previous: Option<RootName>, key: &PublicKey) -> Result<Hash, Setback> {
+    let Some(root) = previous else { return Ok(NO_CHECKPOINT) };
+    Ok(losses::is_whole(turn, root, Needs::OF_A_COUNT, key).await?.then_some(root.mark).ok_or(GONE)?)
 }
 
 impl<'a> Tally<'a> {
