@@ -126,8 +126,8 @@ impl Writer {
         self.watch.tick(now, &self.placement, open, &self.timing);
         self.consider_opening(ledger.floor());
         self.mark(ledger);
-        let is_silent = |store| self.watch.has_ignored_probes(store, now, self.timing.silence);
-        let due = self.sealing.due(now, ledger, self.placement.node, self.timing.silence, is_silent);
+        let silent_since = |store| self.watch.silent_since(store);
+        let due = self.sealing.due(now, ledger, self.placement.node, self.timing.silence, silent_since);
         self.awaits_publishing = !is_publishing && !due.is_empty();
         for segment in due.into_iter().filter(|_| is_publishing) {
             self.sealing.begin(segment, self.keys.clone(), self.watch.stamps());

@@ -33,7 +33,7 @@ impl Sealing {
         ledger: &'a Segments,
         node: NodeId,
         silence: Duration,
-        is_silent: impl Fn(NodeId) -> bool,
+        silent_since: impl Fn(NodeId) -> Option<Duration>,
     ) -> Vec<&'a Segment> {
         let unsealed = BTreeSet::from_iter(ledger.unsealed().map(Segment::id));
         self.owed.retain(|id, _| unsealed.contains(id));
@@ -51,10 +51,13 @@ impl Sealing {
                     >= silence * if is_named { 1 } else { 2 };
             // The sooner a dead node's segment is sealed, the likelier that the keepers' processes can still vouch for it.
             // A live node that is cut off from us, or has a bad disk, has by now opened one that does not name us both.
-            let is_abandoned = now - *self.seen_since.entry(id).or_insert(now) >= silence
+            // Or only our calls fail. Then it opens another that names us, long after it fell silent, and that is left alone.
+            let seen = *self.seen_since.entry(id).or_insert(now);
+            let is_abandoned = now - seen >= silence
                 && is_named
                 && open.stores.contains(&open.node)
-                && is_silent(open.node);
+                && silent_since(open.node)
+                    .is_some_and(|since| seen < since + silence && since + silence <= now);
             let is_given_up = self.owed.contains_key(&id) || self.excused.contains(&open.node);
             (is_given_up || is_overdue || is_abandoned) && !self.sealers.contains_key(&id)
         };
@@ -87,6 +90,32 @@ impl Sealing {
     pub fn on_reply(&mut self, segment: SegmentId, call: Call, reply: Option<Reply>) {
         if let Some(sealer) = self.sealers.get_mut(&segment) {
             sealer.on_reply(call, reply);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Slot;
+    use register::ProcessId;
+
+    use super::*;
+    use crate::Record;
+
+    #[test]
+    fn a_segment_that_opens_long_after_its_node_fell_silent_is_not_taken_for_abandoned() {
+        let (segment, writer) = (SegmentId { first_slot: Slot(0), nonce: [1; 16] }, ProcessId(1));
+        let (stores, keepers) = (vec![NodeId(1), NodeId(2)], vec![Some(writer); 4]);
+        let (mut ledger, silence) = (Segments::default(), Duration::from_secs(60));
+        ledger.apply(
+            &Record::Open(Open { segment, node: NodeId(2), writer, stores, copies: 2, keepers }),
+            Slot(0),
+        );
+        for (seen, due) in [(Duration::ZERO, 1), (2 * silence, 0)] {
+            let mut sealing = Sealing::default();
+            let mut due_at =
+                |now| sealing.due(now, &ledger, NodeId(1), silence, |_| Some(Duration::ZERO)).len();
+            assert_eq!([due_at(seen), due_at(seen + silence)], [0, due]);
         }
     }
 }

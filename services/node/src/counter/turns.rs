@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use protocol::{Close, Entry, GroupId, Hash, decode};
+use protocol::{Close, Closing, Entry, GroupId, Hash, decode};
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
@@ -170,6 +170,11 @@ impl Turn {
     async fn attempt(&self) -> Result<(), Setback> {
         match &self.task {
             Task::Close(shard, closes) => {
+                for Close { slots, .. } in closes.iter().filter(|close| close.closing == Closing::Lost) {
+                    tracing::warn!(
+                        "slots {slots} of shard {shard} are lost with a segment that its stores and keepers forgot"
+                    );
+                }
                 self.close(*shard, closes.clone()).await;
                 Ok(())
             }

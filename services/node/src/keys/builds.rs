@@ -122,6 +122,7 @@ async fn stop_idle(node: &Node, wanted: &BTreeMap<Hash, Day>) {
     {
         let (launcher, measurement) = (node.keys.launcher.clone(), build.measurement);
         let keyring = super::keyring_of(&node.config.folder, measurement);
+        withdraw(node, build);
         build.enclave.hang_up();
         _ = spawn_blocking(move || {
             (std::fs::remove_dir_all(keyring.with_file_name("")), launcher.forget(measurement))
@@ -131,14 +132,19 @@ async fn stop_idle(node: &Node, wanted: &BTreeMap<Hash, Day>) {
     }
 }
 
+/// Returns whether `build` was still among those that run.
+fn withdraw(node: &Node, build: &Arc<Build>) -> bool {
+    node.keys.builds.send_if_modified(|builds| builds.extract_if(.., |it| Arc::ptr_eq(it, build)).count() > 0)
+}
+
 /// Runs until the enclave ends. If it held no keys, that costs the node nothing, so a bad new build cannot bring nodes down.
 async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
     let ended = tokio::select! {
         ended = build.enclave.ended() => ended,
         () = upkeep::run(&node, &build) => unreachable!("it runs for ever"),
     };
-    node.keys.builds.send_modify(|builds| builds.retain(|other| !Arc::ptr_eq(other, &build)));
-    if !build.is_empty() {
+    // A peer may have given it a key just as it was stopped on purpose.
+    if withdraw(&node, &build) && !build.is_empty() {
         return Some(ended);
     }
     sleep(node.silence() / 6).await;
