@@ -44,6 +44,7 @@ mod server;
 mod shards;
 mod state;
 mod status;
+mod stores;
 mod timekeeping;
 
 pub use backlog::{Missing, Why};

@@ -73,7 +73,7 @@ pub(crate) fn entries(segments: &Segments, mut round: Round) -> Vec<Bytes> {
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route(SEGMENTS_PATH, post(take_record))
+    crate::stores::routes().route(SEGMENTS_PATH, post(take_record))
 }
 
 async fn take_record(node: extract::State<Arc<Node>>, body: Body) -> Result<(), Problem> {

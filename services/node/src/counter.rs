@@ -140,6 +140,7 @@ pub(crate) async fn run(node: Arc<Node>) {
 async fn keep_planning(node: &Arc<Node>) {
     let (mut log, mut configuration, counter) =
         (node.log.subscribe(), node.configuration.subscribe(), &node.counter);
+    let mut is_copy = node.copies.is_copy.subscribe();
     let place = |log: &Log| (log.catalog.position().size(), Slot::at(log.catalog.position().time()));
     loop {
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
@@ -159,6 +160,7 @@ async fn keep_planning(node: &Arc<Node>) {
         tokio::select! {
             _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
             _ = configuration.changed() => {}
+            _ = is_copy.changed() => {}
         }
     }
 }
@@ -179,8 +181,8 @@ fn start_tasks(node: &Arc<Node>) {
     let (agenda, configuration) = (node.counter.agenda(), node.configuration.borrow().clone());
     let (held, unstored) = (node.store.list_files(), lock(&node.counter.unstored).clone());
     let publications = retention::publications(&node.log.borrow().catalog, &configuration, &held, &unstored);
-    let is_member = node.is_member();
-    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications).filter(|_| is_member));
+    let may_work = node.is_member() && node.copies.is_original();
+    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications).filter(|_| may_work));
 }
 
 /// The enclave that counts for `key`, once it has read as much of the log as this host has.

@@ -33,7 +33,13 @@ impl Node {
         let cut_off = is_cut_off.then(|| "it cannot follow the ledger, and so counts nothing".to_owned());
         let of_sealing = self.writing.problems(&self.configuration.borrow().clone());
         let of_counting = self.counter.problems(self.silence(), self.config.reserve_bytes);
-        cut_off.into_iter().chain(self.keys.problems()).chain(of_sealing).chain(of_counting).collect()
+        cut_off
+            .into_iter()
+            .chain(self.copies.problem(self.silence()))
+            .chain(self.keys.problems())
+            .chain(of_sealing)
+            .chain(of_counting)
+            .collect()
     }
 }
 

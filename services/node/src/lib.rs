@@ -6,6 +6,7 @@
 
 mod config;
 mod configured;
+mod copies;
 mod counter;
 mod disk_probe;
 mod health;

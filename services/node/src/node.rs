@@ -15,7 +15,9 @@ use transport::{Client, Party, listen, serve};
 use witness_client::Seat;
 
 use crate::{
-    Log, NodeConfig, configured, counter,
+    Log, NodeConfig, configured,
+    copies::{self, Copies},
+    counter,
     disk_probe::{self, DiskTrouble},
     intake::Intake,
     keys::{self, Keys, Launcher},
@@ -52,6 +54,7 @@ pub struct Node {
     pub(crate) intake: Intake,
     pub(crate) writing: Writing,
     pub(crate) counter: counter::Counter,
+    pub(crate) copies: Copies,
     pub(crate) disk_trouble: DiskTrouble,
 }
 
@@ -67,11 +70,13 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     let (keepers, configuration) = (keepers(&config, &trust)?, configured::load(&folder)?);
     let keys = Keys::start(&config, &trust, launcher).await?;
     let (writing, appends) = Writing::new();
+    let ledger = Ledger::new(config.ledger.clone(), &config.token);
     let node = Arc::new_cyclic(|node| Node {
         client: Client::plain()
             .with_token(config.token.shown_to(Party::Aggregator))
             .with_header(CALLER_HEADER, config.id.0),
-        ledger: Ledger::new(config.ledger.clone(), &config.token),
+        copies: Copies::new(ledger.replicas()),
+        ledger,
         keepers,
         keys,
         writing,
@@ -91,6 +96,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     tokio::spawn(log::follow(node.clone()));
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
+    tokio::spawn(copies::run(node.clone()));
     tokio::spawn(counter::run(node.clone()));
     tokio::spawn(disk_probe::run(node.clone()));
     let (stop_writing, stopped) = oneshot::channel();

@@ -16,6 +16,8 @@ use transport::{Party, health_routes};
 
 use crate::{Node, health, membership::refuse_lost_callers};
 
+/// The ledger passes on the calls of [copies](crate::copies).
+const STORES_CALLERS: &[Party] = &[Party::Aggregator, Party::Ledger];
 const ENTRIES_PER_PAGE: usize = 64;
 
 pub(crate) fn router(node: &Arc<Node>) -> Router {
@@ -26,8 +28,9 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
         .merge(callers.guard(&[Party::Front], for_fronts))
         .merge(callers.guard(&[Party::Ledger], for_the_ledger))
         .merge(crate::counter::routes(callers))
+        .merge(callers.guard(STORES_CALLERS, crate::copies::routes(node.config.id)))
         .with_state(node.clone())
-        .merge(store::routes(node.store.clone(), node.config.id, callers, &[Party::Aggregator]))
+        .merge(store::routes(node.store.clone(), node.config.id, callers, STORES_CALLERS))
         .merge(health_routes(node.clone(), Some(callers)))
         .layer(from_fn_with_state(node.clone(), refuse_lost_callers))
 }

@@ -22,6 +22,9 @@ impl Node {
     pub fn store_of(&self, id: NodeId, timeout: Duration) -> Option<AnyStore> {
         let host = self.host_of(id)?;
         Some(match id == self.config.id {
+            _ if self.copies.is_copy() => {
+                AnyStore::Remote(Remote::through(self.copies.ledger.clone(), id, timeout))
+            }
             true => AnyStore::Own(self.store.clone(), timeout),
             false => AnyStore::Remote(Remote::new(self.client.clone(), id, host, timeout)),
         })

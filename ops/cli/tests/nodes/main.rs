@@ -1,6 +1,7 @@
 //! The core that stores, commits and then counts, on the real binaries.
 
 mod builds;
+mod copies;
 mod counting;
 mod disks;
 mod fleets;
