@@ -1,6 +1,6 @@
 # R8l: an idle copy can still cost the open hours
 
-This bug is open. It is what the fix of [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md) left, and version 0.1 has it too.
+Two of its three cases are open. It is what the fix of [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md) left, and version 0.1 has it too.
 
 **How it shows.** A copy of a group is started from a backup, and takes no upload. The group later reports its open hours lost, although at most one of its machines is bad and a good disk holds every upload that was acknowledged.
 That is against P1. No release is short.
@@ -8,10 +8,13 @@ That is against P1. No release is short.
 | Case | Cause | Why it is not fixed |
 |---|---|---|
 | The backup holds an upload that the group never committed, and the copy's disk replaces one of the group's | The copy commits that upload, so its disk has a vital entry that the others lack | The disks are the same as if the copy had acknowledged that upload. Only the witnesses could tell, and a cold start does not ask them |
-| The copy's disk replaces one of the group's, and hangs during the next cold start | A disk that hangs cannot be set aside, so `decide` passes no log over. Beside a good disk that is behind, the copy wins | To wait for the disk would be safe, but one hung disk could then stop a group. No such rule has been built or checked |
 | The copy reaches the group's witnesses, and takes over its register | Its first watermark has replaced the group's | That watermark must stand for whatever receipts the copy inherited or gave |
 
-**Tests.** The two `known_issue_r8l_` tests in `replica` have `decide` judge the reports of three real stores, and are expected to fail. The third case has no such test.
+**Tests.** `known_issue_r8l_*` in `replica` has `decide` judge the reports of three real stores, and is expected to fail. The second case has no such test. Nodes have neither: see [JN2](bug-jn2-a-running-copy-logged-losses.md).
+
+## The case that is fixed
+The copy's disk replaced one of the group's, and hung during the next cold start. A disk that hangs cannot be set aside, so `decide` passed no log over, and beside a good disk that was behind, the copy won.
+It now waits for the hung disk, but only when it would otherwise have passed an idle copy over. The group then saves nothing until that disk works, or its machine is declared lost. The test is `r8l_*` in `replica`.
 
 ## The attempt to break R8k's fix
 

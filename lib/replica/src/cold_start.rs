@@ -242,8 +242,11 @@ pub fn decide(size: usize, reports: &BTreeMap<MachineId, Report>) -> Decision {
     if !withdrawn.is_empty() && keepers(reports).count() < majority(size) {
         return Decision::Wait(withdrawn);
     }
-    // A disk that hangs cannot be set aside, and `keepers` has relied on its memberships.
-    let fuller = behind_idle_copies(size, reports).filter(|_| withdrawn.is_empty());
+    let fuller = behind_idle_copies(size, reports);
+    // A disk that hangs cannot be set aside, and `keepers` has relied on its memberships. To go on would let the copy win.
+    if fuller.is_some() && !withdrawn.is_empty() {
+        return Decision::Wait(withdrawn);
+    }
     let (winner, best) = fuller.unwrap_or((winner, best));
 
     let lineage = best.history();

@@ -352,25 +352,32 @@ async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_st
 /// The copy was started from one backup and two empty disks, so its cold start reported a loss. It did nothing else.
 #[tokio::test]
 async fn an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind() {
-    assert_eq!(start_beside_an_idle_copy(|backup| backup, false).await, (0, None), "the copy won");
+    assert_eq!(start_beside_an_idle_copy(|backup| backup).await, (0, None), "the copy won");
 }
 
 /// The backup is of a leader that was cut off, and no other disk ever had its last upload.
 #[tokio::test]
 #[should_panic(expected = "the copy won")]
 async fn known_issue_r8l_an_idle_copy_does_not_win_by_an_upload_that_was_never_committed() {
-    let outcome = start_beside_an_idle_copy(|backup| backup.with(1, 1, upload()), false).await;
+    let outcome = start_beside_an_idle_copy(|backup| backup.with(1, 1, upload())).await;
     assert_eq!(outcome, (0, None), "the copy won");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy won")]
-async fn known_issue_r8l_an_idle_copy_does_not_win_because_its_disk_hangs() {
-    assert_eq!(start_beside_an_idle_copy(|backup| backup, true).await, (0, None), "the copy won");
+async fn r8l_an_idle_copy_whose_disk_hangs_is_waited_for_and_does_not_win() {
+    assert_eq!(decide_beside_an_idle_copy(|backup| backup, true).await, Decision::Wait([1].into()));
 }
 
-/// The winner and the loss, if machine 0 has every upload, 2 is behind, and 1 has the disk of a copy of `backup` alone.
-async fn start_beside_an_idle_copy(backup: fn(Disk) -> Disk, hangs: bool) -> (MachineId, Option<Loss>) {
+/// The winner and the loss, if no disk hangs.
+async fn start_beside_an_idle_copy(backup: fn(Disk) -> Disk) -> (MachineId, Option<Loss>) {
+    let Decision::Start(plan) = decide_beside_an_idle_copy(backup, false).await else {
+        panic!("no cold start")
+    };
+    (plan.winner, plan.loss)
+}
+
+/// Machine 0 has every upload, 2 is behind, and 1 has the disk of a copy of `backup` alone.
+async fn decide_beside_an_idle_copy(backup: fn(Disk) -> Disk, hangs: bool) -> Decision {
     let start = || Action::ColdStart { loss: Some(Loss::Anything) };
     let behind = Disk::default().with(1, 1, start()).with(1, 1, upload());
     let backup = backup(behind.clone());
@@ -379,8 +386,7 @@ async fn start_beside_an_idle_copy(backup: fn(Disk) -> Disk, hangs: bool) -> (Ma
     let (good, copy) = (behind.clone().with(1, term, upload()), backup.with(2, 1, start()));
     let copy = Report { withdrawn: hangs, ..copy.report().await };
     let reports = [(0, good.report().await), (1, copy), (2, behind.report().await)];
-    let Decision::Start(plan) = decide(3, &reports.into()) else { panic!("no cold start") };
-    (plan.winner, plan.loss)
+    decide(3, &reports.into())
 }
 
 fn upload() -> Action {
