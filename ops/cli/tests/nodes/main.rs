@@ -7,6 +7,7 @@ mod disks;
 mod fleets;
 mod keys;
 mod metrics;
+mod one_by_one;
 mod operating;
 #[path = "../fleet/operator.rs"]
 mod operator;
