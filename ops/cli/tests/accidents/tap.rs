@@ -63,8 +63,9 @@ impl Tap {
         let client = Client::plain();
         let relay = async move |head: Parts, body: Body| {
             let body = read_body(body, 1 << 20, PATIENCE).await?;
-            let is_record = head.uri.path() == ledger_client::SEGMENTS_PATH;
-            let steps = if is_record { Vec::new() } else { tap.steps(&head.method, &body) };
+            let is_no_step =
+                head.uri.path() == ledger_client::SEGMENTS_PATH || head.uri.path().starts_with("/store/");
+            let steps = if is_no_step { Vec::new() } else { tap.steps(&head.method, &body) };
             tap.pass(&steps, Moment::Before)?;
             // A node goes on as soon as the log shows its entry, though its call has failed or has no answer yet. So the call
             // outlives its caller, and one that is to bring the cut is repeated until the ledger confirms it.

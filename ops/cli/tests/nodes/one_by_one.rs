@@ -8,13 +8,15 @@ use std::{
     time::Duration,
 };
 
+use anyhow::ensure;
 use deployment::{Process, Role};
 use phone::Verdict;
+use protocol::{Entry, Hash};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::{runtime::Runtime, sync::Mutex, time::sleep};
 
 use crate::{
-    stage::Stage,
+    stage::{Stage, eventually},
     triple::{copy_folder, give, until_status_passes, wipe, with_real_waits},
 };
 
@@ -107,6 +109,21 @@ impl Schedule {
                 fs::create_dir(self.backup_of(machine)).unwrap();
             }
             _ => {}
+        }
+        // A witness catches up with the next checkpoint, for which an idle log would wait five minutes.
+        if machine.node().role == Role::Witness {
+            machine.start().unwrap();
+            eventually("the witness", async || {
+                self.stage
+                    .cluster
+                    .deployment()
+                    .ledger()?
+                    .append(&[Entry::Nonce(Hash(rand::random()))])
+                    .await?;
+                ensure!(self.stage.cluster.status(machine).await?.waiting_for().is_none(), "it is starting");
+                Ok(())
+            })
+            .await;
         }
     }
 
