@@ -248,6 +248,23 @@ impl Survey {
     /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
         let editing = self.begin_change().await?;
+        let (mut leaving, mut staying) = (BTreeSet::new(), BTreeSet::new());
+        for Group { id, .. } in
+            self.groups()?.into_iter().filter(|it| self.is_in_use(it) && self.is_ready(it.id))
+        {
+            if groups.iter().any(|group| group.id == id) { &mut leaving } else { &mut staying }.insert(id);
+        }
+        // It outlasts an election.
+        persist(|| async {
+            ensure!(
+                staying.is_empty()
+                    || self.is_any_running(&staying).await?
+                    || !self.is_any_running(&leaving).await?,
+                "every other group is down, so phones would have nowhere to upload"
+            );
+            Ok(())
+        })
+        .await?;
         self.withdraw(editing, groups).await
     }
 
@@ -418,7 +435,11 @@ impl Survey {
         let lags = |survey: &Self, group| {
             !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
         };
-        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await?;
+        for group in drained {
+            self.close_coming_slots_if_down(group).await?;
+        }
+        Ok(())
     }
 
     /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.

@@ -34,6 +34,7 @@ mod change;
 mod chips;
 mod cluster;
 mod configure;
+mod dead_groups;
 mod endorsers;
 mod extend;
 mod files;

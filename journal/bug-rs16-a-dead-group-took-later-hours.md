@@ -1,0 +1,19 @@
+# RS16: a dead group that was drained took two more days with it
+
+An independent test of `0a02a54c` found it, and OP14 beside it.
+
+**How it showed.** One Raft group of two lost its machines, and was drained at once. It was started on empty disks 44 hours later. Forty releases that began after its drain were lost, with 60 uploads that the other group had saved.
+
+**Cause.** A release needs every key that was ever offered for its slots, and a group with no keys calls every slot lost that has begun. It cannot tell that a key left the offers before a slot began, since entries have no times.
+
+**Fix.** `tally group drain` does know the time. If the group has no leader, it logs as `unused` the slots of its replaced keys from the hour after next on. The group logs the same itself if it is started at once.
+If it was only out of reach, it accepts those closes, and would report any upload in them as a loss.
+
+To infer the time from the replacing offer's first slot would still lose the next day's first two hours, and so its daily release. It would also trust that no offer begins in the past.
+
+**Test.** `draining::rs16_*`, in `ops/cli/tests/nodes`. **Cost.** One or two entries.
+
+**What is left.** A group that loses its disks after its drain still takes the hours until it is started, or drained again. So does one whose build is retired.
+
+## OP14: the only group that worked could be drained
+The guard went by the log, where a dead group's keys stay on offer. It now asks the machines, for up to 30 s, and refuses to drain a running group if all that would be left are down. The test is `draining::op14_*`.
