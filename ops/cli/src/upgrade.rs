@@ -63,7 +63,9 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
         }
     }
     let Upgrade { new, old, .. } = upgrade;
-    when.apply(survey, &old).await?;
+    // One that was drained earlier must not count as the group that a day has left.
+    let hurried = if old.is_empty() { Vec::new() } else { survey.drained_groups()? };
+    when.apply(survey, &hurried).await?;
     if has_work {
         group::tell_added(survey, &new).await?;
         group::tell_drained(survey, &old, folder).await?;

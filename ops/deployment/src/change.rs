@@ -81,6 +81,9 @@ impl Survey {
                     self.deployment.ready_keepers(&editing).await?;
                 }
                 let id = self.claim_id(&editing, &at).await?;
+                if core == Core::Segments {
+                    self.have_first_shard_run(Hash::of(&binary)).await?;
+                }
                 platform::replace_file(self.unfinished_note(id), request.as_bytes())?;
                 editing.add_group(id, weight, core, &at, &binary, beside)?;
                 id
@@ -207,6 +210,11 @@ impl Survey {
             offered.any(|place| hurried.contains(&place.0) && !staying.contains(&place))
         };
         self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
+    }
+
+    /// Those that are drained, and not removed.
+    pub fn drained_groups(&self) -> Result<Vec<Group>> {
+        Ok(self.groups()?.into_iter().filter(|group| self.config.drained.contains(&group.id)).collect())
     }
 
     /// Whether today's uploads need tokens, so that a change of the groups waits for a later day.
@@ -482,7 +490,7 @@ impl Survey {
         let build = Hash::of(binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         self.require_every_group()?;
-        let Upgrade { new, old, .. } = self.upgrade_to(build, core)?;
+        let Upgrade { mut new, old, .. } = self.upgrade_to(build, core)?;
         // The groups of an earlier upgrade that never came to serve stand beside others already.
         let has_served = |group: &Group| {
             let serves = |it: &Group| self.was_ever_offered(it.id) || self.is_ready(it.id);
@@ -493,6 +501,15 @@ impl Survey {
         if places.is_empty() && self.undrained_groups()?.iter().all(|group| group.core() == Core::Raft) {
             // Every group may have been drained, and there must be a way back.
             places.extend(self.groups()?.pop());
+        }
+        // A successor has its predecessor's addresses, and its weight unless one has been weighed since.
+        for is_exact in [true, false] {
+            new.retain(|successor| {
+                let is_its = |old: &Group| {
+                    old.addresses() == successor.addresses() && (!is_exact || old.weight == successor.weight)
+                };
+                places.iter().position(is_its).map(|place| places.remove(place)).is_none()
+            });
         }
         for group in places.iter().skip(new.len()) {
             let core = if group.core() == Core::Segments { Core::Segments } else { core };
@@ -548,7 +565,7 @@ impl Survey {
         .await
     }
 
-    async fn amend(&mut self, edit: impl Fn(&mut Configuration)) -> Result<()> {
+    pub(crate) async fn amend(&mut self, edit: impl Fn(&mut Configuration)) -> Result<()> {
         self.configure(|_, config| {
             edit(config);
             Ok(())

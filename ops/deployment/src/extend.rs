@@ -138,6 +138,19 @@ impl Editing {
         machines.find_map(|machine| self.deployment.machine(&machine.name).read_host().ok())
     }
 
+    /// That of the other Raft hosts, which include those of a new group that are written already. The first of all gets a new one.
+    fn watermark_key(&self, node: &Node) -> Result<WatermarkKey> {
+        if let Some(HostConfig { watermark_key, .. }) = self.any_host() {
+            return Ok(watermark_key);
+        }
+        let ledgers = self.topology.nodes().into_iter().filter(|it| it.role == Role::Ledger);
+        let mut files = ledgers.map(|it| self.deployment.machine(&it.machine).config(Role::Ledger));
+        let file = files.find(|file| file.exists()).with_context(|| {
+            format!("{} needs the folder of a ledger replica, or of an aggregator that runs Raft; put one back under machines/", node.machine)
+        })?;
+        Ok(WatermarkKey::generate(&crate::read_toml::<ledger::Config>(&file)?.log_seed))
+    }
+
     pub fn common_to_hosts(&self) -> Result<Common> {
         self.any_host().context("no aggregator's folder is here; put one back under machines/, and try again")
     }
@@ -171,10 +184,7 @@ impl Editing {
         let core = node.core.expect("an aggregator has a core");
         let host = match core {
             Core::Raft => {
-                let fellow: HostConfig = self.any_host().context(
-                    "no folder of an aggregator that runs Raft is here; put one back under machines/, or give --core segments",
-                )?;
-                json!(replica_config(&self.topology, node, listen, common, fellow.watermark_key))
+                json!(replica_config(&self.topology, node, listen, common, self.watermark_key(node)?))
             }
             Core::Segments => json!(node_config(&self.topology, node, listen, common, has_test_clock)?),
         };

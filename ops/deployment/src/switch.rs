@@ -56,6 +56,16 @@ impl Survey {
         self.settled_days().map(|(day, _)| day).filter(has_other).last().map(|day| Day(day.0 + 1))
     }
 
+    /// If no shard is in use, has the next one run `build`, whatever an upgrade that was called off has left in the configuration.
+    pub(crate) async fn have_first_shard_run(&mut self, build: Hash) -> Result<()> {
+        self.amend(|Configuration { document, drained, .. }| {
+            if document.shards().all(|shard| drained.contains(&shard)) {
+                (document.build, document.next_build) = (Some(build), None);
+            }
+        })
+        .await
+    }
+
     fn first_unsettled_day(&self) -> Day {
         self.settled_days().last().map_or(self.today(), |(day, _)| Day(day.0 + 1))
     }

@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Entry, Hash, Slot};
 use register::Horizon;
 use segment::{
-    AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId, Timing,
-    Writer,
+    AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId,
+    Segments, Timing, Writer,
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -162,8 +162,6 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 }
                 configuration.document.lost_nodes.iter().for_each(|lost| writer.excuse(NodeId(*lost)));
                 triple(node, &configuration).into_iter().for_each(|stores| writer.use_stores(stores));
-                is_resting = rests(node, &configuration);
-                writer.set_resting(is_resting);
                 true
             }
             _ = log.changed() => true,
@@ -176,6 +174,8 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 marked_at = log.catalog.position().time();
                 writer.mark_soon();
             }
+            is_resting = rests(node, &configuration.borrow(), &log.segments);
+            writer.set_resting(is_resting);
             let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);
             writer.tick(started.elapsed(), &log.segments, is_publishing);
             tick.as_mut().reset(Instant::now() + TICK);
@@ -210,11 +210,11 @@ fn triple(node: &Node, configuration: &Configuration) -> Option<Vec<NodeId>> {
     Some(triple.nodes.keys().copied().map(NodeId).collect())
 }
 
-/// A drained triple leaves all uploads to the others, if there are any.
-fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration) -> bool {
-    let is_drained =
-        document.triple_of(node.config.id.0).is_some_and(|(triple, _)| drained.contains(&triple));
-    is_drained && document.triples.keys().any(|other| !drained.contains(other))
+/// A drained triple leaves all uploads to the others, while any of those has a segment open.
+fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration, segments: &Segments) -> bool {
+    let is_drained = |id: NodeId| document.triple_of(id.0).map(|(triple, _)| drained.contains(&triple));
+    is_drained(node.config.id) == Some(true)
+        && segments.unsealed().any(|segment| is_drained(segment.open().node) == Some(false))
 }
 
 /// Has the keepers delete the registers of finished slots. One that misses this is told with the next slot.

@@ -85,6 +85,15 @@ fn a_group_that_is_added_while_an_upgrade_waits_is_upgraded_too() {
     stage.wait_for("group list", &format!("3 serving 3 {new} 7"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn op9_a_hurried_upgrade_after_a_drain_leaves_every_phone_a_group() {
+    let stage = Stage::serving(2);
+    stage.wait_for("group list", "1 serving");
+    stage.site.ok("group drain 0");
+    stage.finish(stage.begin("upgrade new --commit two --now"));
+    assert_eq!(stage.survey().await.vacant_until(), None);
+}
+
 #[test]
 fn a_command_that_waits_for_a_group_ends_when_that_group_is_drained() {
     let stage = Stage::serving(1);

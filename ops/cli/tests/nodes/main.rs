@@ -4,6 +4,7 @@ mod builds;
 mod copies;
 mod counting;
 mod disks;
+mod draining;
 mod fleets;
 mod keys;
 mod metrics;

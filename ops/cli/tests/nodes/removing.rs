@@ -13,8 +13,15 @@ use crate::{
     triple::{folder, give, live_through, settings},
 };
 
-fn two_groups(one: Topology) -> Topology {
+pub fn two_groups(one: Topology) -> Topology {
     Topology::local(Shape { groups: 2, ..Shape::default() }, &one.machines[0].address)
+}
+
+pub fn raft_and_nodes(one: Topology) -> Topology {
+    let mut topology = two_groups(one);
+    let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
+    aggregators.skip(3).for_each(|aggregator| aggregator.core = Core::Segments);
+    topology
 }
 
 async fn a_group_stays_until_its_last_key_has_expired(shape: fn(Topology) -> Topology) {
@@ -53,13 +60,7 @@ async fn ph3_a_shard_stays_for_as_long_as_it_owes_verdicts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn op3_the_only_triple_is_removed_beside_a_raft_group() {
-    let mixed = |one| {
-        let mut topology = two_groups(one);
-        let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
-        aggregators.skip(3).for_each(|aggregator| aggregator.core = Core::Segments);
-        topology
-    };
-    let stage = Stage::shaped(Options::default(), false, mixed).await;
+    let stage = Stage::shaped(Options::default(), false, raft_and_nodes).await;
     stage.save_some().await;
     give(&stage, "group drain 1").await;
     live_through(&stage, [20, 40, 60, 72]).await;

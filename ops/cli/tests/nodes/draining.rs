@@ -1,0 +1,111 @@
+//! Drains and upgrades beside groups that are dead, have not started, or were called off.
+
+use deployment::{Core, Options, Role, Survey};
+use protocol::{GroupId, Hash};
+
+use crate::{
+    keys::{another_build, installed},
+    removing::{raft_and_nodes, two_groups},
+    stage::{Stage, cut_power, eventually, job, slot},
+    triple::{give, live_through, wipe},
+};
+
+async fn survey(stage: &Stage) -> Survey {
+    Survey::of(stage.cluster.deployment()).await.unwrap()
+}
+
+async fn until_both_are_offered(stage: &Stage) {
+    eventually("tomorrow's keys", async || {
+        let keys = stage.log().await.ok().and_then(|log| Some(log.current_offer(slot(24))?.keys().len()));
+        (keys == Some(2)).then_some(()).ok_or("they are not on offer")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rs16_a_dead_group_takes_no_hour_that_began_after_its_drain() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    let tomorrow = stage.publish(&job(24, 4, 4)).await;
+    until_both_are_offered(&stage).await;
+    stage.all(Role::Aggregator)[..3].iter().copied().for_each(wipe);
+    give(&stage, "group drain 0").await;
+    stage.go_to(3).await;
+    stage.save_some().await;
+    live_through(&stage, [14]).await;
+    stage.go_to(24).await;
+    stage.save_some().await;
+    live_through(&stage, [30]).await;
+    stage.recover().await;
+    stage.assert_whole(3).await;
+    let slots = job(24, 4, 4).slots;
+    assert_eq!(stage.counted(tomorrow, slots).await, stage.acknowledged(slots));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op14_the_only_group_that_runs_is_not_drained() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    until_both_are_offered(&stage).await;
+    cut_power(stage.all(Role::Aggregator)[3..].to_vec());
+    assert!(stage.tally("group drain 0").unwrap_err().contains("nowhere to upload"));
+    stage.recover().await;
+    give(&stage, "group drain 0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op12_a_drained_triple_serves_until_another_has_started() {
+    let stage = Stage::shaped(Options::default(), false, raft_and_nodes).await;
+    until_both_are_offered(&stage).await;
+    let upload = eventually("an upload to the shard", async || {
+        stage.look_again(1).await;
+        let upload = stage.seal().await;
+        let group = stage.log().await.ok().and_then(|log| Some(log.key(&upload.header.key)?.0.group));
+        (group == Some(GroupId(1))).then_some(upload).ok_or("it is the Raft group's")
+    })
+    .await;
+    give(&stage, "group drain 1").await;
+    let added =
+        survey(&stage).await.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap();
+    // Only the drained triple can have drawn it.
+    eventually("the new shard's key", async || {
+        survey(&stage).await.is_ready(added.id).then_some(()).ok_or("none")
+    })
+    .await;
+    assert_eq!(stage.deliver(&upload).await, phone::Verdict::Saved);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op13_nodes_that_are_added_do_not_run_the_build_of_an_upgrade_that_was_called_off() {
+    let stage = Stage::start().await;
+    let (mut survey, ledger) = (survey(&stage).await, stage.cluster.deployment().ledger().unwrap());
+    // This is what such an upgrade leaves.
+    let bad = Some(Hash::of(&another_build()));
+    eventually("the switch", async || ledger.edit(|config| config.document.build = bad).await).await;
+    let added = survey.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap();
+    assert_eq!(added.build, Some(Hash::of(&installed())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op10_a_resumed_upgrade_replaces_the_very_successor_that_was_drained() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    until_both_are_offered(&stage).await;
+    give(&stage, "group weigh 0=200 1=10").await;
+    let mut survey = survey(&stage).await;
+    let first = survey.begin_upgrade(another_build().into(), "two").await.unwrap();
+    survey.drain(&first.new[..1]).await.unwrap();
+    let resumed = survey.begin_upgrade(another_build().into(), "two").await.unwrap();
+    assert_eq!(Vec::from_iter(resumed.new.iter().map(|it| it.weight.to_string())), ["10", "200"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op15_a_deployment_of_nodes_moves_to_a_raft_group() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    survey(&stage).await.add_group_of(Some(Core::Raft), &[], Default::default()).await.unwrap();
+    stage.cluster.follow_topology().unwrap();
+    stage.recover().await;
+    give(&stage, "group drain 0").await;
+    stage.look_again(1).await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
