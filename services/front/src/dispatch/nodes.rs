@@ -1,7 +1,8 @@
 //! Where a dispatcher treats nodes otherwise than a group's replicas.
 
 use std::{
-    sync::Arc,
+    cmp::Reverse,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -53,7 +54,7 @@ impl Dispatcher {
         nodes
     }
 
-    /// One node may lack a key or an offer that the others have. So what `first` did not know is shown to one more.
+    /// One node may lack a key or an offer that the others have. So what `first` did not know is shown to the one that has read furthest.
     pub(super) async fn with_second_opinion(
         &self,
         first: &Replica,
@@ -67,9 +68,13 @@ impl Dispatcher {
         let unknown =
             Vec::from_iter(uploads.filter_map(|(upload, it)| (*it == Outcome::Unknown).then_some(upload)));
         let now = Instant::now();
-        if let Some(second) = self.in_order(now).into_iter().find(|node| node.address != first.address)
-            && let Ok(Some(answers)) =
-                timeout(self.usual(now) + NODE_SILENCE, second.call(encode(&unknown).into())).await
+        let others = self.in_order(now).into_iter().filter(|node| node.address != first.address);
+        let second = others.min_by_key(|node| (!node.says_it_can_commit(), Reverse(node.time.load(Relaxed))));
+        // There is no hurry if nobody's answer is held up.
+        let patience =
+            if unknown.len() == outcomes.len() { PATIENCE } else { self.usual(now) + NODE_SILENCE };
+        if let Some(second) = second
+            && let Ok(Some(answers)) = timeout(patience, second.call(encode(&unknown).into())).await
         {
             if answers.iter().any(|answer| *answer != Outcome::Unknown) {
                 first.set(Health::PassedOver { probed: now });
@@ -154,6 +159,19 @@ mod tests {
         assert_eq!(dispatcher.send(vec![upload(0)]).await, None);
         let copies: usize = fakes.iter().map(|fake| fake.batches.lock().unwrap().len()).sum();
         assert!(copies <= 5 + MAX_PROBED_NODES, "{copies}");
+    }
+
+    #[tokio::test]
+    async fn rc7_nodes_that_are_behind_the_ledger_cost_no_receipt_however_many_come_first() {
+        let fakes = Fake::group([Mood::Behind, Mood::Behind, Mood::Well]).await;
+        eventually(async || {
+            let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
+            dispatcher.replicas[2].time.store(1, Relaxed);
+            let (first, body) = (&dispatcher.replicas[0], encode(&vec![upload(0)]).into());
+            let outcomes = dispatcher.with_second_opinion(first, &body, vec![Outcome::Unknown]).await;
+            (outcomes == [receipt(&upload(0))]).then_some(())
+        })
+        .await;
     }
 
     #[tokio::test]
