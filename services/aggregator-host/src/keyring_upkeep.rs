@@ -133,8 +133,9 @@ async fn drop_unneeded_keys(
 
 /// Gives the group each day's sealing key. Runs until dropped, which is when this replica stops leading.
 ///
-/// Nothing else waits for it: until it succeeds, the group goes on under the key that it has.
-pub(crate) async fn rotate(node: &Node) {
+/// Nothing else waits for it: until it succeeds, the group goes on under the key that it has. So a failure does not pass the
+/// lead on while `sorting` is held, since the sort would begin again, and every replica may fail alike.
+pub(crate) async fn rotate(node: &Node, sorting: &Mutex<()>) {
     let (mut drawn, mut duty, mut complained) = (None, node.replica.duty("give its peers a new key"), false);
     loop {
         match rotate_if_due(node, &mut drawn).await {
@@ -147,7 +148,9 @@ pub(crate) async fn rotate(node: &Node) {
                 if !std::mem::replace(&mut complained, true) {
                     tracing::warn!("the group has no sealing key for today yet: {why}");
                 }
-                duty.failed(&why);
+                if sorting.try_lock().is_ok() {
+                    duty.failed(&why);
+                }
                 sleep(LONGEST_PAUSE).await;
             }
         }

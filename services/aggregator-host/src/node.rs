@@ -131,11 +131,12 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
                 watermarks::clear_judgements(&node)
             )
         };
-        let rotation = keyring_upkeep::rotate(&node);
+        let sorting = tokio::sync::Mutex::new(());
+        let rotation = keyring_upkeep::rotate(&node, &sorting);
         tokio::join!(
             following::follow(&node),
             rotation,
-            releasing::release(&node),
+            releasing::release(&node, &sorting),
             watermarks,
             floor::keep_asking(&node)
         )

@@ -35,9 +35,9 @@ const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_secs(3);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// Runs until dropped, which is when this replica stops leading.
-pub(crate) async fn release(node: &Node) {
-    let (large_is_due, sorting) = (Notify::new(), Mutex::new(()));
+/// Runs until dropped, which is when this replica stops leading. It holds `sorting` through each large draft.
+pub(crate) async fn release(node: &Node, sorting: &Mutex<()>) {
+    let large_is_due = Notify::new();
     let due = || node.replica.read(|state| state.releases_due(node.group));
     let draft_small_jobs = || async {
         let (small, large): (Vec<_>, Vec<_>) = due()?.into_iter().partition(|due| due.job.is_small());
@@ -54,13 +54,13 @@ pub(crate) async fn release(node: &Node) {
     let slow_pass = || async {
         let large = due()?.into_iter().filter(|due| !due.job.is_small());
         let duty = std::sync::Mutex::new(node.replica.duty("make a release"));
-        each(large.collect(), |due| draft_large(node, due, &sorting, &duty)).await?;
+        each(large.collect(), |due| draft_large(node, due, sorting, &duty)).await?;
         node.lack_of_room.send_replace(None);
         Ok(())
     };
     tokio::join!(
-        repeat(node, quick_pass, &node.news, &sorting),
-        repeat(node, slow_pass, &large_is_due, &sorting),
+        repeat(node, quick_pass, &node.news, sorting),
+        repeat(node, slow_pass, &large_is_due, sorting),
         keep_giving_back(node)
     );
 }
