@@ -676,7 +676,9 @@ mod tests {
         assert_eq!(outcome([&log(end(1, 30), end(1, 9)), &idle, &behind]), (1, None));
         assert_eq!(outcome([&good, &idle, &Report::default()]), (1, loss_of([1])));
         assert_eq!(outcome([&good, &idle, &idle]), (2, loss_of([1])));
-        assert_eq!(outcome([&good, &idle, &Report { withdrawn: true, ..behind.clone() }]), (1, loss_of([1])));
+        // A disk that hangs is waited for.
+        let hung = Report { withdrawn: true, ..behind.clone() };
+        assert_eq!(decide(3, &[(0, good), (1, idle.clone()), (2, hung)].into()), Decision::Wait([2].into()));
 
         // Nor does its word alone excuse the good disk.
         let without_good = Report { settled: Some(roll(end(7, 15), &[1, 2])), ..idle };
