@@ -268,7 +268,7 @@ impl Survey {
                 staying.is_empty()
                     || self.is_any_running(&staying).await?
                     || !self.is_any_running(&leaving).await?,
-                "every other group is down, so phones would have nowhere to upload"
+                "no other group is serving, since all are down, so phones would have nowhere to upload"
             );
             Ok(())
         })
