@@ -2,7 +2,7 @@
 //!
 //! Every request carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
 //! A front's writes have daily quotas (`ledger/src/quotas.rs`), past which the answer is 429.
-//! A replica that cannot answer says 503, and the next is tried.
+//! A replica that cannot answer says 503, and the next is tried. So it is after any refusal that may be that replica's alone.
 //!
 //! | Request | Answer |
 //! |---|---|
@@ -21,6 +21,8 @@
 //! | `GET /v1/config` | A [`Reading`] of the configuration |
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
+//! | `POST /v1/directory/copies` | The body is a front's [copy](configuration::v0_1::DirectoryCopy) of release 0.1's settings, for the import |
+//! | `POST /v1/directory/lost` | The operator's word that the import is to go on without any more of those |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
@@ -45,8 +47,12 @@ pub use crate::{config::Reading, segments::SEGMENTS_PATH};
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
 /// How long a replica waits for appended entries to be witnessed before it says 503.
 pub const APPEND_WAIT: Duration = Duration::from_secs(2);
+/// How long a replica waits for a round at the keepers before it says 503.
+pub const ROUND_WAIT: Duration = Duration::from_secs(5);
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
+/// The largest file of a model that phones in the field download.
+pub const MAX_MODEL_FILE_BYTES: usize = 64 << 20;
 /// In the answer to `HEAD`: at most how many bytes the blob has.
 pub const BLOB_SIZE_HEADER: &str = "tally-blob-bytes";
 
@@ -181,7 +187,7 @@ impl Ledger {
     async fn blob_size(&self, shelf: Visibility, hash: &Hash) -> Result<Option<usize>, LedgerError> {
         let path = format!("/v1/blobs/{}/{hash}", shelf.name());
         let answer = self.0.call(Method::HEAD, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
-        if answer.status == StatusCode::NOT_FOUND {
+        if answer.status == StatusCode::NOT_FOUND && answer.holds_for_all() {
             return Ok(None);
         }
         let said = answer.ok()?.headers.get(BLOB_SIZE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
@@ -209,7 +215,7 @@ impl Ledger {
     async fn read_blob(&self, path: &str, hash: &Hash, size: usize) -> Result<Option<Bytes>, LedgerError> {
         let timeout = BLOB_READ_TIMEOUT + Duration::from_secs((size / BLOB_BYTES_PER_SECOND) as u64);
         let answer = self.0.call(Method::GET, path, Bytes::new(), timeout).await?;
-        if answer.status == StatusCode::NOT_FOUND {
+        if answer.status == StatusCode::NOT_FOUND && answer.holds_for_all() {
             return Ok(None);
         }
         let blob = answer.ok()?.body;
@@ -221,7 +227,7 @@ impl Ledger {
 
     /// Whose endorsements count. Phones and readers have lists of their own, which the operator keeps this one in step with.
     pub async fn endorsers(&self) -> Result<Endorsers, LedgerError> {
-        Ok(decode(&self.0.call(Method::GET, "/v1/endorsers", Bytes::new(), MARGIN).await?.ok()?.body)?)
+        Ok(decode(&self.confirmed(Method::GET, "/v1/endorsers", Vec::new()).await?)?)
     }
 
     /// How the log vouches for the chip `id`.
@@ -233,7 +239,7 @@ impl Ledger {
 
     /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.
     pub async fn confirm_time(&self, time: u64) -> Result<(), LedgerError> {
-        self.post(&format!("/v1/time/{time}"), Vec::new()).await.map(drop)
+        self.confirmed(Method::POST, &format!("/v1/time/{time}"), Vec::new()).await.map(drop)
     }
 
     /// Gives a log that was rolled back the `entries` that end with the witnessed checkpoint in `note`. Only the operator may.
@@ -247,6 +253,17 @@ impl Ledger {
     async fn post_entries(&self, path: &str, entries: &[Entry]) -> Result<(), LedgerError> {
         let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
         self.post(path, encode(&entries)).await.map(drop)
+    }
+
+    /// For a request that a replica answers only after a round at the keepers, or several if it changes anything.
+    async fn confirmed(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {
+        let (usual, rounds) = if method == Method::GET { (MARGIN, 2) } else { (APPEND_WAIT + MARGIN, 5) };
+        Ok(self
+            .0
+            .call_patiently(method, path, body.into(), usual, usual + rounds * ROUND_WAIT)
+            .await?
+            .ok()?
+            .body)
     }
 
     async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {

@@ -16,7 +16,7 @@ use ledger_client::{APPEND_WAIT, Reading};
 use protocol::{Entry, Hash, encode};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
-use transport::{Party, Problem, StatusCode, TokenHash, read_body};
+use transport::{Party, Problem, read_body};
 
 use crate::{
     node::{Node, Unavailable},
@@ -59,7 +59,7 @@ pub(crate) async fn change(
         return Err(caller.may_not("ask for that change to the configuration"));
     }
     let is_retirement = matches!(change, Change::RetireJobs(_));
-    // A version that loses a race is still logged. So there is one at a time, even if callers hang up.
+    // A version that loses a race must be sealed and proposed again. So there is one at a time, even if callers hang up.
     let (turn, worker) = (node.changing.clone().lock_owned().await, node.clone());
     let work = tokio::spawn(async move {
         let _turn = turn;
@@ -105,28 +105,13 @@ async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
 
 /// Gives a log that is known to be whole the first version, from this replica's file, if it has none.
 pub(crate) fn log_first_version(node: &Node, draft: &mut State, directory: &Directory) {
-    if !draft.config.current().exists()
+    if draft.config.is_empty()
         && let Some(first) = node.config.first_version(draft, directory)
     {
         // Withdrawals that the log has are not logged again.
         let swap = Configuration::default().swap_for(first, Hash::default());
         draft.accept(Command::Append(encoded(node.config_key.seal(&swap).0)));
     }
-}
-
-/// A replica's file may be an old copy, which still knows an operator's token that has been rotated away.
-pub(crate) async fn refuse_revoked(
-    node: Shared,
-    Extension(TokenHash(hash)): Extension<TokenHash>,
-    request: Request,
-) -> Result<Request, Problem> {
-    let is_revoked =
-        |state: &State| hash.parse().is_ok_and(|it| state.config.current().revoked.contains(&it));
-    if node.read_copy(is_revoked) {
-        let detail = "that token was rotated away; use the newest copy of `admin/`";
-        return Err(Problem::new(StatusCode::UNAUTHORIZED, "revoked_token", detail));
-    }
-    Ok(request)
 }
 
 /// Holds the operator's request until this replica has every revocation. While the keepers cannot confirm that, he may
@@ -143,6 +128,7 @@ pub(crate) async fn confirm_for_operator(
     {
         return Err(Problem::unavailable("unchecked", why));
     }
+    node.config.callers.identify(request.headers())?;
     Ok(request)
 }
 
