@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use deployment::{Core, Group, Phase, Role, Survey};
-use protocol::{Day, GroupId, Weight};
+use protocol::{Day, GroupId, Slot, Weight};
 
 use crate::{
     output::{self, date, say, table},
@@ -59,6 +59,15 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Log an hour that no node can count as lost, for good, so that later hours are released
+    GiveUp {
+        /// The group's number
+        group: u32,
+        /// The slot that `tally status` names
+        slot: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// Stop offering a group to phones, for good. It must keep running until its releases are out
     Drain {
         /// Its number
@@ -88,10 +97,11 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    use Command::{Add, Drain, List, Rebuild, Remove, Weigh};
+    use Command::{Add, Drain, GiveUp, List, Rebuild, Remove, Weigh};
     let (List { folder, .. }
     | Add { folder, .. }
     | Weigh { folder, .. }
+    | GiveUp { folder, .. }
     | Drain { folder, .. }
     | Rebuild { folder, .. }
     | Remove { folder, .. }) = &command;
@@ -126,6 +136,14 @@ pub async fn run(command: Command) -> Result<()> {
                 let now = || format!("weighs {}", group.weight);
                 say!("Group {} {}.", group.id, coming_weight(survey, &group).unwrap_or_else(now));
             }
+            Ok(())
+        }
+        &GiveUp { group, slot, .. } => {
+            survey.give_up(GroupId(group), Slot(slot)).await?;
+            say!(
+                "The hour from {} UTC is logged as lost, and so is every release that covers it.",
+                date(Slot(slot).time())
+            );
             Ok(())
         }
         &Drain { group, wait, ref when, .. } => {

@@ -40,6 +40,7 @@ mod extend;
 mod files;
 mod folder;
 mod gateway;
+mod giving_up;
 mod host;
 mod init;
 mod kernel;

@@ -24,6 +24,7 @@ mod run;
 #[allow(dead_code, reason = "the tests of accidents use the rest")]
 #[path = "../accidents/stage.rs"]
 mod stage;
+mod stalls;
 #[allow(dead_code, reason = "likewise")]
 #[path = "../accidents/tap.rs"]
 mod tap;

@@ -6,12 +6,13 @@ use anyhow::{Context, ensure};
 use deployment::Role;
 use ledger_client::Ledger;
 use segment::{Ballot, Batch, Open, ProcessId, Purpose, Record, SegmentId, Segments};
-use transport::{Client, Party};
 
 use crate::{
-    stage::{PATIENCE, Stage, eventually, slot},
+    stage::{Stage, eventually, slot},
     tap::Link,
-    triple::{copy_folder, folder, give, nodes, settings, until_status_passes, wipe, with_real_waits},
+    triple::{
+        copy_folder, folder, give, nodes, settings, store_of, until_status_passes, wipe, with_real_waits,
+    },
 };
 
 async fn segments(stage: &Stage) -> Segments {
@@ -75,9 +76,7 @@ async fn sg1_a_refill_takes_the_first_batch_of_a_segment_that_has_yet_to_open() 
     let named = [first, second].map(|node| settings(&folder(&stage, node)));
     let (segment, writer) = (SegmentId { first_slot: slot(1), nonce: [1; 16] }, ProcessId(1));
     let (batch, token) = (Batch::first(segment, Ballot::first(writer)), &named[0].token);
-    for node in &named {
-        let client = Client::plain().with_token(token.shown_to(Party::Aggregator));
-        let store = store::Remote::new(client, node.id, &node.listen_host, PATIENCE);
+    for (_, store) in [first, second].map(|node| store_of(&stage, node)) {
         store.put_batch(batch.name(), batch.bytes().clone(), Purpose::Write).await.unwrap();
     }
     wipe(first);

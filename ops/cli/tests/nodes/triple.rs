@@ -5,8 +5,10 @@ use std::{fs, path::Path, process::Command};
 use anyhow::{Context, ensure};
 use deployment::{Core, MachineFolder, Process, Role};
 use node::NodeConfig;
+use segment::NodeId;
+use transport::{Client, Party};
 
-use crate::stage::{Stage, eventually, slot};
+use crate::stage::{PATIENCE, Stage, eventually, slot};
 
 pub fn nodes(stage: &Stage) -> [&Process; 3] {
     let all = stage.all(Role::Aggregator);
@@ -37,6 +39,13 @@ pub fn edit_settings(folder: &MachineFolder, edit: impl FnOnce(&mut NodeConfig))
     edit(&mut settings);
     fs::write(folder.path().join(Core::Segments.host_file()), serde_json::to_vec(&settings).unwrap())
         .unwrap();
+}
+
+/// The way by which its peers reach the store of `node`.
+pub fn store_of(stage: &Stage, node: &Process) -> (NodeId, store::Remote) {
+    let NodeConfig { id, token, listen_host, .. } = settings(&folder(stage, node));
+    let client = Client::plain().with_token(token.shown_to(Party::Aggregator));
+    (id, store::Remote::new(client, id, listen_host, PATIENCE))
 }
 
 pub fn copy_folder(from: &Path, to: &Path) {

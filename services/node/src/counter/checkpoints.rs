@@ -29,8 +29,8 @@ pub(super) const GONE: &str = "no store has the checkpoint that it needs";
 /// The checkpoint that one count is making.
 pub(super) struct NewCheckpoint<'a> {
     turn: &'a Turn,
-    shard: GroupId,
-    slot: Slot,
+    pub shard: GroupId,
+    pub slot: Slot,
     secret: SealingKeyId,
     /// Those that are on a quorum, by the enclave's names.
     chunks: BTreeMap<Hash, Part>,

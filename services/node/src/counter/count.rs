@@ -1,6 +1,6 @@
 //! Counting one finished slot of one shard.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use aggregator::api::SealingKeyId;
 use enclave_host::ShardState;
@@ -164,18 +164,24 @@ impl<'a> Tally<'a> {
         let waiting = std::mem::take(&mut self.waiting);
         for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
             let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
-            let uses = self.state.count(sealed).await?;
+            let uses = self.state.count(sealed).await.map_err(|why| self.uncountable(why))?;
             let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
             // Each digest stands for a receipt that may have left.
             if uses.first + uses.repeats != listed as u64 {
-                return Err(
-                    format!("its batches list {listed} uploads, and the enclave found {uses:?}").into()
-                );
+                return Err(self.uncountable(format!(
+                    "its batches list {listed} uploads, and the enclave found {uses:?}"
+                )));
             }
             *self.first_uses.entry(sections[0].header.key).or_default() += uses.first;
             self.digests.extend(sections.iter().flat_map(|it| &it.digests));
         }
         Ok(())
+    }
+
+    /// A mended program might count it yet, so only a person gives it up.
+    fn uncountable(&self, why: impl Display) -> Setback {
+        let (shard, slot) = (self.checkpoint.shard, self.checkpoint.slot.0);
+        format!("{why}; if no node ever can, run `tally group give-up {shard} {slot}`").into()
     }
 
     /// Returns the checkpoint's mark, and how many uploads each key counted.
