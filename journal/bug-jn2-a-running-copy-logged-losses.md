@@ -14,7 +14,7 @@
 | A copy writes to its own stores, and hands batches over afterwards | The count begins at the seal, and would race the handover |
 | **A copy writes through the ledger, and hands over only what it had** | Chosen. From the moment that it knows, its receipts are as durable as any |
 
-**Test.** `copies::*`, in `ops/cli/tests/nodes`.
+**Test.** `copies::*`, in `ops/cli/tests/nodes`. With no node able to find that it is a copy, the two `jn2_` tests failed, one with a `lost` release. The other two, in which a copy's disk replaces an original's, pass either way.
 
 **Cost.** The ledger has one more route, and its token may call stores. Each node makes six more calls in 30 s. A node that starts counts nothing until a proposer has reached its triple.
 
