@@ -22,7 +22,7 @@ use crate::{
     Binaries, Core, Group, Machine, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
     survey::{follow_to_the_end, persist},
-    triples::triples_of,
+    triples::{require_runs_on_nodes, triples_of},
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
@@ -74,10 +74,16 @@ impl Survey {
                 let (at, beside) =
                     if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
                 let core = core.unwrap_or(like.core());
+                if core == Core::Segments && like.core() == Core::Raft {
+                    require_runs_on_nodes(&binary)?;
+                }
                 if core == Core::Segments && self.config.document.triples.is_empty() {
                     self.deployment.ready_keepers(&editing).await?;
                 }
                 let id = self.claim_id(&editing, &at).await?;
+                if core == Core::Segments {
+                    self.have_first_shard_run(Hash::of(&binary)).await?;
+                }
                 platform::replace_file(self.unfinished_note(id), request.as_bytes())?;
                 editing.add_group(id, weight, core, &at, &binary, beside)?;
                 id
@@ -206,6 +212,11 @@ impl Survey {
         self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
     }
 
+    /// Those that are drained, and not removed.
+    pub fn drained_groups(&self) -> Result<Vec<Group>> {
+        Ok(self.groups()?.into_iter().filter(|group| self.config.drained.contains(&group.id)).collect())
+    }
+
     /// Whether today's uploads need tokens, so that a change of the groups waits for a later day.
     pub fn needs_tokens(&self) -> bool {
         self.settled_days().next().is_some()
@@ -245,6 +256,23 @@ impl Survey {
     /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
         let editing = self.begin_change().await?;
+        let (mut leaving, mut staying) = (BTreeSet::new(), BTreeSet::new());
+        for Group { id, .. } in
+            self.groups()?.into_iter().filter(|it| self.is_in_use(it) && self.is_ready(it.id))
+        {
+            if groups.iter().any(|group| group.id == id) { &mut leaving } else { &mut staying }.insert(id);
+        }
+        // It outlasts an election.
+        persist(|| async {
+            ensure!(
+                staying.is_empty()
+                    || self.is_any_running(&staying).await?
+                    || !self.is_any_running(&leaving).await?,
+                "no other group is serving, since all are down, so phones would have nowhere to upload"
+            );
+            Ok(())
+        })
+        .await?;
         self.withdraw(editing, groups).await
     }
 
@@ -281,16 +309,16 @@ impl Survey {
     }
 
     async fn require_finished(&mut self, group: GroupId) -> Result<()> {
+        let phase = self.phase(self.group(group)?.id).await?;
         ensure!(
-            self.phase(self.group(group)?.id).await? == Phase::Finished,
+            matches!(phase, Phase::Finished | Phase::Storing),
             "group {group} is still needed; once it is drained, `tally group list` says until when"
         );
         ensure!(
-            !self.stores_uncounted_uploads(group)?,
-            "group {group} is still needed, since its stores may hold other groups' uploads that are not counted yet; \
-             try again once `tally status` shows no overdue release"
+            phase == Phase::Finished && !self.stores_others_counts(group).await?,
+            "group {group} is still needed, since it stores other groups' uploads or counts until their releases are out"
         );
-        self.require_no_others_counts(group).await
+        Ok(())
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
@@ -415,7 +443,11 @@ impl Survey {
         let lags = |survey: &Self, group| {
             !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
         };
-        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await?;
+        for group in drained {
+            self.close_coming_slots_if_down(group).await?;
+        }
+        Ok(())
     }
 
     /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.
@@ -458,7 +490,7 @@ impl Survey {
         let build = Hash::of(binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         self.require_every_group()?;
-        let Upgrade { new, old, .. } = self.upgrade_to(build, core)?;
+        let Upgrade { mut new, old, .. } = self.upgrade_to(build, core)?;
         // The groups of an earlier upgrade that never came to serve stand beside others already.
         let has_served = |group: &Group| {
             let serves = |it: &Group| self.was_ever_offered(it.id) || self.is_ready(it.id);
@@ -469,6 +501,15 @@ impl Survey {
         if places.is_empty() && self.undrained_groups()?.iter().all(|group| group.core() == Core::Raft) {
             // Every group may have been drained, and there must be a way back.
             places.extend(self.groups()?.pop());
+        }
+        // A successor has its predecessor's addresses, and its weight unless one has been weighed since.
+        for is_exact in [true, false] {
+            new.retain(|successor| {
+                let is_its = |old: &Group| {
+                    old.addresses() == successor.addresses() && (!is_exact || old.weight == successor.weight)
+                };
+                places.iter().position(is_its).map(|place| places.remove(place)).is_none()
+            });
         }
         for group in places.iter().skip(new.len()) {
             let core = if group.core() == Core::Segments { Core::Segments } else { core };
@@ -528,7 +569,7 @@ impl Survey {
         .await
     }
 
-    async fn amend(&mut self, edit: impl Fn(&mut Configuration)) -> Result<()> {
+    pub(crate) async fn amend(&mut self, edit: impl Fn(&mut Configuration)) -> Result<()> {
         self.configure(|_, config| {
             edit(config);
             Ok(())

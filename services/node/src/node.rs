@@ -15,7 +15,10 @@ use transport::{Client, Party, listen, serve};
 use witness_client::Seat;
 
 use crate::{
-    Log, NodeConfig, configured, counter,
+    Log, NodeConfig, configured,
+    copies::{self, Copies},
+    counter,
+    disk_probe::{self, DiskTrouble},
     intake::Intake,
     keys::{self, Keys, Launcher},
     log,
@@ -51,6 +54,8 @@ pub struct Node {
     pub(crate) intake: Intake,
     pub(crate) writing: Writing,
     pub(crate) counter: counter::Counter,
+    pub(crate) copies: Copies,
+    pub(crate) disk_trouble: DiskTrouble,
 }
 
 /// Runs one node until SIGTERM or SIGINT.
@@ -65,11 +70,13 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     let (keepers, configuration) = (keepers(&config, &trust)?, configured::load(&folder)?);
     let keys = Keys::start(&config, &trust, launcher).await?;
     let (writing, appends) = Writing::new();
+    let ledger = Ledger::new(config.ledger.clone(), &config.token);
     let node = Arc::new_cyclic(|node| Node {
         client: Client::plain()
             .with_token(config.token.shown_to(Party::Aggregator))
             .with_header(CALLER_HEADER, config.id.0),
-        ledger: Ledger::new(config.ledger.clone(), &config.token),
+        copies: Copies::new(ledger.replicas()),
+        ledger,
         keepers,
         keys,
         writing,
@@ -77,6 +84,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
         log: watch::Sender::new(log),
         configuration: watch::Sender::new(Arc::new(configuration)),
         counter: Default::default(),
+        disk_trouble: DiskTrouble::new(Some("its disk, to take a first write".to_owned())),
         config,
         trust,
         folder,
@@ -88,7 +96,9 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     tokio::spawn(log::follow(node.clone()));
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
+    tokio::spawn(copies::run(node.clone()));
     tokio::spawn(counter::run(node.clone()));
+    tokio::spawn(disk_probe::run(node.clone()));
     let (stop_writing, stopped) = oneshot::channel();
     let writing = tokio::spawn(writing::run(node.clone(), appends, stopped));
     let stopping = async {
