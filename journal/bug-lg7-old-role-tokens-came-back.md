@@ -1,6 +1,6 @@
-# LG7, DL8, JN12, RS6, RS7, RS2: old role tokens came back
+# LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back
 
-Found by two independent tests of `0a02a54c`, and by reading it (DL8, JN12).
+Found by three independent tests of `0a02a54c`, and by reading it (DL8, JN12).
 
 | Id | How it showed | Cause |
 |---|---|---|
@@ -9,6 +9,8 @@ Found by two independent tests of `0a02a54c`, and by reading it (DL8, JN12).
 | RS6 | `tally machine update` from an old copy had an aggregator obey the old token | It copied tokens unchecked, and aggregators went by their files alone |
 | RS7 | `retire` from an old `admin/` revoked the new token for good | It revoked all but the token in `admin/` |
 | RS2 | After a restore from before a rotation, no command worked, nor did a new rotation | `switch` read the ledger with the revoked token |
+| RS15 | A second `add` and `switch` before `retire` left the first token unrevoked | Each step wrote just two sets of tokens, and dropped any other |
+| RS19 | `add` from an old `admin/` gave every server the revoked tokens again | The same |
 
 **Fix.** The check is part of `Callers`, which guards every route of every role, so no route can be left out. `retire` logs the hashes by which each kind of server knew each role, and each server tells its `Callers` what it reads in the log.
 A request's body fails once its token is revoked. `retire` refuses unless the folders send what follows from `admin/`, and the running ledger accepts no token that they lack. `add` and `switch` drop no token, so a rotation can start again from an old copy with no outage.

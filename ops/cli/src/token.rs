@@ -72,18 +72,21 @@ pub async fn run(command: Command) -> Result<()> {
                 is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()),
                 "a token's name is 1 to {MAX_NAME_BYTES} letters, digits and signs, with no spaces"
             );
+            let admin = fs::File::open(deployment.path().join("admin"))?;
+            admin.lock().context("cannot lock admin/")?;
             // It is kept until it has been shown, so that a repeat can finish a command that got no answer.
             let unshown =
                 deployment.path().join(format!("admin/unshown-{}.token", Hash::of(name.as_bytes())));
             let revoked = deployment.configuration().await?.revoked;
-            let kept =
-                fs::read_to_string(&unshown).ok().filter(|it| !revoked.contains(&Hash::of(it.as_bytes())));
+            let kept = platform::read_if_present(&unshown)?.map(String::from_utf8).transpose()?;
+            let kept = kept.filter(|it| !revoked.contains(&Hash::of(it.as_bytes())));
             let token = kept.unwrap_or_else(|| BearerToken::generate().reveal().to_owned());
             platform::replace_file(&unshown, token.as_bytes())?;
             let hash = TokenGrant::new(role, &token).sha256;
             let create = |config: &mut Configuration| {
-                let is_taken =
-                    list(config).iter().any(|it| it.name == name && !it.revoked && it.sha256 != hash);
+                let is_taken = list(config)
+                    .iter()
+                    .any(|it| it.name == name && !it.revoked && (it.sha256, it.role) != (hash, role));
                 ensure!(!is_taken, "a token is named {name} already; revoke it, or choose another name");
                 config.document.tokens.insert(hash, Grant { name: name.clone(), role });
                 Ok(())

@@ -49,7 +49,7 @@ pub fn add_role_tokens(deployment: &Deployment) -> Result<()> {
 pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     let editing = Editing::when_free(deployment).await?;
     let new: Result<RoleToken> =
-        deployment.read_token(NEXT_OPERATOR).context("run `tally role-tokens add` first");
+        deployment.read_token(NEXT_OPERATOR).context("no new tokens are waiting: run `tally role-tokens add` first, or `retire` if you have switched already");
     // After a restore, the present token may be one that the log has revoked.
     let tokens = [deployment.operator_token()?].into_iter().chain(new.as_ref().ok().cloned());
     let ledgers = tokens.map(|token| deployment.ledger_with(&token)).collect::<Result<Vec<_>>>()?;

@@ -113,3 +113,38 @@ fn an_operator_who_has_only_revoked_tokens_is_told_so_and_can_rotate_them_again(
     stage.skip_hours(12);
     stage.check_in();
 }
+
+#[test]
+fn a_token_that_is_logged_never_gets_another_role() {
+    let stage = Stage::serving("");
+    // It cannot print, and so stops where a second command could overtake it.
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(
+        !stage
+            .site
+            .command("token create robot --role reader")
+            .stdout(full)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    stage.site.fails("token create robot --role publisher", "named robot already");
+}
+
+#[test]
+fn a_rotation_that_begins_again_from_any_copy_still_revokes_the_first_tokens() {
+    let stage = Stage::serving("");
+    let (first, path) = (
+        stage.site.deployment().operator_token().unwrap(),
+        stage.site.path("tally-local/admin/operator.token"),
+    );
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    let second = stage.site.deployment().operator_token().unwrap();
+    fs::write(path, first.reveal()).unwrap();
+    ["add", "switch", "add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("role-tokens retire");
+    for token in [first, second] {
+        until_revoked(&stage, &token, ("ledger-1", Party::Ledger), "/status");
+    }
+}
