@@ -22,7 +22,7 @@ use bytes::Bytes;
 use configuration::v0_1::Directory;
 pub(crate) use folder::OldFolder;
 use futures_util::future::join_all;
-use protocol::encode;
+use protocol::{Endorsers, encode};
 use register::List;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
@@ -32,6 +32,8 @@ use crate::{election::Obstacle, head::Head, node::Node, reconcile::ASK_AGAIN_AFT
 
 const PATH: &str = "/remains";
 const TIMEOUT: Duration = Duration::from_secs(3);
+const OTHER_ENDORSERS: &str = "its replicas' files name different [endorsers], and only one list can be imported: put the right \
+                               one in each ledger.toml, and restart those that you change";
 /// In the data folder: where the old ledger's files are, and where they go once nothing needs them.
 const OLD_FILES: &str = "sealed";
 const IMPORTED_FILES: &str = "imported-from-0.1";
@@ -55,25 +57,52 @@ pub(crate) struct Remains {
     size: u64,
 }
 
+/// What a proposer tells the one that imports.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    remains: Remains,
+    /// Those in its file, and those of them that it heeded.
+    endorsers: [Option<Endorsers>; 2],
+}
+
 pub(crate) fn routes() -> Router<Arc<Node>> {
     directory::peers_routes()
-        .route(PATH, post(async |node: extract::State<Arc<Node>>| encode(&node.imported.remains)))
+        .route(PATH, post(async |node: extract::State<Arc<Node>>| encode(&report(&node))))
+}
+
+fn report(node: &Node) -> Report {
+    let mut logged = node.read_copy(|state| state.config.current().clone());
+    node.imported.remains.directory.withdrawals().into_iter().for_each(|it| logged.withdraw(it));
+    let (written, heeded) = (node.config.endorsers.clone(), node.config.own_endorsers(&logged));
+    let endorsers = [written, heeded].map(|it| it.filter(|_| node.config.first_config.is_none()));
+    Report { remains: node.imported.remains.clone(), endorsers }
+}
+
+/// Each replica went by its own file, and nothing says which is the newest.
+fn have_other_endorsers(all: &[Report]) -> bool {
+    (0..2).all(|kind| all.iter().any(|report| report.endorsers[kind] != all[0].endorsers[kind]))
 }
 
 /// Steps 2 and 3. A new deployment takes them too, since a proposer with an empty disk cannot tell that it is in one.
 pub(crate) async fn take_over(node: &Node, keepers: &[Keeper]) -> (List, Remains) {
     let furthest = loop {
-        let answers = join_all(node.peers.iter().map(|peer| peer.ask::<Remains>(PATH, &(), TIMEOUT))).await;
-        let Some((silent, _)) = node.peers.iter().zip(&answers).find(|(_, answer)| answer.is_err()) else {
-            let all = answers.into_iter().flatten().chain([node.imported.remains.clone()]);
-            break all.max_by_key(|remains| remains.position).unwrap_or_default();
+        let answers = join_all(node.peers.iter().map(|peer| peer.ask::<Report>(PATH, &(), TIMEOUT))).await;
+        let silent =
+            node.peers.iter().zip(&answers).find(|(_, answer)| answer.is_err()).map(|(peer, _)| &peer.name);
+        let all = Vec::from_iter(answers.into_iter().flatten().chain([report(node)]));
+        let why = match silent {
+            Some(name) => {
+                format!("the ledger's first start on this release needs all its machines: start {name}")
+            }
+            None if have_other_endorsers(&all) => OTHER_ENDORSERS.to_owned(),
+            None => {
+                break all.into_iter().map(|it| it.remains).max_by_key(|it| it.position).unwrap_or_default();
+            }
         };
         if node.read_copy(|state| state.head.serial > 0) {
             // A peer has shown that there was an earlier holder, which the keepers have forgotten.
             return Default::default();
         }
-        let why =
-            format!("the ledger's first start on this release needs all its machines: start {}", silent.name);
         node.explain(Obstacle::Waiting(why));
         sleep(ASK_AGAIN_AFTER).await;
     };

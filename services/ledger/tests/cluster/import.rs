@@ -202,3 +202,19 @@ async fn f10_when_two_votes_have_outlived_their_entries_the_ledger_goes_on_once_
     cluster.append(&entries([300])).await;
     cluster.assert_serves(0, &entries((0..PAGE_ENTRIES as u32 - 1).chain([300]))).await;
 }
+
+#[tokio::test]
+async fn the_import_waits_while_the_replicas_files_name_different_endorsers() {
+    let (mut cluster, all) = (Cluster::new(), crate::rig::endorsers());
+    (0..4).for_each(|n| cluster.start_witness(n));
+    let start = |cluster: &mut Cluster, n: usize, listed| {
+        let config = ledger::Config { endorsers: Some(endorsing::policy_of(listed)), ..cluster.config(n) };
+        cluster.replicas[n] = None;
+        cluster.replicas[n] = Some(crate::rig::Process::start(ledger::run(config, std::future::pending())));
+    };
+    (0..).zip([&all[..2], &all, &all]).for_each(|(n, listed)| start(&mut cluster, n, listed));
+    cluster.is_waiting_for("different [endorsers]").await;
+    start(&mut cluster, 0, &all);
+    let ledger = cluster.ledger();
+    assert_eq!(eventually("the import", async || ledger.endorsers().await.ok()).await.keys.len(), 3);
+}
