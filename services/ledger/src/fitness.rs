@@ -1,4 +1,4 @@
-//! Faults of a proposer's own file or program. Its readiness, its status and the election all go by these.
+//! Faults of a proposer's own file, program or machine. Its readiness, its status and the election all go by these.
 
 use std::convert::Infallible;
 
@@ -12,6 +12,9 @@ pub(crate) fn fault(node: &Node, state: &State) -> Option<String> {
     if let Some(why) = state.config.require_readable().err().or_else(|| node.shut_out.get().cloned()) {
         return Some(why.to_string());
     }
+    if *node.is_replaced.borrow() {
+        return Some(crate::succession::REPLACED.to_owned());
+    }
     let is_revoked = |hash: Hash| state.config.current().revoked.contains(&hash);
     let sent = Hash::of(node.config.token.shown_to(Party::Ledger).reveal().as_bytes());
     let mut operators = node.config.callers.hashes_of(Party::Operator);
@@ -24,7 +27,7 @@ pub(crate) fn fault(node: &Node, state: &State) -> Option<String> {
 /// Lets the other proposers lead for as long as this one has a fault.
 pub(crate) async fn stand_aside_while_unfit(node: &Node) -> Infallible {
     loop {
-        let mut duty = node.duty("go by its file");
+        let mut duty = node.duty("do its part");
         duty.give_up(node.wait_for_copy(|state| fault(node, state)).await);
         node.wait_for_copy(|state| fault(node, state).is_none().then_some(())).await;
     }

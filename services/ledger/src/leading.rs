@@ -94,6 +94,7 @@ impl Leading {
         self.cosigning.miss_a_turn().await;
         loop {
             stop_if_shut_out(node, node.read_copy(|state| state.config.require_readable())).await;
+            crate::succession::wait_while_replaced(node).await;
             let waiting = "the ledger has a new leader, which waits to hear what its witnesses hold: see that they are up";
             node.explain(Obstacle::Waiting(waiting.to_owned()));
             // First, so that the keepers have all that the witnesses show, and one who cannot reach those outbids nobody.

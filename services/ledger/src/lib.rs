@@ -46,6 +46,7 @@ mod server;
 mod shards;
 mod state;
 mod status;
+mod succession;
 mod timekeeping;
 
 pub use backlog::{Missing, Why};

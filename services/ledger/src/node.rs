@@ -56,6 +56,9 @@ pub(crate) struct Node {
     pub config_key: Arc<configuration::Key>,
     /// Set once the keepers have shown it a configuration that does not open with that key.
     pub shut_out: OnceLock<configuration::Unreadable>,
+    pub process: register::ProcessId,
+    /// Whether its peers find another at its address.
+    pub is_replaced: watch::Sender<bool>,
     pub peers: Vec<Peer>,
     /// The keepers of the ledger's registers.
     pub seats: Vec<witness_client::Seat>,
@@ -133,8 +136,11 @@ async fn serve(config: Config) -> Result<()> {
     let routes =
         routes.merge(config.callers.guard(&[transport::Party::Aggregator], probing::router(node.clone())));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
-    let for_peers =
-        following::routes().merge(proposing::routes()).merge(blobs::routes()).merge(import::routes());
+    let for_peers = following::routes()
+        .merge(proposing::routes())
+        .merge(blobs::routes())
+        .merge(import::routes())
+        .merge(crate::succession::routes());
     tokio::select! {
         never = transport::serve_within(clients, routes, limits) => match never {},
         never = peers::serve(&config, peers, for_peers.with_state(node.clone())) => match never {},
@@ -142,6 +148,7 @@ async fn serve(config: Config) -> Result<()> {
         never = node.keep_electing() => match never {},
         never = Box::pin(leading.run(&node, lead)) => match never {},
         never = crate::fitness::stand_aside_while_unfit(&node) => match never {},
+        never = crate::succession::keep_asking(&node) => match never {},
         never = blobs::keep_repairing(&node) => match never {},
         never = crate::segments::run(&node) => match never {},
         never = probing::keep_probing(&node) => match never {},
@@ -176,6 +183,8 @@ impl Node {
             config: config.clone(),
             config_key,
             shut_out: OnceLock::new(),
+            process: register::ProcessId::generate(),
+            is_replaced: watch::Sender::default(),
             peers: Peer::all(config),
             seats: config.seats()?,
             changing: Arc::default(),

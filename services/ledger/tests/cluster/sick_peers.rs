@@ -37,3 +37,31 @@ async fn lost_entries_come_from_any_aggregator_though_the_first_has_an_empty_dis
     (0..4).for_each(|n| cluster.start_witness(n));
     cluster.assert_serves(0, &entries(0..3)).await;
 }
+
+#[tokio::test]
+async fn a_machine_that_was_replaced_stands_down_and_says_so() {
+    let (cluster, ports) = (Cluster::new().started(), [Port::reserve(), Port::reserve()]);
+    cluster.append(&entries([0])).await;
+    let [listen, listen_peers] = ports.each_ref().map(|port| port.address.clone());
+    let old = ledger::Config {
+        listen,
+        listen_peers,
+        folder: cluster.path("old"),
+        ..cluster.config(cluster.leader().await)
+    };
+    let _old = Process::start(ledger::run(old, std::future::pending()));
+    let client = transport::Client::plain().with_token(cluster.token.shown_to(transport::Party::Ledger));
+    eventually("it to stand down", async || {
+        let answer = client.call(
+            transport::Method::GET,
+            &ports[0].address,
+            "/status",
+            "".into(),
+            crate::rig::PATIENCE,
+        );
+        let status: ledger::Status = serde_json::from_slice(&answer.await.ok()?.body).unwrap();
+        (!status.replica.is_serving() && status.problems.concat().contains("has been replaced")).then_some(())
+    })
+    .await;
+    cluster.append(&entries([1])).await;
+}
