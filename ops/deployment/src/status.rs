@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use platform::ClockReading;
-use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
+use protocol::{
+    GroupId, Hash, PublicKey, Weight,
+    service::{LOG_PATH, STATUS_PATH},
+};
 use serde::Deserialize;
 use transport::{Bytes, CallError, Client, Method, RoleToken};
 
@@ -170,6 +173,26 @@ impl Operator {
     pub async fn backlog(&self, node: &Node) -> Result<Vec<ledger::Missing>> {
         let answer = self.call(node, Method::GET, "/v1/backlog", COMMAND_TIMEOUT).await?;
         serde_json::from_slice(&answer).context("its list of releases makes no sense")
+    }
+
+    /// The newest witnessed checkpoint that the aggregator `node` has, as a signed note.
+    pub async fn checkpoint(&self, node: &Node) -> Result<String> {
+        let note = self.call(node, Method::GET, &format!("{LOG_PATH}/checkpoint"), COMMAND_TIMEOUT).await?;
+        Ok(String::from_utf8(note.into())?)
+    }
+
+    /// The entries with these numbers in its copy of the log. Nothing here checks them.
+    pub async fn entries(&self, node: &Node, numbers: std::ops::Range<u64>) -> Result<Vec<Bytes>> {
+        let (mut entries, count) = (Vec::new(), numbers.end.saturating_sub(numbers.start) as usize);
+        while entries.len() < count {
+            let path = format!("{LOG_PATH}/{}", numbers.start + entries.len() as u64);
+            let page: Vec<Bytes> =
+                protocol::decode(&self.call(node, Method::GET, &path, COMMAND_TIMEOUT).await?)?;
+            anyhow::ensure!(!page.is_empty(), "{} lacks entries of its own checkpoint", node.name);
+            entries.extend(page);
+        }
+        entries.truncate(count);
+        Ok(entries)
     }
 
     /// Tells the replica `node` that its fellow on `machine` is gone for good, and not to be waited for.

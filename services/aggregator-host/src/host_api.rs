@@ -39,6 +39,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     let for_the_ledger = Router::new()
         .route(KEYS_PATH, post(key))
         .route(CHIP_PATH, get(async |State(node): State<Arc<Node>>| encode(&node.chip.evidence)))
+        .route(&format!("{LOG_PATH}/checkpoint"), get(ledger_copy::checkpoint))
         .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries));
     let for_the_operator = Router::new().route("/v1/machines/{name}/lost", post(declare_lost));
     callers

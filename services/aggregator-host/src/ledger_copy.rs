@@ -21,6 +21,10 @@ pub(crate) async fn entries(
     Ok(encode(&page.map_err(unavailable)?))
 }
 
+pub(crate) async fn checkpoint(State(node): State<Arc<Node>>) -> Result<String, Problem> {
+    node.replica.read(|state| state.witnessed.clone()).map_err(unavailable)
+}
+
 pub(crate) async fn unpublished(State(node): State<Arc<Node>>) -> Result<Vec<u8>, Problem> {
     let unpublished = node.replica.read(|state| Unpublished {
         log_size: state.catalog().position().size(),

@@ -21,7 +21,9 @@ const ENTRIES_PER_PAGE: usize = 64;
 pub(crate) fn router(node: &Arc<Node>) -> Router {
     let callers = &node.config.callers;
     let for_fronts = crate::intake::routes().route(STATUS_PATH, get(health::status));
-    let for_the_ledger = crate::keys::routes().route(&format!("{LOG_PATH}/{{from}}"), get(entries));
+    let for_the_ledger = crate::keys::routes()
+        .route(&format!("{LOG_PATH}/{{from}}"), get(entries))
+        .route(&format!("{LOG_PATH}/checkpoint"), get(checkpoint));
     Router::new()
         .merge(callers.guard(&[Party::Front], for_fronts))
         .merge(callers.guard(&[Party::Ledger], for_the_ledger))
@@ -35,4 +37,8 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
 /// For a ledger that has lost them.
 async fn entries(State(node): State<Arc<Node>>, Path(from): Path<usize>) -> Vec<u8> {
     encode(&Vec::from_iter(node.log.borrow().catalog.entries().iter().skip(from).take(ENTRIES_PER_PAGE)))
+}
+
+async fn checkpoint(State(node): State<Arc<Node>>) -> String {
+    node.log.borrow().note.clone()
 }

@@ -135,6 +135,29 @@ async fn f10_a_ledger_behind_stock_witnesses_takes_its_entries_from_the_keepers_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_entries_come_back_from_a_group_though_the_front_has_restarted() {
+    let (stage, restored) = (Stage::with_three_up().await, [Role::Ledger, Role::Keeper, Role::Front]);
+    stage.with_folders_of(&restored, |data| copy(data, &format!("{data}.old")));
+    grow(&stage.site, 0..3).await;
+    stage.cluster.wait_until_planned(crate::site::PATIENCE).await.unwrap();
+    let size = stage.head().await.checkpoint().size;
+    let replica = stage.cluster.process("aggregator-0-1").unwrap();
+    persist(async || {
+        stage.cluster.status(replica).await.ok().filter(|it| it.log_size >= Some(size)).ok_or(size)
+    })
+    .await;
+
+    stage.with_folders_of(&restored, |data| copy(&format!("{data}.old"), data));
+    stage.wait_for_complaint("run `tally refill-ledger`");
+    eventually(|| stage.site.run("refill-ledger"));
+    let ledger = stage.cluster.process("ledger-1").unwrap();
+    persist(async || {
+        stage.cluster.status(ledger).await.ok().filter(|it| it.log_size >= Some(size)).ok_or(size)
+    })
+    .await;
+}
+
 /// Prints what a check-in and an append take in each placement, with the witnesses 80 ms away.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is a measurement, for docs/witnesses.md"]

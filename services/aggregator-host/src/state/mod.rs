@@ -70,6 +70,8 @@ pub(crate) struct State {
     has_stale_files: bool,
     /// How many uploads this replica has counted since it started or was restored. This is not replicated either.
     counted_uploads: u64,
+    /// The last witnessed checkpoint that it has taken in since then, for a ledger that has lost those entries.
+    pub witnessed: String,
 }
 
 #[derive(Clone)]
@@ -151,6 +153,7 @@ impl State {
         if !self.catalog.advance(advance) {
             return Ok(());
         }
+        checkpoint.iter().for_each(|note| self.witnessed.clone_from(note));
         if self.today() > day_before {
             self.minted_today = 0;
             self.forget_old_numbers();
@@ -225,6 +228,7 @@ impl StateMachine for State {
             is_in_outage: false,
             has_stale_files: false,
             counted_uploads: 0,
+            witnessed: String::new(),
         }
     }
 
