@@ -3,7 +3,10 @@
 use std::{
     collections::HashMap,
     error::Error,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -25,6 +28,8 @@ const DEFAULT_RESPONSE_LIMIT: usize = 64 << 20;
 const MAX_IDLE_LINKS: usize = 1024;
 /// Half of a server's default idle timeout, so that we seldom pick a link that it is closing.
 const KEEP_IDLE: Duration = Duration::from_secs(30);
+/// The narrowest line that [`Client::allowing_for_narrow_lines`] waits for, in bytes a second.
+const NARROWEST_LINE: u32 = 32 << 10;
 
 /// Makes calls. Clones share their connections, as do the clients made by the `with_` methods.
 #[derive(Clone)]
@@ -34,6 +39,7 @@ pub struct Client {
     headers: HeaderMap,
     response_limit: usize,
     heeds_proxy: bool,
+    allows_for_narrow_lines: bool,
     pool: Arc<Mutex<Pool>>,
 }
 
@@ -77,6 +83,7 @@ impl Client {
             headers: HeaderMap::new(),
             response_limit: DEFAULT_RESPONSE_LIMIT,
             heeds_proxy: false,
+            allows_for_narrow_lines: false,
             pool: Arc::default(),
         }
     }
@@ -109,6 +116,12 @@ impl Client {
         Self { heeds_proxy: true, pool: Arc::default(), ..self }
     }
 
+    /// Lengthens a call's timeout for each byte of the answer that has come, so that a long answer gets through a narrow line
+    /// and a silent server is still given up on early.
+    pub fn allowing_for_narrow_lines(self) -> Self {
+        Self { allows_for_narrow_lines: true, ..self }
+    }
+
     /// Calls `host:port`. The timeout covers everything from connecting to the answer's last byte.
     /// If a kept connection turns out to be dead, the request is sent once more on a new one.
     pub async fn call(
@@ -137,13 +150,27 @@ impl Client {
         for (name, value) in &self.headers {
             request.headers_mut().insert(name, value.clone());
         }
-        let outcome = tokio::time::timeout(timeout, self.deliver(address, request)).await;
-        outcome.unwrap_or_else(|_| Err(CallError::TimedOut { address: address.to_owned(), timeout }))
+        let (received, mut left) = (AtomicUsize::new(0), timeout);
+        let mut delivery = std::pin::pin!(self.deliver(address, request, &received));
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(left, &mut delivery).await {
+                return outcome;
+            }
+            left = timeout.min(Duration::from_secs(received.swap(0, Relaxed) as u64) / NARROWEST_LINE);
+            if left.is_zero() || !self.allows_for_narrow_lines {
+                return Err(CallError::TimedOut { address: address.to_owned(), timeout });
+            }
+        }
     }
 
-    async fn deliver(&self, address: &str, request: Request<Bytes>) -> Result<Response, CallError> {
+    async fn deliver(
+        &self,
+        address: &str,
+        request: Request<Bytes>,
+        received: &AtomicUsize,
+    ) -> Result<Response, CallError> {
         if let Some(link) = self.take(address) {
-            match self.exchange(address, link, request.clone()).await {
+            match self.exchange(address, link, request.clone(), received).await {
                 // The others have been idle for longer, so they are likely dead too.
                 Err(Failure::Unanswered(_)) => drop(self.pool().remove(address)),
                 outcome => return outcome.map_err(|failure| self.explain(address, failure)),
@@ -153,7 +180,9 @@ impl Client {
         let link = Box::pin(Link::open(address, self.tls.as_ref(), self.heeds_proxy)).await;
         let link = link
             .map_err(|error| CallError::Unreachable { address: address.to_owned(), cause: root(&error) })?;
-        self.exchange(address, link, request).await.map_err(|failure| self.explain(address, failure))
+        self.exchange(address, link, request, received)
+            .await
+            .map_err(|failure| self.explain(address, failure))
     }
 
     /// Only here does a link enter the pool, and only after a whole answer.
@@ -162,8 +191,9 @@ impl Client {
         address: &str,
         mut link: Link,
         request: Request<Bytes>,
+        received: &AtomicUsize,
     ) -> Result<Response, Failure> {
-        let response = link.exchange(request, self.response_limit).await?;
+        let response = link.exchange(request, self.response_limit, received).await?;
         if link.is_open() {
             let mut pool = self.pool();
             let idle = pool.entry(address.to_owned()).or_default();

@@ -3,12 +3,19 @@
 //! A link has no task of its own: the call that holds it drives it. So an exchange wakes no other task,
 //! and a call that times out or is dropped takes its link with it, half-read answer and all.
 
-use std::{io, pin::Pin};
+use std::{
+    io,
+    pin::Pin,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use http::Request;
-use http_body_util::Full;
-use hyper::client::conn::http1::{SendRequest, handshake};
+use http_body_util::{BodyExt, Full};
+use hyper::{
+    body::Body,
+    client::conn::http1::{SendRequest, handshake},
+};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::{
@@ -76,13 +83,25 @@ impl Link {
     }
 
     /// Sends a request and reads an answer of at most `limit` bytes.
-    pub async fn exchange(&mut self, request: Request<Bytes>, limit: usize) -> Result<Response, Failure> {
+    pub async fn exchange(
+        &mut self,
+        request: Request<Bytes>,
+        limit: usize,
+        received: &AtomicUsize,
+    ) -> Result<Response, Failure> {
         let Self { sender, driver, peer } = self;
         let mut talk = std::pin::pin!(async {
             let unanswered = |error: hyper::Error| Failure::Unanswered(error.into());
             sender.ready().await.map_err(unanswered)?;
             let (head, body) =
                 sender.send_request(request.map(Full::new)).await.map_err(unanswered)?.into_parts();
+            if body.size_hint().lower() > limit as u64 {
+                return Err(Failure::TooLarge);
+            }
+            let body = body.map_frame(|frame| {
+                received.fetch_add(frame.data_ref().map_or(0, Bytes::len), Relaxed);
+                frame
+            });
             let body = collect(body, limit).await.map_err(Failure::CutShort)?.ok_or(Failure::TooLarge)?;
             Ok(Response { status: head.status, headers: head.headers, body, peer: peer.clone() })
         });

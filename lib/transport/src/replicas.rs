@@ -76,9 +76,11 @@ impl Replicas {
                 return best
                     .unwrap_or_else(|| Err(CallError::Invalid("no address is configured".to_owned())));
             }
-            let deadline =
-                Instant::now() + if turn.is_some() && usual < longest { usual } else { 2 * longest };
-            while let Ok(Some((index, outcome))) = timeout_at(deadline, calls.next()).await {
+            let deadline = (turn.is_some() && usual < longest).then(|| Instant::now() + usual);
+            while let Some((index, outcome)) = match deadline {
+                Some(deadline) => timeout_at(deadline, calls.next()).await.unwrap_or_default(),
+                None => calls.next().await,
+            } {
                 if outcome.as_ref().is_ok_and(Response::holds_for_all) {
                     if turn != Some(first) {
                         self.preferred.store(index, Relaxed);

@@ -165,7 +165,7 @@ impl Config {
     }
 
     pub(crate) fn aggregator_client(&self) -> Client {
-        Client::plain().with_token(self.token.shown_to(Party::Aggregator))
+        Client::plain().allowing_for_narrow_lines().with_token(self.token.shown_to(Party::Aggregator))
     }
 
     pub(crate) fn signer(&self) -> Signer {

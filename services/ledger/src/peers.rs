@@ -33,8 +33,9 @@ pub(crate) struct Peer {
 impl Peer {
     /// All but the proposer whose `config` this is.
     pub fn all(config: &Config) -> Vec<Self> {
-        let client =
-            Client::tls(platform::pinned_tls(&secret(config)).0).with_response_limit(MAX_ANSWER_BYTES);
+        let client = Client::tls(platform::pinned_tls(&secret(config)).0)
+            .allowing_for_narrow_lines()
+            .with_response_limit(MAX_ANSWER_BYTES);
         let others = config.machines.iter().filter(|machine| machine.name != config.machine);
         let peer = |it: &replica::Machine| Self {
             rank: config.rank_of(&it.name),
