@@ -16,7 +16,7 @@ pub use entries::{AcceptorState, AddEntries, Held, MAX_PAGE_BYTES, PAGE_ENTRIES,
 pub use keeper::{Keeper, MAX_ISSUER_BYTES, MAX_ISSUER_FILES, Seat};
 pub use log_key::{Ballot, LogKey, Proposal, is_from_the_issuer, is_from_the_log};
 pub use report::Report;
-pub use setup::{DiskProblems, KeeperSetup, MountKeeper};
+pub use setup::{DiskProblems, Joining, KeeperSetup, MountKeeper};
 pub use stock::StockWitness;
 use transport::{CallError, Problem};
 pub use watermarks::{Watermark, WatermarkKey, WatermarkWriter};

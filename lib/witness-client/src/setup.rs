@@ -37,6 +37,17 @@ pub struct KeeperSetup {
     pub cosigned: watch::Receiver<Checkpoint>,
     /// The process shows them in its status.
     pub problems: DiskProblems,
+    /// The keeper tells it, and the process's readiness heeds it.
+    pub joining: watch::Sender<Option<Joining>>,
+}
+
+/// A keeper votes on nothing after a start until it has compared its registers with its fellows'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Joining {
+    /// Its disk is empty, or comes from release 0.1.
+    FirstTime,
+    /// Its disk has caught up before.
+    Again,
 }
 
 /// Why the last write to each file failed, if it did. Clones share their contents.

@@ -1,13 +1,15 @@
 //! Mounts the [`register`] crate's keeper.
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use axum::{Extension, Router, extract::Request, middleware::map_request};
-use register::{Owner, Seat, Seats, Server, Setup};
-use tokio::task::JoinSet;
+use register::{Owner, Seat, Seats, Server, Setup, Status};
+use tokio::{task::JoinSet, time::sleep};
 use transport::{Client, Problem};
-use witness_client::KeeperSetup;
+use witness_client::{Joining, KeeperSetup};
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// There is no server and no route unless there are four or six keepers. The ledger's key is the log's.
 pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
@@ -29,6 +31,18 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
         while problem.changed().await.is_ok() {
             _ = shown.note("registers", problem.borrow().as_ref().map_or(Ok(()), Err));
         }
+    });
+    let (joiner, joining) = (server.clone(), setup.joining.clone());
+    joining.send_replace(Some(if server.status() == Status::Empty {
+        Joining::FirstTime
+    } else {
+        Joining::Again
+    }));
+    tasks.spawn(async move {
+        while joiner.status() != Status::Ready {
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+        joining.send_replace(None);
     });
     // An answer would only wait, and the caller would not learn why.
     let problem = server.disk_problem();

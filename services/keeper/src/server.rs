@@ -13,7 +13,7 @@ use serde_json::json;
 use tlog::{Checkpoint, Signer, VerifierKey};
 use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
 use transport::{Health, Limits, Metrics, health_routes};
-use witness_client::{DiskProblems, KeeperSetup, Seat};
+use witness_client::{DiskProblems, Joining, KeeperSetup, Seat};
 
 /// With the bounds on a stranger's headers and body, this bounds the memory that strangers can hold.
 const MAX_CONNECTIONS: usize = 1024;
@@ -56,7 +56,10 @@ fn known_format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
     }
 }
 
-struct Shown(DiskProblems);
+struct Shown {
+    problems: DiskProblems,
+    joining: watch::Receiver<Option<Joining>>,
+}
 
 /// Runs a keeper until the future is dropped. It returns only if it cannot start.
 pub async fn run(config: Config) -> Result<()> {
@@ -74,8 +77,19 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     );
     let (problems, origin) = (DiskProblems::default(), log.name().to_owned());
     let cosigned = watch::channel(Checkpoint::empty(&origin)).1;
-    let setup =
-        KeeperSetup { key, seed, log, segments_key, seats, folder, cosigned, problems: problems.clone() };
+    let joining = watch::Sender::default();
+    let shown = Shown { problems: problems.clone(), joining: joining.subscribe() };
+    let setup = KeeperSetup {
+        key,
+        seed,
+        log,
+        segments_key,
+        seats,
+        folder,
+        cosigned,
+        problems: problems.clone(),
+        joining,
+    };
     let open = move || {
         let claim = DataFolder::claim(&setup.folder, &setup.log.to_string())?;
         anyhow::Ok((claim, crate::routes(setup)?))
@@ -83,7 +97,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     let (_claim, routes) = spawn_blocking(open).await??;
     tracing::info!("keeping for {origin} on {}", listener.local_addr()?);
 
-    let health = health_routes(Arc::new(Shown(problems.clone())), None);
+    let health = health_routes(Arc::new(shown), None);
     let status = async move || {
         let body = json!({ "seat": name, "segments_key": segments_key, "problems": problems.in_words() })
             .to_string();
@@ -95,7 +109,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
 
 impl Health for Shown {
     fn is_ready(&self) -> bool {
-        self.0.in_words().is_empty()
+        self.problems.in_words().is_empty() && self.joining.borrow().is_none()
     }
 
     fn measure(&self, _: &mut Metrics) {}

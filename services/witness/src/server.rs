@@ -15,11 +15,11 @@ use serde::Serialize;
 use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, NoteError, Signed, VerifierKey};
 use tokio::{
     net::TcpListener,
-    sync::{Mutex, Semaphore},
+    sync::{Mutex, Semaphore, watch},
     task::{JoinSet, spawn_blocking},
 };
 use transport::{Client, HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
-use witness_client::{KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
+use witness_client::{Joining, KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
 
 use crate::{
     Config, Refusal,
@@ -49,6 +49,7 @@ struct Shared {
     shown: Arc<Shown>,
     cosigner: Arc<Mutex<Cosigner>>,
     strangers: Arc<Queue>,
+    keeper: watch::Receiver<Option<Joining>>,
 }
 
 /// Lets strangers wait for the cosigner one at a time.
@@ -69,6 +70,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
     let (log, own) = (config.policy.log.clone(), config.key());
     let peer = |seat: &Seat| Witness::new(Client::plain(), &seat.address, seat.key.clone(), log.clone());
     let peers: Vec<_> = seats.iter().filter(|seat| seat.key != own).map(peer).collect();
+    let (joining, joined) = watch::channel(None);
     let open = move || {
         let cosigner = Cosigner::open(&config)?;
         let keeper = keeper(KeeperSetup {
@@ -80,6 +82,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
             folder: config.folder,
             cosigned: cosigner.cosigned(),
             problems: cosigner.shown().problems.clone(),
+            joining,
         })?;
         anyhow::Ok((cosigner, keeper))
     };
@@ -90,7 +93,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
     let strangers = Arc::new(Queue { places: Semaphore::new(MAX_STRANGERS_WAITING), head: Mutex::new(()) });
-    let shared = Shared { log: log.clone(), own, shown, cosigner, strangers };
+    let shared = Shared { log: log.clone(), own, shown, cosigner, strangers, keeper: joined };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
@@ -117,7 +120,8 @@ impl Health for Shared {
     /// Not until it has cosigned since it started: before that, a fellow that restarts learns nothing new from it.
     fn is_ready(&self) -> bool {
         let status = self.shown.status();
-        status.caught_up && status.problems.is_empty()
+        // The first witnesses to leave release 0.1 have no fellows to join, and the upgrade must go on.
+        status.caught_up && status.problems.is_empty() && *self.keeper.borrow() != Some(Joining::Again)
     }
 
     fn measure(&self, metrics: &mut Metrics) {
