@@ -319,6 +319,29 @@ async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_
     eventually("its next", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
 }
 
+#[tokio::test]
+async fn a_restored_entry_that_one_witness_cosigned_gives_way_once_the_others_have_gone_on_without_it() {
+    let (mut cluster, older) = backed_up().await;
+    have_one_witness_cosign(&mut cluster).await;
+    for n in 0..3 {
+        cluster.until_on_disk(n, &entries([1])[0]).await;
+    }
+    cluster.stop_witnesses_and_lose_their_copies();
+    let newer = cluster.path("newer");
+    cluster.power_cut(|disks| {
+        copy_folder(disks, &newer);
+        copy_folder(&older, disks);
+    });
+    (0..3).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([2])).await;
+
+    cluster.start_witness(3);
+    eventually("its return", async || cluster.witnessed_by(3).await).await;
+    cluster.power_cut(|disks| copy_folder(&newer, disks));
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 2, 3])).await;
+}
+
 /// Offers the ledger `entry` as its second, until `keepers` have it. The others that run get no entries, and are then stopped.
 async fn leave_with(cluster: &mut Cluster, keepers: &[usize], entry: u32) {
     let others = Vec::from_iter((0..4).filter(|n| !keepers.contains(n) && cluster.witnesses[*n].is_some()));
