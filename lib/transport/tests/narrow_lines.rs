@@ -8,7 +8,7 @@ use tokio::{
 };
 use transport::{CallError, Client, Method, Replicas, Response};
 
-const PIECE: [u8; 32 << 10] = [7; _];
+static PIECE: [u8; 32 << 10] = [7; _];
 const PIECES: usize = 50;
 
 /// The server sends the first `sent` pieces of its answer, ten a second.

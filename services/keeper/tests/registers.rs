@@ -30,9 +30,9 @@ async fn a_keeper_is_ready_only_once_it_has_caught_up_from_its_fellows() {
         let answer = Client::plain().call(Method::GET, &seat.address, "/readyz", "".into(), patience).await;
         answer.unwrap().status.is_success()
     };
-    let (_running, seats) = start(2).await;
+    let (_running, seats) = start(1, false).await;
     assert!(!is_ready(&seats[0]).await);
-    let (_running, seats) = start(3).await;
+    let (_running, seats) = start(4, false).await;
     let wait = async {
         while !is_ready(&seats[0]).await {
             sleep(Duration::from_millis(20)).await;
@@ -41,8 +41,8 @@ async fn a_keeper_is_ready_only_once_it_has_caught_up_from_its_fellows() {
     timeout(Duration::from_secs(120), wait).await.unwrap();
 }
 
-/// Starts the first `filled` of four.
-async fn start(filled: usize) -> (impl Sized, Vec<Seat>) {
+/// Starts the first `filled` of four. The other seats are vacant, or their keepers are down.
+async fn start(filled: usize, are_vacant: bool) -> (impl Sized, Vec<Seat>) {
     let (root, mut seats, mut listeners) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
     for seat in 0..4 {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
@@ -50,8 +50,8 @@ async fn start(filled: usize) -> (impl Sized, Vec<Seat>) {
         seats.push(Seat { key, address: listener.local_addr().unwrap().to_string() });
         listeners.push(listener);
     }
-    listeners.truncate(filled);
-    seats[filled..].iter_mut().for_each(|seat| seat.address = "none".into());
+    let unserved = listeners.split_off(filled);
+    seats[filled..].iter_mut().filter(|_| are_vacant).for_each(|seat| seat.address = "none".into());
     let mut running = JoinSet::new();
     for (seat, listener) in (0..).zip(listeners) {
         let name = format!("keeper-{seat}");
@@ -67,11 +67,11 @@ async fn start(filled: usize) -> (impl Sized, Vec<Seat>) {
         };
         running.spawn(keeper::serve(config, listener));
     }
-    ((running, root), seats)
+    ((running, root, unserved), seats)
 }
 
 async fn commit_twice(filled: usize) {
-    let (_running, seats) = start(filled).await;
+    let (_running, seats) = start(filled, true).await;
     let seats = Vec::from_iter(
         seats.into_iter().map(|it| register::Seat { key: (&it.key).into(), address: it.address }),
     );

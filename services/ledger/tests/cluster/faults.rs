@@ -322,11 +322,14 @@ async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_
 #[tokio::test]
 async fn a_restored_entry_that_one_witness_cosigned_gives_way_once_the_others_have_gone_on_without_it() {
     let (mut cluster, older) = backed_up().await;
+    let registers = [0, 1, 2, 3].map(|n| cluster.path(&format!("witness-{n}/registers")));
+    let registers = registers.map(|path| (fs::read(&path).unwrap(), path));
     have_one_witness_cosign(&mut cluster).await;
     for n in 0..3 {
         cluster.until_on_disk(n, &entries([1])[0]).await;
     }
-    cluster.stop_witnesses_and_lose_their_copies();
+    cluster.witnesses = Default::default();
+    registers.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     let newer = cluster.path("newer");
     cluster.power_cut(|disks| {
         copy_folder(disks, &newer);
