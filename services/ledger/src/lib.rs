@@ -46,6 +46,7 @@ mod server;
 mod shards;
 mod state;
 mod status;
+mod stores;
 mod succession;
 mod timekeeping;
 

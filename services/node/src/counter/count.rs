@@ -1,6 +1,6 @@
 //! Counting one finished slot of one shard.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use aggregator::api::SealingKeyId;
 use enclave_host::ShardState;
@@ -9,11 +9,11 @@ use segment::{Contents, Digest, Section};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{
-    agenda::{Count, NO_CHECKPOINT, closes},
+    agenda::{Count, NO_CHECKPOINT, Needs, closes},
     build_of,
     chain::{Chain, Link},
     checkpoints::{self, GONE, NewCheckpoint},
-    files::pages,
+    files::{RootName, pages},
     losses,
     turns::Turn,
 };
@@ -91,7 +91,7 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
 
     let (mark, first_uses) = match tally {
         Some(tally) => tally.finish(keys).await?,
-        None => (previous.map_or(NO_CHECKPOINT, |root| root.mark), BTreeMap::new()),
+        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new()),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
         let closing = match secrets[key] {
@@ -106,6 +106,12 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
     turn.close(shard, keys.iter().flat_map(close).collect()).await;
     Ok(())
+}
+
+/// The mark of a slot with no uploads. If it named a checkpoint that is gone, that loss would take this slot too.
+async fn repeated_mark(turn: &Turn, previous: Option<RootName>, key: &PublicKey) -> Result<Hash, Setback> {
+    let Some(root) = previous else { return Ok(NO_CHECKPOINT) };
+    Ok(losses::is_whole(turn, root, Needs::OF_A_COUNT, key).await?.then_some(root.mark).ok_or(GONE)?)
 }
 
 impl<'a> Tally<'a> {
@@ -158,18 +164,24 @@ impl<'a> Tally<'a> {
         let waiting = std::mem::take(&mut self.waiting);
         for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
             let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
-            let uses = self.state.count(sealed).await?;
+            let uses = self.state.count(sealed).await.map_err(|why| self.uncountable(why))?;
             let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
             // Each digest stands for a receipt that may have left.
             if uses.first + uses.repeats != listed as u64 {
-                return Err(
-                    format!("its batches list {listed} uploads, and the enclave found {uses:?}").into()
-                );
+                return Err(self.uncountable(format!(
+                    "its batches list {listed} uploads, and the enclave found {uses:?}"
+                )));
             }
             *self.first_uses.entry(sections[0].header.key).or_default() += uses.first;
             self.digests.extend(sections.iter().flat_map(|it| &it.digests));
         }
         Ok(())
+    }
+
+    /// A mended program might count it yet, so only a person gives it up.
+    fn uncountable(&self, why: impl Display) -> Setback {
+        let (shard, slot) = (self.checkpoint.shard, self.checkpoint.slot.0);
+        format!("{why}; if no node ever can, run `tally group give-up {shard} {slot}`").into()
     }
 
     /// Returns the checkpoint's mark, and how many uploads each key counted.
