@@ -123,6 +123,11 @@ impl Callers {
         self.revoked.write().expect("no holder panics").extend(hashes);
     }
 
+    /// Whether it has been told that `token`, which it knows, is revoked.
+    pub fn has_revoked(&self, token: &BearerToken) -> bool {
+        self.revoked.read().expect("no holder panics").contains(&fingerprint(token.reveal().as_bytes()))
+    }
+
     /// The hashes by which it knows anyone.
     pub fn hashes(&self) -> impl Iterator<Item = &str> {
         self.known.keys().map(String::as_str)

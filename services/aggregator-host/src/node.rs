@@ -48,6 +48,7 @@ pub(crate) struct Node {
     pub spare_bytes: u64,
     /// Why a sort that is due cannot begin, if this replica leads.
     pub lack_of_room: tokio::sync::watch::Sender<Option<String>>,
+    pub sends_revoked_token: std::sync::OnceLock<()>,
     pub replica: Replica<State>,
     pub rounds: enclave_host::Rounds<replica::Unavailable>,
     pub register: Arc<Register>,
@@ -106,6 +107,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         drawn: Default::default(),
         spare_bytes: config.checkpoint_every_bytes.saturating_mul(4),
         lack_of_room: Default::default(),
+        sends_revoked_token: Default::default(),
         news: tokio::sync::Notify::new(),
         floor: tokio::sync::watch::Sender::new(Slot(0)),
         enclave,
@@ -120,7 +122,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
 
     let health = health_routes(node.clone(), Some(&config.callers));
     tokio::spawn(serve(from_fronts, host_api::router(node.clone(), &config.callers).merge(health)));
-    tokio::spawn(crate::revocations::heed(node.clone(), config.callers));
+    tokio::spawn(crate::revocations::heed(node.clone(), config.callers, config.token));
     tokio::spawn(peers::serve(from_groups, pass, node.clone()));
     let keeper = node.clone();
     tokio::spawn(async move { register::keep(&keeper).await });
@@ -218,6 +220,9 @@ impl Node {
 
     /// What keeps this replica from giving receipts, apart from its group's being out of reach, in words.
     pub fn lacks(&self) -> Option<String> {
+        if self.sends_revoked_token.get().is_some() {
+            return Some("a new token, since its own was rotated away: run `tally machine update` there, and restart it".into());
+        }
         if let Some(why) = self.keyring.obstacle() {
             return Some(format!("its group's keys ({why})"));
         }

@@ -57,17 +57,38 @@ fn an_old_copy_of_the_folder_undoes_no_move() {
     stage.site.ok(&another);
 }
 
-#[test]
-fn a_job_whose_list_is_lost_is_left_out_and_named_until_it_is_created_again() {
+/// The job in `towns.sql` has a list that is too long for its entry.
+fn stage_with_towns() -> Stage {
     let stage = Stage::serving("");
     let names = Vec::from_iter((0..5000).map(|number| format!("a-town-of-the-number-{number}")));
     let column = format!("\n[[column]]\nname = 'town'\nof = 'phone'\noptional = true\nvalues = {names:?}\n");
     fs::write(stage.site.path("schema.toml"), stage.insist("schema show") + &column).unwrap();
     stage.insist("schema apply schema.toml");
-    stage.copy("tally-local", "backup");
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5, days = 14, start = '2030-01-02') town FROM warnings \
                WHERE town IS NOT NULL GROUP BY town";
     fs::write(stage.site.path("towns.sql"), sql).unwrap();
+    stage
+}
+
+#[test]
+fn a_list_that_only_one_proposer_cannot_store_is_not_lost() {
+    let stage = stage_with_towns();
+    let folder = stage.cluster.process("ledger-1").unwrap().data_folder();
+    fs::rename(folder.join("public"), folder.join("gone")).unwrap();
+    fs::write(folder.join("public"), "").unwrap();
+    stage.insist("job create towns.sql");
+    until_status_blames(&stage.site, &["cannot store blobs"]);
+    for _ in 0..3 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let report = String::from_utf8(stage.site.output("status --json").0).unwrap();
+        assert!(!report.contains("lacks a list"), "{report}");
+    }
+}
+
+#[test]
+fn a_job_whose_list_is_lost_is_left_out_and_named_until_it_is_created_again() {
+    let stage = stage_with_towns();
+    stage.copy("tally-local", "backup");
     stage.insist("job create towns.sql");
 
     stage.restore("backup");

@@ -148,3 +148,23 @@ fn a_rotation_that_begins_again_from_any_copy_still_revokes_the_first_tokens() {
         until_revoked(&stage, &token, ("ledger-1", Party::Ledger), "/status");
     }
 }
+
+#[test]
+fn a_follower_that_missed_its_restart_and_sends_a_revoked_token_is_not_ready() {
+    let stage = Stage::serving("");
+    stage.rotate("add");
+    stage.insist("role-tokens switch");
+    let others = stage
+        .cluster
+        .present()
+        .filter(|it| !it.node().role.is_outside() && it.node().name != "aggregator-0-3");
+    others.for_each(|process| process.restart().unwrap());
+    stage.insist("role-tokens retire");
+    crate::site::eventually(|| {
+        let table = String::from_utf8_lossy(&stage.site.output("status").0).into_owned();
+        if table.contains("its own was rotated away") { Ok(()) } else { Err(table) }
+    });
+    assert!(!stage.is_ready("aggregator-0-3") && stage.site.run("status").is_err());
+    stage.cluster.process("aggregator-0-3").unwrap().restart().unwrap();
+    stage.insist("status");
+}
