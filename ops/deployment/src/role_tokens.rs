@@ -54,9 +54,12 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     let tokens = [deployment.operator_token()?].into_iter().chain(new.as_ref().ok().cloned());
     let ledgers = tokens.map(|token| deployment.ledger_with(&token)).collect::<Result<Vec<_>>>()?;
     let (config, _) = persist(|| select_ok(ledgers.iter().map(|it| Box::pin(it.configuration())))).await?;
-    // A group that this folder lacks was never given the new tokens.
-    let known = groups_of(&editing.topology);
-    if let Some(group) = config.document.groups.keys().find(|group| !known.contains_key(group)) {
+    // A group that this folder lacks was never given the new tokens. But it cannot be rebuilt with a revoked one.
+    let (known, present) =
+        (groups_of(&editing.topology), deployment.operator_token()?.callers_of(Party::Ledger));
+    let is_revoked = hashes(&present).iter().any(|hash| config.revoked.contains(hash));
+    if !is_revoked && let Some(group) = config.document.groups.keys().find(|group| !known.contains_key(group))
+    {
         bail!(lacks_group(*group));
     }
 

@@ -2,47 +2,63 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    convert::Infallible,
     time::{Duration, Instant},
 };
 
 use ledger_client::Visibility::Public;
-use protocol::{CheckedJob, Domain, Hash};
+use protocol::{CheckedJob, Domain, Hash, Model};
+use tokio::time::sleep;
 
-use crate::{node::Node, state::State};
+use crate::{blobs::absent_among, node::Node, state::State};
 
 /// Fronts have this long to give a list back.
 const PATIENCE: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Since when each job has lacked a list. No phone can answer any job of an offer that has such a one.
-#[derive(Default)]
-pub(crate) struct Listless(BTreeMap<Hash, Instant>);
+/// Those that no proposer has, and since when.
+pub(crate) type LostBlobs = BTreeMap<Hash, Instant>;
 
-impl Listless {
-    /// Those that offers should leave out now.
-    pub fn overdue(&mut self, node: &Node, state: &State) -> BTreeSet<Hash> {
-        let since =
-            |job: &Arc<CheckedJob>| (job.id(), self.0.get(&job.id()).copied().unwrap_or_else(Instant::now));
-        self.0 = jobs_without_lists(node, state).map(since).collect();
-        self.0.iter().filter(|(_, since)| since.elapsed() >= PATIENCE).map(|(id, _)| *id).collect()
+/// Runs for as long as the proposer does. That our own disk lacks a blob proves nothing, since it may be full.
+pub(crate) async fn keep_looking(node: &Node) -> Infallible {
+    loop {
+        let mut lacked = node.read_copy(|state| {
+            let files = newest_model(state).into_iter().flat_map(|model| model.files.values().copied());
+            Vec::from_iter(open_jobs(state).flat_map(lists).chain(files))
+        });
+        lacked.retain(|blob| !node.shelves.has(Public, *blob));
+        let before = node.lost_blobs.borrow().clone();
+        if !lacked.is_empty() {
+            match absent_among(node, Public, lacked.clone()).await {
+                Ok(absent) => lacked = absent,
+                Err(_) => lacked.retain(|blob| before.contains_key(blob)),
+            }
+        }
+        let since = |blob| (blob, before.get(&blob).copied().unwrap_or_else(Instant::now));
+        let lost = LostBlobs::from_iter(lacked.into_iter().map(since));
+        if lost != before {
+            node.lost_blobs.send_replace(lost);
+        }
+        sleep(LOOK_EVERY).await;
     }
+}
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
+/// The jobs that offers should leave out. No phone can answer any job of an offer that names a lost list.
+pub(crate) fn unanswerable_jobs(lost: &LostBlobs, state: &State) -> BTreeSet<Hash> {
+    let is_overdue = |blob| lost.get(&blob).is_some_and(|since| since.elapsed() >= PATIENCE);
+    open_jobs(state).filter(|job| lists(job).any(is_overdue)).map(CheckedJob::id).collect()
 }
 
 /// For the status.
 pub(crate) fn warnings(node: &Node, state: &State) -> Vec<String> {
-    let jobs = jobs_without_lists(node, state).map(|job| {
+    let is_lost = |blob| node.lost_blobs.borrow().contains_key(&blob) && !node.shelves.has(Public, blob);
+    let jobs = open_jobs(state).filter(|job| lists(job).any(is_lost)).map(|job| {
         format!(
             "it lacks a list of the job {:?}, which cannot be offered: give its `tally job create` again, or retire it",
             job.name
         )
     });
-    let newest = state.slot().and_then(|now| state.catalog.current_offer(now)?.offer().models.last());
-    let model = newest.and_then(|id| state.catalog.models().get(id));
-    let model = model.filter(|model| model.files.values().any(|file| is_lost(node, *file))).map(|model| {
+    let model = newest_model(state).filter(|model| model.files.values().copied().any(is_lost)).map(|model| {
         format!(
             "it lacks a file of model {}: give its `tally model publish` again, or retire it",
             model.version
@@ -51,17 +67,20 @@ pub(crate) fn warnings(node: &Node, state: &State) -> Vec<String> {
     jobs.chain(model).collect()
 }
 
-fn jobs_without_lists<'a>(node: &Node, state: &'a State) -> impl Iterator<Item = &'a Arc<CheckedJob>> {
-    state.catalog.jobs().values().map(|logged| &logged.job).filter(|job| {
-        state.slot() < Some(job.slots.end)
-            && job
-                .dimensions
-                .iter()
-                .any(|it| matches!(it.domain, Domain::Listed { blob, .. } if is_lost(node, blob)))
-            && !admission::is_retired(job, &state.config.current().retired)
+fn open_jobs(state: &State) -> impl Iterator<Item = &CheckedJob> {
+    state.catalog.jobs().values().map(|logged| &*logged.job).filter(|job| {
+        state.slot() < Some(job.slots.end) && !admission::is_retired(job, &state.config.current().retired)
     })
 }
 
-fn is_lost(node: &Node, blob: Hash) -> bool {
-    node.has_peers_blobs.load(Relaxed) && !node.shelves.has(Public, blob)
+fn lists(job: &CheckedJob) -> impl Iterator<Item = Hash> {
+    job.dimensions.iter().filter_map(|it| match it.domain {
+        Domain::Listed { blob, .. } => Some(blob),
+        _ => None,
+    })
+}
+
+fn newest_model(state: &State) -> Option<&Model> {
+    let id = state.catalog.current_offer(state.slot()?)?.offer().models.last()?;
+    state.catalog.models().get(id)
 }

@@ -24,7 +24,7 @@ use crate::{
     Config, Group,
     chips::{self, Chips},
     complaints::MAX_QUOTED,
-    lost_blobs::Listless,
+    lost_blobs::unanswerable_jobs,
     node::{Node, Unavailable},
     plan::{Admission, Answers, Waits, may_quote, plan},
     state::{Command, State},
@@ -222,7 +222,7 @@ async fn keep_planning(
     let may_plan = |state: &State| state.config.current().version == version;
     let inputs = |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| may_plan(state));
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
-    let (mut chips, mut listless) = (desk.chips.subscribe(), Listless::default());
+    let (mut chips, mut lost) = (desk.chips.subscribe(), node.lost_blobs.subscribe());
     let inherited = waits.borrow().days();
     let (mut lacks_issuer, began, mut awaited) = (None, Instant::now(), BTreeMap::new());
     loop {
@@ -234,7 +234,7 @@ async fn keep_planning(
                 // Sound groups must first have had time to answer this leader.
                 overdue.retain(|day| !inherited.contains(day) || began.elapsed() >= ASK_EVERY);
                 let mut config = state.config.current().clone();
-                config.retired.extend(listless.overdue(node, state));
+                config.retired.extend(unanswerable_jobs(&lost.borrow_and_update(), state));
                 let mut next = plan(&state.catalog, now, groups, &config, &answers, admission, &overdue);
                 // A key has no effect unless its chip is logged before it, so chips go first.
                 let new_chips = chips::unlogged(&state.catalog, &chips.borrow_and_update());
@@ -279,7 +279,8 @@ async fn keep_planning(
             moved = node.wait_for(|state| (inputs(state) != Some((now, size))).then_some(())) => moved?,
             _ = answers.changed() => {}
             _ = chips.changed() => {}
-            () = sleep(ASK_EVERY), if !awaited.is_empty() || !listless.is_empty() => {}
+            _ = lost.changed() => {}
+            () = sleep(ASK_EVERY), if !awaited.is_empty() || !node.lost_blobs.borrow().is_empty() => {}
         }
     }
 }

@@ -30,6 +30,27 @@ fn a_group_that_is_in_no_backup_is_rebuilt_and_its_slots_close() {
 }
 
 #[test]
+fn a_backup_from_before_both_a_new_group_and_a_rotation_is_rotated_and_then_rebuilt() {
+    let stage = Stage::serving("--tokens off");
+    stage.copy("tally-local", "backup");
+    let mut adding = stage.site.start("group add");
+    adding.wait_for("Waiting");
+    stage.start_all();
+    assert!(adding.ended().success());
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("role-tokens retire");
+
+    stage.restore("backup");
+    until_status_blames(&stage.site, &["was rotated away"]);
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("build publish --commit abc123");
+    stage.insist("group rebuild 1");
+    stage.start_all();
+    stage.insist("role-tokens retire");
+    stage.insist("status");
+}
+
+#[test]
 fn a_gateway_key_that_is_lost_leaves_the_offers_though_its_successor_must_wait() {
     let stage = Stage::serving("");
     let change_key = || {

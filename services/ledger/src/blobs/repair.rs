@@ -53,7 +53,7 @@ pub(super) async fn names_at(peer: &Peer, digest: Hash) -> Result<Option<Vec<Nam
 
 /// Runs for as long as the proposer does.
 pub(crate) async fn keep_repairing(node: &Node) -> Infallible {
-    tokio::join!(keep_copying(node), keep_scrubbing(&node.shelves)).0
+    tokio::join!(keep_copying(node), keep_scrubbing(&node.shelves), crate::lost_blobs::keep_looking(node)).0
 }
 
 async fn keep_copying(node: &Node) -> Infallible {
