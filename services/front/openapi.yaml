@@ -754,7 +754,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, wiped_meters, coverage_pending, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
@@ -859,6 +859,7 @@ components:
             type: array
             description: What the row's numbers leave out. Absent if they are whole
             items: { enum: [hours, cohorts, values, phones, instalments, events] }
+          cohorts_withheld: { type: integer, description: "In a sum, how many cohorts of its releases the row lacks, if any" }
           measures_at_least:
             type: array
             description: The places, from 0, of the measures that are only lower bounds. Absent if none is

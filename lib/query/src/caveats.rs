@@ -32,6 +32,10 @@ pub enum Caveat {
     OlderSdks,
     /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
     DomainsOff,
+    /// The job is over 28 days old, and it is not known that 99% of phones have kept their meters since it began.
+    WipedMeters,
+    /// The release that measures its coverage is still to come, so it has no counts for each 1,000 yet.
+    CoveragePending,
     /// A sum lacks cohorts that were withheld from the releases.
     WithheldCohorts,
     /// A sum lacks releases that are not out.
@@ -162,8 +166,8 @@ impl Caveat {
         });
         let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, schema));
         outgrown
-            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .take(MAX_OUTGROWN)
+            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .collect()
     }
 
@@ -181,6 +185,12 @@ impl Caveat {
                 .into(),
             Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
                                  all of it, and nothing measures how many do. So its counts are lower bounds."
+                .into(),
+            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored skips this job for good, and it is not \
+                                  known that under 1% have. So its counts are lower bounds. A job that renews itself gets them back."
+                .into(),
+            Self::CoveragePending => "Coverage pending: the release that measures what this one is from is not at hand. Until it \
+                                      is, there are no counts per 1,000, and the marks may change."
                 .into(),
             Self::WithheldCohorts => "Withheld cohorts: some rows of this sum lack cohorts that were too small to be \
                                       released. Their counts are lower bounds."
@@ -233,6 +243,8 @@ impl fmt::Display for Caveat {
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
             Self::DomainsOff => f.write_str("domains_off"),
+            Self::WipedMeters => f.write_str("wiped_meters"),
+            Self::CoveragePending => f.write_str("coverage_pending"),
             Self::WithheldCohorts => f.write_str("withheld_cohorts"),
             Self::MissingReleases { standing, .. } => write!(f, "missing_releases:{standing}"),
             Self::MayHoldBack => f.write_str("may_hold_back"),

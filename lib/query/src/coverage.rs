@@ -16,6 +16,8 @@ use crate::{Interval, Schema, Total, Values, sampling::with_relative_noise};
 pub const REGION: &str = "region";
 /// The job lists the regions in its entry.
 const MAX_REGIONS_BYTES: usize = 8 << 10;
+/// Or it has a range of at most so many numbers.
+const MAX_REGIONS: u64 = 2048;
 /// It takes 2% of what a phone allows.
 const BUDGET: Budget = Budget { epsilon: 0.62, delta: 1e-12 };
 const THRESHOLD: u64 = 100;
@@ -39,6 +41,8 @@ pub const ALL: Interval = Interval { value: 1.0, low: 1.0, high: 1.0 };
 /// One release of a job that measures coverage.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Census {
+    /// Its day.
+    pub slots: Slots,
     /// The names of each row's totals, after the first.
     counters: Vec<String>,
     fleet: Vec<Total>,
@@ -97,7 +101,7 @@ pub fn is_term(job: &Job) -> bool {
 pub fn is_measured_by(job: &Job) -> bool {
     let is_by_region = match &job.dimensions[..] {
         [] => false,
-        [Dimension { column, domain: Domain::Names(_) }] if column == REGION => true,
+        [Dimension { column, domain: Domain::Names(_) | Domain::Range { .. } }] if column == REGION => true,
         _ => return false,
     };
     job.question.parse().is_ok_and(|asked: Question| {
@@ -149,16 +153,23 @@ impl Census {
         let mut rows: BTreeMap<_, Vec<_>> = rows
             .map(|row| (row.cohort.number(), row.values.iter().zip(variances).map(total).collect()))
             .collect();
-        let names = match job.dimensions.first().map(|it| &it.domain) {
-            Some(Domain::Names(names)) => Some(names.split_last()?.1),
-            _ => None,
+        let labels: Option<Vec<_>> = match job.dimensions.first().map(|it| &it.domain) {
+            Some(Domain::Names(names)) => {
+                Some(names.split_last()?.1.iter().cloned().map(Value::Name).collect())
+            }
+            Some(&Domain::Range { first, count: count @ 1..=MAX_REGIONS }) => {
+                Some((first..=i64::MAX).take(count as usize - 1).map(Value::Integer).collect())
+            }
+            Some(_) => return None,
+            None => None,
         };
-        let fleet = rows.remove(&Some(names.map_or(0, |it| it.len() as u64)))?;
-        let region = |(at, name): (u64, &String)| Some((Value::Name(name.clone()), rows.remove(&Some(at))?));
+        let fleet = rows.remove(&Some(labels.as_ref().map_or(0, |it| it.len() as u64)))?;
+        let region = |(at, label)| Some((label, rows.remove(&Some(at))?));
         Some(Self {
+            slots: release.slots,
             counters: job.counters.iter().map(|it| it.name.clone()).collect(),
             fleet,
-            regions: names.map(|names| (0..).zip(names).filter_map(region).collect()),
+            regions: labels.map(|labels| (0..).zip(labels).filter_map(region).collect()),
             schema_size: Notes::of(job).schema_size,
         })
     }
@@ -178,7 +189,7 @@ impl Census {
 
     /// The phone-days that the uploads cover, in a `region` or in the whole fleet.
     pub fn phone_days(&self, region: Option<&Value>) -> Option<Total> {
-        let row = region.zip(self.regions.as_ref()).map_or(Some(&self.fleet), |(it, all)| all.get(it))?;
+        let row = region.map_or(Some(&self.fleet), |it| self.regions.as_ref()?.get(it))?;
         let hours = row[self.column(HOURS_COVERED)?];
         let hours =
             Total { value: hours.value - row[0].value, variance: hours.variance + row[0].variance, ..hours };
@@ -188,15 +199,14 @@ impl Census {
     /// The phone-days of the one day that was `days_ago`, in a `region` or in the whole fleet.
     pub fn of_day(&self, region: Option<&Value>, days_ago: u32, awaits_actions: bool) -> Option<Total> {
         let column = self.column(&day_column(days_ago, awaits_actions))?;
-        let Some((region, regions)) = region.zip(self.regions.as_ref()) else {
-            return Some(self.fleet[column]);
-        };
+        let Some(region) = region else { return Some(self.fleet[column]) };
         // A region that was withheld had next to no uploads.
-        let Some(row) = regions.get(region) else { return Some(Total { value: 0.0, ..self.fleet[column] }) };
-        // Where noise hides a region's own count, it is taken to be as late as the fleet.
-        let (own, pooled) = (row[column], self.fleet[column].scaled(row[0].value / self.fleet[0].value));
-        let is_alike = (own.value - pooled.value).abs() < SURE * own.variance.sqrt();
-        Some(if is_alike && !is_sure(&own) { pooled } else { own })
+        Some(
+            self.regions
+                .as_ref()?
+                .get(region)
+                .map_or(Total { value: 0.0, ..self.fleet[column] }, |row| row[column]),
+        )
     }
 
     fn column(&self, name: &str) -> Option<usize> {
@@ -241,12 +251,18 @@ fn counters(schema_size: i64) -> impl Iterator<Item = (Counter, Expr, f64)> {
     .chain(days.map(day))
 }
 
-fn regions(schema: &Schema) -> Option<Dimension> {
-    let Values::Names(names) = &schema.columns(CHECK_INS).find(|it| it.name == REGION)?.values else {
-        return None;
+/// The regions that [`job`] measures apart, if it can. The last value stands for all the others.
+pub fn regions(schema: &Schema) -> Option<Dimension> {
+    let domain = match &schema.columns(CHECK_INS).find(|it| it.name == REGION)?.values {
+        Values::Names(names) => {
+            let bytes: usize = names.iter().map(|name| 1 + name.len()).sum();
+            (bytes <= MAX_REGIONS_BYTES && !names.iter().any(|it| it == "(all)"))
+                .then(|| Domain::Names(names.iter().cloned().chain(["(all)".into()]).collect()))
+        }
+        all @ Values::Range { from, .. } => {
+            (all.size() < MAX_REGIONS).then(|| Domain::Range { first: *from, count: all.size() + 1 })
+        }
+        Values::Domains => None,
     };
-    let domain = Domain::Names(names.iter().cloned().chain(["(all)".into()]).collect());
-    let bytes: usize = names.iter().map(|name| 1 + name.len()).sum();
-    (bytes <= MAX_REGIONS_BYTES && !names.iter().any(|it| it == "(all)"))
-        .then(|| Dimension { column: REGION.into(), domain })
+    Some(Dimension { column: REGION.into(), domain: domain? })
 }

@@ -10,10 +10,8 @@ use question::{Expr, Notes, Question, Term, Value};
 
 pub use phone::coverage::MAX_DAYS_AGO;
 
-use crate::{Interval, Schema, narrowing::passing};
+use crate::{Schema, narrowing::passing};
 
-/// Phones whose instalment was withheld are taken to have had from none to so many times the others' events.
-const LATE_PHONES_AT_MOST: f64 = 3.0;
 /// The hint for SQL that tests the date.
 pub(crate) const CHOOSE_DAYS: &str = "choose days with --from and --to when you read the results";
 
@@ -22,8 +20,6 @@ pub(crate) const CHOOSE_DAYS: &str = "choose days with --from and --to when you 
 pub struct ByDay {
     /// The dimension that holds the day.
     pub dimension: usize,
-    /// Whether phones keep a day until its last warning has had time for an action.
-    pub awaits_actions: bool,
 }
 
 impl ByDay {
@@ -34,26 +30,21 @@ impl ByDay {
             .parse::<Question>()
             .ok()
             .filter(|it| it.whole_days && !it.rollup && is_daily(job))?;
-        let columns = question.columns(job);
-        let awaits_actions = Action::COLUMNS.iter().any(|it| columns.contains(it));
-        Some(Self { dimension: question.dimension_of(job, EVENT_DATE)?, awaits_actions })
+        Some(Self { dimension: question.dimension_of(job, EVENT_DATE)? })
     }
+}
+
+/// Whether phones keep a day from `job` until its last warning has had time for an action. They do not wait for a column
+/// that the `schema` declares itself.
+pub fn awaits_actions(job: &Job, schema: Option<&Schema>) -> bool {
+    let is_action = |name: &&str| Action::COLUMNS.contains(name) && schema.is_none_or(|it| it.fills_in(name));
+    job.question.parse().is_ok_and(|it: Question| it.columns(job).iter().any(is_action))
 }
 
 /// The label of `day`, as in `2030-01-31`.
 pub fn label(day: Day) -> Value {
     let time = Timestamp::from_second(day.slots().start.time() as i64).unwrap_or(Timestamp::MAX);
     Value::Name(time.to_zoned(TimeZone::UTC).date().to_string())
-}
-
-/// A day's total, from the `released` instalments and the phone-days in `withheld` ones, as a multiple of theirs.
-pub fn with_withheld(released: Interval, withheld: Interval) -> Interval {
-    let more = |count: f64, share: f64| count + count.max(0.0) * share;
-    Interval {
-        value: more(released.value, withheld.value),
-        high: more(released.high, LATE_PHONES_AT_MOST * withheld.high),
-        ..released
-    }
 }
 
 /// Whether the phones must send whole days to `job`. If what it asks about time would get a wrong answer, this gives why, and

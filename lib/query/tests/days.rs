@@ -31,8 +31,8 @@ fn a_job_that_would_get_a_wrong_answer_about_time_is_refused() {
 #[test]
 fn event_date_may_have_an_alias_and_stays_the_apps_own_if_the_schema_declares_it() {
     let rest = "action, event_date AS day, COUNT(*) FROM warnings GROUP BY ALL ORDER BY day DESC";
-    let by_day = ByDay::of(&compile("", rest, Schema::EXAMPLE).unwrap()).unwrap();
-    assert_eq!((by_day.dimension, by_day.awaits_actions), (1, true));
+    let job = compile("", rest, Schema::EXAMPLE).unwrap();
+    assert_eq!((ByDay::of(&job).unwrap().dimension, query::days::awaits_actions(&job, None)), (1, true));
     let own =
         format!("{}\n[[column]]\nname = 'event_date'\nof = 'warnings'\nfrom = 1\nto = 31", Schema::EXAMPLE);
     assert!(ByDay::of(&compile("", rest, &own).unwrap()).is_none());
@@ -91,4 +91,15 @@ fn no_noise_lets_a_small_fleet_show_that_nearly_all_its_phones_can_answer() {
     };
     assert!((-1000..1000).all(|noise| shows_it(3000, noise) == [false; 2]));
     assert!((-900..1000).all(|noise| shows_it(100_000, noise) == [true; 2]));
+}
+
+#[test]
+fn phones_keep_no_day_for_an_action_that_the_schema_declares_itself() {
+    let own =
+        format!("{}\n[[column]]\nname = 'was_blocked'\nof = 'warnings'\nfrom = 0\nto = 1", Schema::EXAMPLE);
+    for (schema, awaits) in [(Schema::EXAMPLE, true), (&own, false)] {
+        let job = compile("", "event_date, COUNT(*) FROM warnings WHERE was_blocked = 1 GROUP BY 1", schema)
+            .unwrap();
+        assert_eq!(query::days::awaits_actions(&job, Some(&schema.parse().unwrap())), awaits);
+    }
 }

@@ -4,6 +4,7 @@
 //! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
 
 mod client;
+mod comparison;
 mod console;
 mod export;
 mod lists;
@@ -12,12 +13,15 @@ mod selection;
 mod verified_log;
 mod verifying;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use privacy::Fraction;
-use protocol::{Hash, Job, Slots};
+use protocol::{CohortKey, Hash, Job, Slot, Slots};
 use query::{Caveat, Interval, coverage::Census};
-use question::{Formula, Measure, Term, Value};
+use question::{Formula, Measure, Term, Value, domain_name};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
@@ -30,6 +34,7 @@ pub use crate::engineers::{
 pub use admission::spending::Spending;
 pub use admission::{earliest_start, hours_missed};
 pub use client::{Client, Error};
+pub use comparison::Difference;
 pub use configuration::Role;
 pub use console::*;
 pub use export::{Export, Format, Table};
@@ -281,6 +286,9 @@ pub struct LabelledRow {
     /// What its numbers leave out. They are whole if it is nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lacks: BTreeSet<Lack>,
+    /// How many cohorts of its releases a sum's row lacks, if they can be counted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cohorts_withheld: Option<u64>,
     /// About how many of its uploads were over even the wide caps, if there surely were some.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond_bounds: Option<u64>,
@@ -319,6 +327,12 @@ pub struct Coverage {
     /// One for each of its days, if phone-days are measured.
     #[serde(skip)]
     pub censuses: Vec<Arc<Census>>,
+    /// The check-ins of each hour, so that a sum has none twice.
+    #[serde(skip)]
+    pub hourly: BTreeMap<Slot, u64>,
+    /// Whether its job gets a day [only after its actions](query::days::awaits_actions).
+    #[serde(skip)]
+    pub awaits_actions: bool,
 }
 
 /// What counts are divided by.
@@ -350,6 +364,15 @@ impl ReleaseReport {
 }
 
 impl LabelledRow {
+    /// Its key in the raw release.
+    pub fn key(&self) -> Option<CohortKey> {
+        match (self.cohort, &self.labels[..]) {
+            (Some(number), _) => Some(number.into()),
+            (None, [Value::Name(domain)]) => domain_name::pack(domain),
+            _ => None,
+        }
+    }
+
     /// Whether the measure with this `formula` scales up a count that is only a lower bound.
     pub fn is_lower_bound(&self, formula: &Formula) -> bool {
         let is_low = |column: &usize| self.estimates.get(*column).is_some_and(|it| it.at_least);

@@ -9,7 +9,7 @@ use query::{
     Caveat, Interval, Released, Total,
     days::{self, ByDay},
 };
-use question::{Formula, Notes, Value, domain_name};
+use question::{Formula, Notes, Value};
 use serde::Serialize;
 
 use super::{
@@ -157,7 +157,7 @@ impl Report {
         let blank = |cohort: &CohortKey| Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
         let blanks = label(&BTreeSet::from_iter(listed).into_iter().map(blank).collect::<Vec<_>>())?;
         let shown = labelled.rows.iter().chain(&labelled.totals).chain(blanks.every_row());
-        let keyed = shown.map(|row| Some((key_of(row)?, row)));
+        let keyed = shown.map(|row| Some((row.key()?, row)));
         let mut keyed: Vec<_> = keyed.collect::<Option<_>>().context("a cohort has no name")?;
         if !labelled.is_ordered {
             keyed.sort_by_key(|(key, _)| *key);
@@ -320,13 +320,6 @@ impl Shares {
             held_back_by_meters: share(within_bounds - sent),
             in_withheld_cohorts: share(sent - released),
         }
-    }
-}
-
-fn key_of(row: &LabelledRow) -> Option<CohortKey> {
-    match (row.cohort, &row.labels[..]) {
-        (None, [Value::Name(domain)]) => domain_name::pack(domain),
-        (number, _) => number.map(CohortKey::from),
     }
 }
 

@@ -1,12 +1,12 @@
 //! A release as a table for people.
 
-use std::str::FromStr;
+use std::{collections::BTreeSet, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Coverage, Estimate, LabelledRow, Lack, Rate, ReleaseReport};
+use front::api::{Coverage, Difference, Estimate, LabelledRow, Lack, Rate, ReleaseReport};
 use protocol::Job;
 use query::Interval;
-use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term};
+use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term, Value};
 
 use crate::output::{self, at_least, table};
 
@@ -25,11 +25,10 @@ pub fn as_table(report: &ReleaseReport) -> String {
     let is_any_beyond = is_any_beyond(report);
     let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
     let line = |row: &LabelledRow| {
-        let labels =
-            (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
+        let labels = labels(&row.labels, report.dimensions.len());
         let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
             let is_low = found.is_some() && row.is_lower_bound(&it.formula);
-            let star = star(found.is_some() && !is_low && is_partial(row));
+            let star = star(found.is_some() && !is_low && is_partial(&row.lacks));
             format!("{}{}{star}", at_least(is_low), measure(&it.formula, *found, ""))
         });
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
@@ -56,38 +55,27 @@ impl Comparison {
     /// A row for each pair of released cohorts that differ only in this dimension.
     pub fn table(&self, report: &ReleaseReport) -> Result<String> {
         let Self { column, first, second } = self;
-        let at = report.dimensions.iter().position(|name| name == column);
-        let at =
-            at.with_context(|| format!("the job groups by {}, not {column}", report.dimensions.join(", ")))?;
-        let with = |value: &String| {
-            let split = |row: &'_ LabelledRow| {
-                let mut labels: Vec<_> = row.labels.iter().map(output::value).collect();
-                labels.resize(report.dimensions.len(), "(all)".into());
-                (labels.remove(at) == *value).then_some(labels)
+        let differences = report.compared(column, first, second);
+        let differences = differences
+            .with_context(|| format!("the job groups by {}, not {column}", report.dimensions.join(", ")))?;
+        let (is_any_beyond, is_shown) = (is_any_beyond(report), |at: &usize| !report.columns[*at].is_part);
+        let is_of_lower_bounds = differences.iter().flat_map(|it| &it.of_lower_bounds).any(is_shown);
+        let line = |row: &Difference| {
+            let count = |at: usize| {
+                let Interval { value, low, high } = row.estimates[at];
+                let whole = Interval { value, low: low.floor(), high: high.ceil() + 0.0 };
+                output::with_margin(whole, 2.0, |it| format!("{it:+}"))
             };
-            report.every_row().filter_map(|row| Some((split(row)?, row))).collect::<Vec<_>>()
+            let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
+                measure(&it.formula, *found, "+") + star(found.is_some() && is_partial(&row.lacks))
+            });
+            labels(&row.labels, report.dimensions.len() - 1)
+                .chain((0..report.columns.len()).filter(is_shown).map(count))
+                .chain(measures)
+                .chain(is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds)))
+                .collect()
         };
-        let before: std::collections::HashMap<_, _> = with(first).into_iter().collect();
-        let (is_any_beyond, mut is_of_lower_bounds) = (is_any_beyond(report), false);
-        let line = |(mut cells, after): (Vec<String>, &LabelledRow)| {
-            let before = *before.get(&cells)?;
-            for (old, new) in selected(report, before).zip(selected(report, after)) {
-                is_of_lower_bounds |= old.at_least || new.at_least;
-                let Interval { value, low, high } = new.interval().minus(old.interval());
-                let difference = Interval { value, low: low.floor(), high: high.ceil() + 0.0 };
-                cells.push(output::with_margin(difference, 2.0, |it| format!("{it:+}")));
-            }
-            for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
-                let difference = new.zip(*old).map(|(new, old)| new.minus(old));
-                let star = star(difference.is_some() && (is_partial(before) || is_partial(after)));
-                cells.push(measure(&it.formula, difference, "+") + star);
-            }
-            let beyond =
-                before.beyond_bounds.into_iter().chain(after.beyond_bounds).reduce(u64::saturating_add);
-            cells.extend(is_any_beyond.then(|| output::beyond_bounds(beyond)));
-            Some(cells)
-        };
-        let lines: Vec<_> = with(second).into_iter().filter_map(line).collect();
+        let lines: Vec<Vec<_>> = differences.iter().map(line).collect();
         ensure!(!lines.is_empty(), "no cohort was released for both {column} {first} and {column} {second}");
         let names = report.dimensions.iter().filter(|name| *name != column).chain(numbers(report));
         let heading: Vec<_> =
@@ -129,9 +117,13 @@ fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<I
         .map(|(estimate, _)| estimate)
 }
 
-/// Whether it lacks something that other rows of its table may have.
-fn is_partial(row: &LabelledRow) -> bool {
-    [Lack::Cohorts, Lack::Values, Lack::Instalments].iter().any(|it| row.lacks.contains(it))
+fn labels(labels: &[Value], dimensions: usize) -> impl Iterator<Item = String> {
+    (0..dimensions).map(|at| labels.get(at).map_or("(all)".into(), output::value))
+}
+
+/// Whether a row `lacks` something that other rows of its table may have.
+fn is_partial(lacks: &BTreeSet<Lack>) -> bool {
+    [Lack::Cohorts, Lack::Values, Lack::Instalments].iter().any(|it| lacks.contains(it))
 }
 
 fn star(is_partial: bool) -> &'static str {
@@ -194,6 +186,7 @@ fn coverage(ReleaseReport { coverage, slots, caveats, .. }: &ReleaseReport) -> S
             it.value,
             it.high - it.value
         ),
+        None if caveats.contains(&query::Caveat::CoveragePending) => ".".into(),
         None => "; rates are per 1,000 check-ins.".into(),
     };
     if let Some(share) = has_schema.filter(|_| caveats.contains(&query::Caveat::OlderApps)) {
@@ -229,7 +222,7 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
-    let starred = (!report.measures.is_empty() && report.every_row().any(is_partial)).then(|| {
+    let starred = (!report.measures.is_empty() && report.every_row().any(|row| is_partial(&row.lacks))).then(|| {
         "* is of the part that was released, and lacks some cohorts, values or instalments. The truth may be larger or smaller.".into()
     });
     left_out

@@ -293,5 +293,7 @@ async fn rates_and_days_are_right_however_phones_upload() {
     let audited: serde_json::Value =
         serde_json::from_str(&stage.site.ok("audit release uploaded --coverage coverage --json")).unwrap();
     assert_eq!(*healthy, serde_json::from_value(audited["release"].clone()).unwrap());
-    assert!(stage.site.ok("audit release uploaded").contains("give --coverage"));
+    let alone = stage.site.ok("audit release uploaded");
+    assert!(alone.contains("give --coverage") && alone.contains("Coverage pending"), "{alone}");
+    assert!(!alone.contains("per 1,000 check-ins"), "{alone}");
 }

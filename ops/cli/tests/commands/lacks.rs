@@ -3,7 +3,7 @@
 use std::fs;
 
 use deployment::{Options, Role};
-use front::api::{Lack, ReleaseReport, ReleaseStanding};
+use front::api::{Denominator, Lack, ReleaseReport, ReleaseStanding};
 use futures_util::future::join_all;
 use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Hash, Job, Slot, Slots};
@@ -37,6 +37,11 @@ async fn create(stage: &Stage, name: &str, options: &str, what: &str) -> Hash {
 
 /// In `slot`, a new phone checks in for each of these numbers of `warnings`. With the default `limits` it skips every job.
 async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform: &str, warnings: &[usize]) {
+    // No hour of the day may pass before the job is on offer.
+    if Slot::at(persist(async || stage.api.time().await).await.witnessed_time) < slot.day().slots().start {
+        stage.advance_to(slot.day().slots().start).await;
+        wait_until_offered(&stage.site, job).await;
+    }
     stage.advance_to(slot).await;
     wait_until_offered(&stage.site, job).await;
     let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
@@ -154,7 +159,7 @@ async fn a_job_that_tests_a_domain_lacks_the_phones_that_name_none() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_sum_lacks_the_hours_of_a_lost_release() {
+async fn a_sum_lacks_the_hours_of_a_lost_release_and_earlier_releases_stay_as_they_were() {
     let stage = start().await;
     let job = create(&stage, "n", "days = 5", "COUNT(*) AS n FROM warnings").await;
     check_in(&stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
@@ -163,6 +168,8 @@ async fn a_sum_lacks_the_hours_of_a_lost_release() {
     assert_eq!(first(&read(&stage, "sum n")), (3, false, vec![]), "days to come were not asked for");
     assert_eq!(first(&read(&stage, "sum n --to 2030-01-03")), (3, true, vec![Lack::Hours]));
 
+    let before = read(&stage, "get n 1");
+    assert_eq!(before.coverage.denominator, Denominator::PhoneDays);
     let group = || stage.cluster.with_role(Role::Aggregator);
     group().for_each(|it| it.kill());
     group().for_each(|it| fs::remove_dir_all(it.data_folder()).unwrap());
@@ -170,13 +177,50 @@ async fn a_sum_lacks_the_hours_of_a_lost_release() {
     stage.cluster.wait_until_ready(PATIENCE).await.unwrap();
     settle(&stage, START.plus(48), &["coverage", "n"]).await;
     assert_eq!(stage.api.releases("n").await.unwrap()[1].standing, ReleaseStanding::Lost);
+    assert_eq!(read(&stage, "get n 1"), before);
 
     let sum = read(&stage, "sum n --to 2030-01-03");
-    assert!(first(&sum).1 && sum.rows[0].lacks.contains(&Lack::Hours), "{sum:?}");
+    assert_eq!(first(&sum), (3, true, vec![Lack::Hours]));
     assert_eq!((sum.slots, sum.hours_missed), (Slots::starting(START, 48), 0));
     assert_eq!(sum.caveats[0], Caveat::MissingReleases { standing: "lost".into(), hours: 24 });
     let path = format!("/api/jobs/n/sum?to={}", START.0 + 48);
     assert_eq!(sum, serde_json::from_str(&served(&stage, &path).await).unwrap());
     assert!(stage.site.ok("release sum n").contains("hours whose releases are lost"));
     assert!(has_row(&stage.site.ok("release sum n"), "at least 3 ± 0 at least 3"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_over_a_retired_job_and_its_replacement_has_each_check_in_once() {
+    let stage = start().await;
+    let (options, what) = ("days = 2, releases = '2d'", "COUNT(*) AS n FROM warnings");
+    let retired = create(&stage, "n", options, what).await;
+    check_in(&stage, START.plus(12), retired, Limits::for_tests(), "ios", &[1; 3]).await;
+    persist(async || stage.api.retire_job(retired).await).await;
+    let job = create(&stage, "n", &format!("{options}, start = '2030-01-02'"), what).await;
+    for hour in [36, 60] {
+        check_in(&stage, START.plus(hour), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    }
+    settle(&stage, START.plus(72), &["coverage", "n"]).await;
+    let (sum, last) = (read(&stage, "sum n"), read(&stage, "get n"));
+    assert_eq!((first(&sum).0, sum.coverage.check_ins), (9, 9));
+    assert_eq!(sum.coverage.phone_days.unwrap().value, 1.5 * last.coverage.phone_days.unwrap().value);
+}
+
+/// The phones that skip every job on day 28 stand for those whose meters were wiped in its first 28 days.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_job_lacks_for_good_the_phones_that_its_28th_day_lacked() {
+    let stage = start().await;
+    create(&stage, "long", "days = 56", "COUNT(*) AS n FROM warnings").await;
+    let job = create(&stage, "late", "days = 2, start = '2030-01-28'", "COUNT(*) AS n FROM warnings").await;
+    let (last, next) = (START.plus(27 * 24 + 12), START.plus(28 * 24 + 12));
+    for limits in [Limits::default(), Limits::for_tests()] {
+        check_in(&stage, last, job, limits, "ios", &[1; 3]).await;
+    }
+    let renewal = async || stage.api.jobs().await.ok()?.into_iter().find(|it| it.renewal_of.is_some());
+    let renewal = persist(async || renewal().await.ok_or("it is not renewed")).await.id;
+    check_in(&stage, next, renewal, Limits::for_tests(), "ios", &[1; 3]).await;
+    settle(&stage, START.plus(29 * 24), &["coverage", "long", "late"]).await;
+    let [long, late] = ["get long", "get late"].map(|it| read(&stage, it));
+    assert_eq!([first(&long), first(&late)], [(3, true, vec![Lack::Phones]), (3, false, vec![])]);
+    assert_eq!([long.caveats, late.caveats], [vec![Caveat::WipedMeters], vec![]]);
 }

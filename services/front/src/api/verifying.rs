@@ -142,9 +142,12 @@ impl VerifyingClient {
         let logged = Logged::of(&*self.log.catalog().await, job, slots, schema.as_ref());
         let mut measured = Vec::new();
         for entry in logged.wanted() {
-            // A front that keeps one back only has the counts marked.
-            measured
-                .extend(self.checked(entry.job, entry.slots).await.ok().map(|(it, _)| it.release().clone()));
+            match self.checked(entry.job, entry.slots).await {
+                Ok((checked, _)) => measured.push(checked.release().clone()),
+                Err(error) if error.is_transient() => return Err(error),
+                // A front that keeps one back only has the counts marked.
+                Err(_) => {}
+            }
         }
         let report = label(job, domains, checked.release(), checked.hash(), logged.with(&measured, job));
         let report =

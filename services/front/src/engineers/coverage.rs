@@ -1,16 +1,19 @@
 //! What the log, the schema and the coverage job's releases add to a release. Fronts, readers and auditors all work it out here,
 //! each from releases that it has checked itself.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
+
+use privacy::METER_DAYS;
 
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Slot, Slots};
 use query::{
     Caveat, Interval, Schema, Total,
     coverage::{self, Census},
-    days::ByDay,
+    days::awaits_actions,
 };
 use question::Value;
 
+use super::releases::charged;
 use crate::api::{Coverage, Denominator};
 
 /// An older measurement says too little about who can answer.
@@ -30,6 +33,7 @@ pub struct Context {
 }
 
 /// The part of a [`Context`] that the log gives, and where to read the rest.
+#[derive(Default)]
 pub struct Logged {
     context: Context,
     /// One for each day of the release, if its counts can be given by the phone-day.
@@ -37,6 +41,11 @@ pub struct Logged {
     /// For each day that the release touches, the last that ends by then, so that its shares do not change with later days.
     /// There are none unless every day has one.
     shares: Vec<Source>,
+    /// One for the end of each 28 days of the job before. A phone whose meter was wiped in them answers nothing then. Later
+    /// it answers a newer term of the measuring job, but never this job.
+    earlier: Vec<Option<Source>>,
+    /// Whether every day of the release is measured, but not all of those releases are charged yet.
+    is_pending: bool,
 }
 
 /// A charged release of a job that measures coverage.
@@ -46,6 +55,8 @@ struct Source {
     entry: ReleaseEntry,
     /// All the uploads of its hours, by the log.
     uploads: u64,
+    /// Whether its numbers are gone, unless they were stored.
+    may_be_lost: bool,
 }
 
 impl Logged {
@@ -62,43 +73,66 @@ impl Logged {
         let coverage = Coverage {
             check_ins: uploads_in(catalog, slots),
             check_ins_before: uploads_in(catalog, earlier),
+            hourly: hourly_uploads(catalog, slots).collect(),
+            awaits_actions: awaits_actions(job, schema),
             ..Coverage::default()
         };
         let hours_missed = admission::hours_missed(catalog, &job.id(), slots);
-        let sources = if coverage::matters_to(job) { Source::around(catalog, slots) } else { Vec::new() };
-        let of_day =
-            |start: Slot| sources.iter().rfind(|it| it.entry.slots == Slots::starting(start, 24)).cloned();
-        let latest = |day: u32| {
+        let context = Context { hours_missed, caveats, can_answer: None, coverage };
+        if !coverage::matters_to(job) {
+            return Self { context, ..Self::default() };
+        }
+        let (sources, coming) = Source::around(catalog, slots);
+        let of_day = |day: Slots| sources.iter().rfind(|it| it.entry.slots == day).cloned();
+        let latest = |day: u32, sources: &[Source]| {
             let end = Day(day).slots().end.min(slots.end);
             let ended = |it: &&Source| it.entry.slots.end <= end;
             sources.iter().rfind(ended).filter(|it| end <= it.entry.slots.end.plus(FRESH_HOURS)).cloned()
         };
-        let touched = (slots.start.day().0..).take(slots.days_touched() as usize);
+        let whole = || slots.iter().step_by(24).map(|start| Slots::starting(start, 24));
+        let days = whole().map(of_day).collect::<Option<Vec<_>>>();
+        let touched = slots.start.day().0..slots.start.day().0 + slots.days_touched();
+        let earlier = (job.slots.start.day().0 + METER_DAYS..touched.end).step_by(METER_DAYS as usize);
         Self {
-            context: Context { hours_missed, caveats, can_answer: None, coverage },
-            days: slots.iter().step_by(24).map(of_day).collect::<Option<_>>().unwrap_or_default(),
-            shares: touched.map(latest).collect::<Option<_>>().unwrap_or_default(),
+            context,
+            is_pending: days.is_none() && whole().all(|day| coming.contains(&day) || of_day(day).is_some()),
+            days: days.unwrap_or_default(),
+            shares: touched.map(|day| latest(day, &sources)).collect::<Option<_>>().unwrap_or_default(),
+            earlier: earlier
+                .map(|day| latest(day - 1, &Source::around(catalog, Day(day - 1).slots()).0))
+                .collect(),
         }
     }
 
     /// The releases that [`with`](Self::with) wants.
     pub fn wanted(&self) -> Vec<ReleaseEntry> {
-        let mut entries: Vec<_> = self.days.iter().chain(&self.shares).map(|it| it.entry).collect();
+        let sources = self.days.iter().chain(&self.shares).chain(self.earlier.iter().flatten());
+        let mut entries: Vec<_> = sources.map(|it| it.entry).collect();
         entries.sort_by_key(|it| (it.slots, it.job));
         entries.dedup();
         entries
     }
 
-    /// Completed from those `releases`. If one is lacking, counts are lower bounds, or are given by the check-in.
+    /// Completed from those `releases`. If one is lacking, counts are lower bounds. They are given by the check-in only if
+    /// their phone-days will never be known.
     pub fn with(self, releases: &[Release], job: &Job) -> Context {
-        let census = |Source { job, entry, .. }: &Source| {
-            Census::of(job, releases.iter().find(|it| (it.job, it.slots) == (entry.job, entry.slots))?)
+        let release = |Source { entry, .. }: &Source| {
+            releases.iter().find(|it| (it.job, it.slots) == (entry.job, entry.slots))
         };
-        let Self { mut context, days, shares } = self;
-        let shares: Vec<_> = shares.iter().map(|it| (census(it), it.uploads)).collect();
-        context.can_answer = least(shares.iter().map(|(it, uploads)| it.as_ref()?.share(*uploads)));
-        context.coverage.has_schema =
-            least(shares.iter().map(|(it, _)| it.as_ref()?.share_with_schema_of(job)));
+        let census = |source: &Source| Census::of(&source.job, release(source)?);
+        let share = |source: &Source| census(source)?.share(source.uploads);
+        let Self { mut context, days, shares, earlier, is_pending } = self;
+        context.can_answer = least(shares.iter().map(share));
+        context.coverage.has_schema = least(shares.iter().map(|it| census(it)?.share_with_schema_of(job)));
+        let less =
+            |left: Interval, it: &Option<Source>| Some(left.minus(coverage::ALL.minus(share(it.as_ref()?)?)));
+        if !earlier.iter().try_fold(coverage::ALL, less).is_some_and(coverage::is_nearly_all) {
+            context.caveats.push(Caveat::WipedMeters);
+        }
+        if is_pending || days.iter().any(|it| release(it).is_none() && !it.may_be_lost) {
+            context.caveats.push(Caveat::CoveragePending);
+            context.coverage.denominator = Denominator::PhoneDays;
+        }
         let days =
             days.iter().map(|day| census(day).filter(|it| it.phone_days(None).is_some()).map(Arc::new));
         context.coverage.measure(days.collect::<Option<_>>().unwrap_or_default());
@@ -107,44 +141,50 @@ impl Logged {
 }
 
 impl Source {
-    /// Those that end within `slots`, or not long before their start, in order.
-    fn around(catalog: &Catalog, slots: Slots) -> Vec<Self> {
-        let is_near = |entry: &&ReleaseEntry| {
-            entry.slots.end <= slots.end && slots.start < entry.slots.end.plus(FRESH_HOURS)
-        };
-        let is_whole = |entry: &&ReleaseEntry| {
-            !catalog.draft_is_lost(entry) && admission::hours_missed(catalog, &entry.job, entry.slots) == 0
-        };
-        let mut sources = Vec::new();
-        for logged in catalog.jobs().values() {
-            let mut near = logged.releases.values().filter(is_near).peekable();
-            if near.peek().is_some() && coverage::is_measured_by(&logged.job) {
-                let source = |&entry: &ReleaseEntry| Self {
-                    job: logged.job.clone(),
-                    entry,
-                    uploads: uploads_in(catalog, entry.slots),
-                };
-                sources.extend(near.filter(is_whole).map(source));
+    /// Those that end within `slots`, or not long before their start, in order. With them come the slots of those that are
+    /// still to be charged.
+    fn around(catalog: &Catalog, slots: Slots) -> (Vec<Self>, Vec<Slots>) {
+        let near = Slots { start: Slot(slots.start.0.saturating_sub(FRESH_HOURS)), ..slots };
+        let (mut sources, mut coming) = (Vec::new(), Vec::new());
+        let jobs = catalog.jobs().values().filter(|it| it.job.slots.overlaps(near));
+        for logged in jobs.filter(|it| coverage::is_measured_by(&it.job)) {
+            for release in logged.job.schedule_during(near).iter().filter(|it| it.slots.end <= slots.end) {
+                match charged(catalog.standing(logged, release)) {
+                    _ if admission::hours_missed(catalog, &logged.job.id(), release.slots) > 0 => {}
+                    Ok(entry) if !entry.is_too_large => sources.push(Self {
+                        job: logged.job.clone(),
+                        entry,
+                        uploads: uploads_in(catalog, entry.slots),
+                        may_be_lost: catalog.draft_is_lost(&entry),
+                    }),
+                    Err(standing) if !standing.is_final() => coming.push(release.slots),
+                    _ => {}
+                }
             }
         }
         sources.sort_by_key(|it| (it.entry.slots.end, it.job.counters.len()));
-        sources
+        (sources, coming)
     }
 }
 
 impl Coverage {
-    /// Of several releases together.
+    /// Of several releases together. A retired job's last one may share hours with its replacement's first.
     pub(super) fn sum<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> Self {
-        let mut sum = Self {
-            check_ins: parts.clone().map(|it| it.check_ins).fold(0, u64::saturating_add),
-            has_schema: least(parts.clone().map(|it| it.has_schema)),
-            ..Self::default()
-        };
+        let mut sum = Self { has_schema: least(parts.clone().map(|it| it.has_schema)), ..Self::default() };
+        for part in parts.clone() {
+            let shared = part.hourly.iter().filter_map(|(hour, count)| sum.hourly.insert(*hour, *count));
+            sum.check_ins = shared.fold(part.check_ins, u64::saturating_sub).saturating_add(sum.check_ins);
+        }
         if let [only] = parts.clone().collect::<Vec<_>>()[..] {
             sum.check_ins_before = only.check_ins_before;
         }
+        if parts.clone().all(|it| it.denominator == Denominator::PhoneDays) {
+            sum.denominator = Denominator::PhoneDays;
+        }
         if parts.clone().all(|it| !it.censuses.is_empty()) {
-            sum.measure(parts.flat_map(|it| it.censuses.clone()).collect());
+            let days: BTreeMap<_, _> =
+                parts.flat_map(|it| &it.censuses).map(|it| (it.slots, it.clone())).collect();
+            sum.measure(days.into_values().collect());
         }
         sum
     }
@@ -165,14 +205,15 @@ impl Coverage {
         }
     }
 
-    /// The phone-days that one instalment of a job `by_day` stands for, if this is the coverage of its release.
-    pub(super) fn of_instalment(
-        &self,
-        by_day: ByDay,
-        region: Option<&Value>,
-        days_ago: u32,
-    ) -> Option<Total> {
-        self.censuses.first()?.of_day(region, days_ago, by_day.awaits_actions)
+    /// The phone-days that one instalment of a job by day stands for, if this is the coverage of its release.
+    pub(super) fn of_instalment(&self, region: Option<&Value>, days_ago: u32) -> Option<Total> {
+        self.sent(region, days_ago, self.awaits_actions)
+    }
+
+    /// The same, for a job that `awaits_actions` or does not.
+    pub(super) fn sent(&self, region: Option<&Value>, days_ago: u32, awaits_actions: bool) -> Option<Total> {
+        let none = (self.check_ins == 0).then(|| Total::sum([].into_iter()));
+        none.or_else(|| self.censuses.first()?.of_day(region, days_ago, awaits_actions))
     }
 }
 
@@ -183,6 +224,10 @@ pub(super) fn least(shares: impl Iterator<Item = Option<Interval>>) -> Option<In
 
 /// How many uploads the log has for `slots`.
 pub(super) fn uploads_in(catalog: &Catalog, slots: Slots) -> u64 {
-    let hours = catalog.uploads_until(slots.end, u64::MAX).take_while(|(slot, _)| *slot >= slots.start);
-    hours.filter(|(slot, _)| *slot < slots.end).map(|(_, uploads)| uploads).fold(0, u64::saturating_add)
+    hourly_uploads(catalog, slots).map(|(_, uploads)| uploads).fold(0, u64::saturating_add)
+}
+
+fn hourly_uploads(catalog: &Catalog, slots: Slots) -> impl Iterator<Item = (Slot, u64)> {
+    let hours = catalog.uploads_until(slots.end, u64::MAX).take_while(move |(slot, _)| *slot >= slots.start);
+    hours.filter(move |(slot, _)| *slot < slots.end)
 }

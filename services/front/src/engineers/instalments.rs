@@ -1,38 +1,46 @@
 //! Putting days together, for a job that counts by the day of the event. No I/O.
 //!
-//! A small cohort's late instalments are nearly always withheld. So its released ones are scaled up by the phone-days that
-//! have come in, and never simply added.
+//! A small cohort's late instalments are nearly always withheld, so a day's interval allows for what they may hold. See
+//! journal/bug-an6-an13-an19-late-instalments.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::{Day, Slots};
+use protocol::{Day, Job, Slots};
 use query::{
-    Interval, Total, coverage,
+    Interval, Total, Z_95, coverage,
     days::{self, ByDay, MAX_DAYS_AGO},
 };
-use question::Value;
+use question::{Question, Value};
 
+use super::report::Columns;
 use crate::api::{LabelledRow, ReleaseReport};
+
+/// Phones whose instalment was withheld are taken to have had from none to so many times the others' events in a day.
+const LATE_PHONES_AT_MOST: f64 = 3.0;
 
 /// The releases of one such job.
 pub(super) struct Instalments<'a> {
     by_day: ByDay,
     /// The job's dimension that holds the region.
     region: Option<usize>,
+    /// Whether each cohort has all the phones of a region or of the fleet, so that coverage measures how late they are.
+    has_all_phones: bool,
+    /// How many days one upload may stand for. A phone that draws one of its days weights it for the others.
+    weight: f64,
     releases: BTreeMap<Day, &'a ReleaseReport>,
     /// The days that are wanted, by their labels.
-    days: BTreeMap<Value, Day>,
+    pub days: BTreeMap<Value, Day>,
 }
 
 /// What a sum of released instalments lacks, and what it is from.
 pub(super) struct Completion {
-    /// The phone-days in withheld instalments, as a multiple of those in released ones.
-    pub withheld: Option<Interval>,
+    /// The events in withheld instalments, as a multiple of those in released ones.
+    pub withheld: Interval,
     /// All that have come in.
     pub phone_days: Option<Interval>,
     /// How many of the job's cohorts it has, each day's counted apart.
     pub cohorts: u64,
-    /// Whether every instalment of its days is out, and measured.
+    /// Whether every instalment of its days is out, and was answered in every hour.
     pub is_final: bool,
 }
 
@@ -48,19 +56,48 @@ impl ReleaseReport {
     }
 }
 
+impl LabelledRow {
+    /// Allows for so many times its events again, in `withheld` instalments. A lower bound is never scaled up.
+    pub(super) fn allow_for(&mut self, withheld: Interval, columns: &Columns) {
+        let more = |Interval { value, low, high }, is_lower_bound: bool| Interval {
+            value: value + f64::from(!is_lower_bound) * value.max(0.0) * withheld.value,
+            low,
+            high: high + high.max(0.0) * withheld.high,
+        };
+        for (_, count) in self
+            .estimates
+            .iter_mut()
+            .enumerate()
+            .filter(|(at, _)| withheld.high > 0.0 && columns.is_in_result(*at))
+        {
+            let Interval { value, high, .. } = more(count.interval(), count.at_least);
+            (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
+        }
+        self.per_1000.iter_mut().for_each(|rate| rate.interval = more(rate.interval, rate.at_least));
+    }
+}
+
 impl<'a> Instalments<'a> {
     /// Of the days that start in `wanted`. Those whose first instalment is outside the `period` of the releases are left out.
+    /// `None` if `job` counts by the time of the upload.
     pub fn new(
-        by_day: ByDay,
-        region: Option<usize>,
+        (job, columns): (&Job, &Columns),
         releases: impl Iterator<Item = &'a ReleaseReport>,
         period: Slots,
         wanted: Slots,
-    ) -> Self {
-        let releases: BTreeMap<_, _> = releases.map(|it| (it.slots.start.day(), it)).collect();
+    ) -> Option<Self> {
+        let (by_day, region, question) =
+            (columns.by_day?, columns.region, job.question.parse::<Question>().ok()?);
         let [first, end] = [period.start, period.end].map(|it| it.day().0.saturating_sub(1));
         let days = (first..end).map(Day).filter(|day| wanted.contains(day.slots().start));
-        Self { by_day, region, releases, days: days.map(|day| (days::label(day), day)).collect() }
+        Some(Self {
+            by_day,
+            region,
+            has_all_phones: question.filter.is_none() && job.dimensions.len() == 1 + region.iter().len(),
+            weight: if question.sample.is_some() { MAX_DAYS_AGO.into() } else { 1.0 },
+            releases: releases.map(|it| (it.slots.start.day(), it)).collect(),
+            days: days.map(|day| (days::label(day), day)).collect(),
+        })
     }
 
     pub fn slots(&self) -> Option<Slots> {
@@ -72,9 +109,7 @@ impl<'a> Instalments<'a> {
 
     /// Those of the whole fleet that have come in.
     pub fn phone_days(&self) -> Option<Interval> {
-        let all: Option<Vec<_>> =
-            self.days.values().flat_map(|day| self.of(*day, None)).map(|it| it.1).collect();
-        Some(coverage::sum(all?.into_iter()))
+        phone_days(self.days.values().flat_map(|day| self.of(*day)), None)
     }
 
     pub fn wants(&self, row: &LabelledRow) -> bool {
@@ -90,43 +125,80 @@ impl<'a> Instalments<'a> {
             *uploads += row.estimates[0].value.max(1) as f64;
         }
         let uploads: f64 = cohorts.values().map(|it| it.1).sum();
-        let withheld =
-            cohorts.iter().try_fold(coverage::ALL.scaled(0.0), |sum, (labels, (released, own))| {
-                let Interval { value, low, high } = self.withheld(labels, released)?.scaled(own / uploads);
-                Some(Interval { value: sum.value + value, low: sum.low + low, high: sum.high + high })
-            });
+        let withheld = cohorts.iter().map(|(labels, (released, own))| self.withheld(labels, released, *own));
         let label = |at: usize| kept.contains(&at).then(|| &rows[0].1.labels[at]);
         let days =
             self.days.iter().filter(|(it, _)| label(self.by_day.dimension).is_none_or(|own| own == *it));
-        let phone_days =
-            days.clone().flat_map(|(_, day)| self.of(*day, self.region.and_then(label)).map(|it| it.1));
-        let phone_days: Option<Vec<_>> = phone_days.collect();
+        let instalments = || days.clone().flat_map(|(_, day)| self.of(*day));
         Completion {
-            is_final: withheld.is_some()
-                && phone_days.as_ref().is_some_and(|it| it.len() == days.count() * MAX_DAYS_AGO as usize),
-            phone_days: withheld.and(phone_days).map(|it| coverage::sum(it.into_iter())),
-            withheld,
+            withheld: withheld.fold(Interval::exactly(0.0), Interval::plus).scaled(uploads.recip()),
+            phone_days: phone_days(instalments(), self.region.and_then(label)),
             cohorts: cohorts.len() as u64,
+            is_final: instalments().filter(|(_, it)| is_answered(it)).count()
+                == days.clone().count() * MAX_DAYS_AGO as usize,
         }
     }
 
-    /// For one cohort, which was `released` on some days.
-    fn withheld(&self, labels: &[Value], released: &BTreeSet<Day>) -> Option<Interval> {
-        let all = self.of(self.days[&labels[self.by_day.dimension]], self.region.map(|at| &labels[at]));
-        let all: Vec<_> = all.map(|(day, it)| Some((released.contains(&day), it?))).collect::<Option<_>>()?;
-        let [shown, hidden] = [true, false]
-            .map(|is_released| coverage::sum(all.iter().filter(|it| it.0 == is_released).map(|it| it.1)));
-        (shown.value > 0.0).then(|| hidden.scaled(shown.value.recip()))
+    /// What one cohort lacks, counted in uploads like the so many `uploads` that were `released` on some days.
+    fn withheld(&self, labels: &[Value], released: &BTreeSet<Day>, uploads: f64) -> Interval {
+        let (day, region) = (self.days[&labels[self.by_day.dimension]], self.region.map(|at| &labels[at]));
+        let those = |are_released| {
+            self.of(day).filter(move |(_, it)| released.contains(&it.slots.start.day()) == are_released)
+        };
+        let threshold = |it: &ReleaseReport| it.threshold as f64 + Z_95 * it.columns[0].standard_deviation;
+        let under_thresholds: f64 = those(false).map(|(_, it)| threshold(it)).sum();
+        let (mut likely, mut most) = (0.0, self.weight * under_thresholds);
+        let [shown, hidden] = [true, false].map(|it| phone_days(those(it), region));
+        if let Some((shown, hidden)) = shown.zip(hidden) {
+            // All the late phones may be this cohort's.
+            most = most.min(hidden.high);
+            if shown.low > 0.0 {
+                if self.has_all_phones {
+                    likely = (hidden.value * uploads / shown.value).min(under_thresholds);
+                    most = most.min(hidden.high * uploads / shown.low);
+                }
+                if let Some(unsent) = self.unsent(day, region) {
+                    likely += f64::from(self.has_all_phones) * unsent.value * uploads / shown.value;
+                    most += unsent.high * uploads / shown.low;
+                }
+            }
+        }
+        Interval { value: likely, low: 0.0, high: likely.max(LATE_PHONES_AT_MOST * most) }
     }
 
-    /// The releases that have an instalment of `day`, each with its phone-days if those are known.
-    fn of(&self, day: Day, region: Option<&Value>) -> impl Iterator<Item = (Day, Option<Total>)> {
-        self.releases.range(Day(day.0 + 1)..=Day(day.0 + MAX_DAYS_AGO)).map(move |(later, report)| {
-            let phone_days = report.coverage.of_instalment(self.by_day, region, later.0 - day.0);
-            let none = (report.coverage.check_ins == 0).then(|| Total::sum([].into_iter()));
-            (*later, none.or(phone_days.filter(|_| report.hours_missed == 0)))
-        })
+    /// The phone-days of the phones that kept `day` for its actions until it was too old. They did send it to the jobs
+    /// that wait for nothing.
+    fn unsent(&self, day: Day, region: Option<&Value>) -> Option<Interval> {
+        let difference = |(days_ago, ReleaseReport { coverage, .. }): (u32, &ReleaseReport)| {
+            let [prompt, settled] = [false, true].map(|awaits| coverage.sent(region, days_ago, awaits));
+            coverage.awaits_actions.then_some([prompt?, settled?.scaled(-1.0)])
+        };
+        let all: Vec<_> = self.of(day).map(difference).collect::<Option<_>>()?;
+        (all.len() == MAX_DAYS_AGO as usize)
+            .then(|| coverage::sum([Total::sum(all.into_iter().flatten())].into_iter()))
     }
+
+    /// The releases that have an instalment of `day`, each with how many days later it is.
+    fn of(&self, day: Day) -> impl Iterator<Item = (u32, &'a ReleaseReport)> {
+        let releases = self.releases.range(Day(day.0 + 1)..=Day(day.0 + MAX_DAYS_AGO));
+        releases.map(move |(later, report)| (later.0 - day.0, *report))
+    }
+}
+
+/// Those that some `instalments` stand for, if all are known.
+fn phone_days<'a>(
+    instalments: impl Iterator<Item = (u32, &'a ReleaseReport)>,
+    region: Option<&Value>,
+) -> Option<Interval> {
+    let each = |(days_ago, it): (u32, &ReleaseReport)| {
+        it.coverage.of_instalment(region, days_ago).filter(|_| is_answered(it))
+    };
+    Some(coverage::sum(instalments.map(each).collect::<Option<Vec<_>>>()?.into_iter()))
+}
+
+/// Whether no phone can have uploaded in an hour that `release` missed.
+fn is_answered(release: &ReleaseReport) -> bool {
+    release.hours_missed == 0 || release.coverage.check_ins == 0
 }
 
 #[cfg(test)]

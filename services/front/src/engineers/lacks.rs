@@ -29,13 +29,17 @@ impl Lack {
     fn of(caveat: &Caveat) -> Option<Self> {
         match caveat {
             Caveat::Bounded => Some(Self::Events),
-            Caveat::OlderSdks | Caveat::DomainsOff | Caveat::MayHoldBack => Some(Self::Phones),
+            Caveat::OlderSdks | Caveat::DomainsOff | Caveat::WipedMeters | Caveat::MayHoldBack => {
+                Some(Self::Phones)
+            }
             // Only some rows lack these, or one column does.
             Caveat::Unlisted { .. }
             | Caveat::WithheldCohorts
             | Caveat::MissingReleases { .. }
             | Caveat::PartialUploads
             | Caveat::Outgrown { .. } => None,
+            // It is about what the counts are divided by.
+            Caveat::CoveragePending => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
             Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }
@@ -48,7 +52,7 @@ impl ReleaseReport {
         let own = own.iter().copied().chain([(Lack::Events, row.beyond_bounds.is_some())]);
         let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
         row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
-        row.base = base.filter(|it| it.low > 0.0);
+        row.base = base.filter(|it| it.low > 0.0 && !self.caveats.contains(&Caveat::CoveragePending));
         let is_low = row.lacks.iter().any(|it| self.is_in_base(*it));
         let rate = |count: Estimate| {
             let interval = coverage::per_thousand(count.interval(), row.base?)?;

@@ -25,7 +25,11 @@ impl Neighbours {
     pub(super) fn coverage_for(&self, job: &Job) -> Option<Measuring> {
         let schema: Schema = coverage::matters_to(job).then(|| (self.schema)())??;
         let present: Vec<_> = self.renewing.iter().filter(|it| self.measures_soon(it)).collect();
-        if present.iter().any(|it| Notes::of(it).schema_size == Some(schema.size())) {
+        let regions = Vec::from_iter(coverage::regions(&schema));
+        if present
+            .iter()
+            .any(|it| Notes::of(it).schema_size == Some(schema.size()) && it.dimensions == regions)
+        {
             return None;
         }
         let term = |name: &str, day: Day| {

@@ -92,9 +92,9 @@ pub(super) fn report(
 
 impl Shared {
     pub(super) async fn context(&self, Listed { job, slots, .. }: &Listed) -> Result<Context, Problem> {
-        let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await.ok());
+        let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await?);
         let logged =
-            compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, schema.as_ref()))))
+            compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, Some(&schema)))))
                 .await?;
         let mut releases = Vec::new();
         for entry in logged.wanted() {

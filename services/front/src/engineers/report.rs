@@ -23,7 +23,7 @@ pub(crate) struct Columns {
     /// For each of the release's columns, whether it is only a lower bound.
     is_bounded: Vec<bool>,
     notes: Notes,
-    rollup: bool,
+    pub rollup: bool,
 }
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
@@ -89,7 +89,7 @@ pub fn label_rows(
             row.labels[by_day.dimension] =
                 days::label(Day(release.slots.start.day().0.saturating_sub(days_ago as u32)));
             base = base
-                .and(report.coverage.of_instalment(by_day, region.as_ref(), days_ago as u32))
+                .and(report.coverage.of_instalment(region.as_ref(), days_ago as u32))
                 .map(Total::interval);
         }
         report.finish(
@@ -188,6 +188,7 @@ impl Columns {
             measures: self.notes.measures.iter().map(measure).collect(),
             measures_at_least: Vec::new(),
             lacks: Default::default(),
+            cohorts_withheld: None,
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
             base: None,

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{CheckedJob, Day, Job};
-use query::{Caveat, Estimator, Interval, Total, days};
+use protocol::{CheckedJob, Day, Job, Slots};
+use query::{Caveat, Estimator, Interval, Total, days::MAX_DAYS_AGO};
 use question::{Formula, Notes, Term, Value};
 
 use super::{
     coverage::least,
     gaps::{Gaps, spanning},
-    instalments::Instalments,
+    instalments::{Completion, Instalments},
     report::{Columns, noisy},
 };
 use crate::api::{Coverage, LabelledRow, Lack, ReleaseReport, ReleaseSummary, Selection};
@@ -50,125 +50,199 @@ pub fn sum(
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
-    let (&(job, first), &(_, last)) = releases.first().zip(releases.last()).ok_or(SumError::Nothing)?;
+    let &(job, first) = releases.first().ok_or(SumError::Nothing)?;
     if !releases.iter().all(|(other, _)| asks_the_same(job, other)) {
         return Err(SumError::OtherQuestion);
     }
     if let Some(unknown) = by.into_iter().flatten().find(|name| !first.dimensions.contains(name)) {
         return Err(SumError::NoSuchColumn(unknown.clone()));
     }
-    let is_kept = |at: &usize| by.is_none_or(|names| names.contains(&first.dimensions[*at]));
-    let (kept, summed): (Vec<_>, Vec<_>) = (0..first.dimensions.len()).partition(is_kept);
-    let columns = Columns::of(job);
-    let reports = || releases.iter().map(|(_, report)| *report);
-    // A day's later instalments are no gap while they are still to come.
-    let asked = Selection { to: selection.to.filter(|_| columns.by_day.is_none()), ..selection };
-    let gaps = Gaps::new(reports().map(|it| it.slots).fold(first.slots, spanning), not_out, asked);
-    let slots = gaps.period;
-    let days =
-        columns.by_day.map(|it| Instalments::new(it, columns.region, reports(), slots, selection.starts()));
-    let sums = add_up(releases, &columns, &kept, |row| days.as_ref().is_none_or(|it| it.wants(row)));
-    let level = |labels: &[Value]| kept.len() - labels.len();
-    let estimator = Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
-
-    let period = days.as_ref().map_or(Some(slots), Instalments::slots).ok_or(SumError::Nothing)?;
-    let size = |dimensions: &[usize]| {
-        let (dates, others): (Vec<_>, Vec<_>) =
-            dimensions.iter().partition(|at| columns.by_day.is_some_and(|it| it.dimension == **at));
-        columns
-            .cohorts(job, others.into_iter())
-            .saturating_mul(period.days_touched().pow(dates.len() as u32).into())
-    };
-    let mut report = ReleaseReport {
-        slots: period,
-        hours_missed: reports()
-            .map(|it| it.slots.len() - it.hours_missed)
-            .chain([gaps.hours()])
-            .fold(slots.len(), u32::saturating_sub),
-        can_answer: least(reports().map(|it| it.can_answer)),
-        coverage: Coverage::sum(reports().map(|it| &it.coverage)),
-        caveats: gaps.caveats().collect(),
-        dimensions: kept.iter().map(|at| first.dimensions[*at].clone()).collect(),
-        rows: Vec::new(),
-        totals: Vec::new(),
-        left_out: Vec::new(),
-        ..last.clone()
-    };
-    for (at, column) in report.columns.iter_mut().enumerate() {
-        let variances = reports().map(|it| it.columns[at].standard_deviation.powi(2));
-        column.standard_deviation = variances.sum::<f64>().sqrt();
-    }
-    for caveat in reports().flat_map(|it| &it.caveats) {
-        if !report.caveats.contains(caveat) {
-            report.caveats.push(caveat.clone());
-        }
-    }
-    if let Some(days) = &days {
-        report.coverage.phone_days = days.phone_days();
-    }
-    let lacks_hours = days.is_none() && (report.hours_missed > 0 || gaps.hours() > 0);
-    let lacks_values = summed
-        .iter()
-        .any(|at| report.caveats.contains(&Caveat::Unlisted { column: first.dimensions[*at].clone() }));
-    let region = kept.iter().position(|at| Some(*at) == columns.region);
-    let is_answered = reports().all(|it| it.hours_missed == 0);
-    let mut sums: Vec<_> = sums.into_iter().collect();
-    let date = kept.iter().position(|at| columns.by_day.is_some_and(|it| it.dimension == *at));
-    sums.sort_by_cached_key(|(labels, sum)| (date.map(|at| labels[at].clone()), sum.cohort));
-    for (labels, sum) in sums {
-        let (level, whole) = (
-            level(&labels),
-            size(&summed).saturating_mul(if days.is_some() { 1 } else { releases.len() as u64 }),
-        );
-        let mut row = columns.row(&estimator, level, &sum.totals, labels, &report);
-        row.cohort = sum.cohort.filter(|_| summed.is_empty() && days.is_none());
-        if !summed.is_empty() && columns.is_grouped_by_age() {
-            columns.drop_hourly(&mut row);
-        }
-        let completion = days.as_ref().map(|it| it.complete(&sum.rows, &kept));
-        let cohorts = completion.as_ref().map_or(sum.rows.len() as u64, |it| it.cohorts);
-        for (at, count) in row.estimates.iter_mut().enumerate() {
-            if let Some(withheld) =
-                completion.as_ref().and_then(|it| it.withheld).filter(|_| columns.is_in_result(at))
-            {
-                let Interval { value, high, .. } = days::with_withheld(count.interval(), withheld);
-                (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
-            }
-        }
-        let by_upload =
-            || report.coverage.base(region.and_then(|at| row.labels.get(at))).filter(|_| is_answered);
-        let (base, is_whole) =
-            completion.map_or_else(|| (by_upload(), true), |it| (it.phone_days, it.is_final));
-        // A withheld cohort's count is unknown, and not zero.
-        let lacks = [
-            (Lack::Hours, lacks_hours),
-            (Lack::Cohorts, cohorts < whole),
-            (Lack::Values, lacks_values),
-            (Lack::Instalments, !is_whole),
-        ];
-        report.finish(&mut row, base, &lacks);
-        if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
-    }
-    report.withheld = first.withheld.map(|_| size(&kept) - report.rows.len() as u64);
+    let is_kept = |name: &String| by.is_none_or(|names| names.contains(name));
+    let kept: Vec<_> = (0..first.dimensions.len()).filter(|at| is_kept(&first.dimensions[*at])).collect();
+    let adding = Adding { job, columns: &Columns::of(job), kept: &kept };
+    let mut report = adding.report(releases, not_out, selection).ok_or(SumError::Nothing)?;
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
         report.caveats.push(Caveat::WithheldCohorts);
     }
     // `HAVING` and `LIMIT` are about the job's own cohorts, and not about sums of several.
     let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
-    let notes = if summed.is_empty() { notes } else { Notes { having, limit, offset, ..notes } };
+    let notes =
+        if kept.len() == first.dimensions.len() { notes } else { Notes { having, limit, offset, ..notes } };
     let additive = notes.derived.iter().map(|(_, term)| term).filter(|it| it.is_additive());
     let mut weighted_by: Vec<_> = additive.flat_map(Term::dimensions).map(String::from).collect();
-    weighted_by.retain(|name| summed.iter().any(|at| first.dimensions[*at] == *name));
+    weighted_by.retain(|name| first.dimensions.contains(name) && !is_kept(name));
     let finer = (!weighted_by.is_empty())
         .then(|| sum(releases, not_out, Some(&[weighted_by, report.dimensions.clone()].concat()), selection))
         .transpose()?;
     let weighted = finer.as_ref().map(|it| add_measures(it, &report.dimensions)).unwrap_or_default();
+    // A subtotal has the withheld cohorts, but not their weights.
+    let is_whole = !adding.columns.rollup
+        || finer.as_ref().is_none_or(|it| {
+            it.withheld == Some(0)
+                && !it
+                    .caveats
+                    .iter()
+                    .any(|it| matches!(it, Caveat::WithheldCohorts | Caveat::Unlisted { .. }))
+        });
     report.apply(&notes, |term, labels| {
         let is_it =
             |formula: &Formula| matches!(formula, Formula::Arithmetic(it) if it == term && it.is_additive());
-        weighted.get(labels)?[finer.as_ref()?.measures.iter().position(|it| is_it(&it.formula))?]
+        weighted.get(labels).filter(|_| is_whole)?
+            [finer.as_ref()?.measures.iter().position(|it| is_it(&it.formula))?]
     });
     Ok(report)
+}
+
+/// How the releases of `job` are added up.
+struct Adding<'a> {
+    job: &'a CheckedJob,
+    columns: &'a Columns,
+    /// The dimensions that are not added up over.
+    kept: &'a [usize],
+}
+
+impl Adding<'_> {
+    /// The sum, before the job's arithmetic and clauses.
+    fn report(
+        &self,
+        releases: &[(&CheckedJob, &ReleaseReport)],
+        not_out: &[ReleaseSummary],
+        selection: Selection,
+    ) -> Option<ReleaseReport> {
+        let reports = releases.iter().map(|(_, report)| *report);
+        // A day's later instalments are no gap while they are still to come.
+        let asked = Selection { to: selection.to.filter(|_| self.columns.by_day.is_none()), ..selection };
+        let gaps = Gaps::new(reports.clone().map(|it| it.slots).reduce(spanning)?, not_out, asked);
+        let mut report = self.heading(reports.clone(), &gaps)?;
+        let days = Instalments::new((self.job, self.columns), reports, gaps.period, selection.starts());
+        if let Some(days) = &days {
+            (report.slots, report.coverage.phone_days) = (days.slots()?, days.phone_days());
+            report.hours_missed = report.hours_missed.min(report.slots.len());
+        }
+        let keeps_date = self.columns.by_day.is_some_and(|it| self.kept.contains(&it.dimension));
+        match days.as_ref().filter(|it| keeps_date && it.days.len() > 1) {
+            // Each day is made by itself, so that it reads the same whichever others are asked for.
+            Some(several) => {
+                for Slots { start, end } in several.days.values().map(|it| it.slots()) {
+                    let day = Selection { from: Some(start.0), to: Some(end.0), ..selection };
+                    let has_it = |slots: Slots| Slots::starting(end, 24 * MAX_DAYS_AGO).covers(slots);
+                    let releases = Vec::from_iter(releases.iter().copied().filter(|it| has_it(it.1.slots)));
+                    let not_out = Vec::from_iter(not_out.iter().copied().filter(|it| has_it(it.slots)));
+                    report
+                        .rows
+                        .extend(self.report(&releases, &not_out, day).into_iter().flat_map(|it| it.rows));
+                }
+            }
+            None => self.add_rows(&mut report, releases, days.as_ref(), gaps.hours() > 0),
+        }
+        let all = self.cohorts(self.kept.iter().copied(), report.slots);
+        report.withheld = report.withheld.map(|_| all - report.rows.len() as u64);
+        Some(report)
+    }
+
+    /// All of the sum but its rows.
+    fn heading<'a>(
+        &self,
+        reports: impl Iterator<Item = &'a ReleaseReport> + Clone,
+        gaps: &Gaps,
+    ) -> Option<ReleaseReport> {
+        let last = reports.clone().last()?;
+        let answered = reports.clone().map(|it| it.slots.len() - it.hours_missed);
+        let mut report = ReleaseReport {
+            slots: gaps.period,
+            hours_missed: answered.chain([gaps.hours()]).fold(gaps.period.len(), u32::saturating_sub),
+            can_answer: least(reports.clone().map(|it| it.can_answer)),
+            coverage: Coverage::sum(reports.clone().map(|it| &it.coverage)),
+            caveats: gaps.caveats().collect(),
+            dimensions: self.kept.iter().map(|at| last.dimensions[*at].clone()).collect(),
+            columns: last.columns.clone(),
+            measures: Vec::new(),
+            rows: Vec::new(),
+            totals: Vec::new(),
+            left_out: Vec::new(),
+            ..*last
+        };
+        for (at, column) in report.columns.iter_mut().enumerate() {
+            let variances = reports.clone().map(|it| it.columns[at].standard_deviation.powi(2));
+            column.standard_deviation = variances.sum::<f64>().sqrt();
+        }
+        for caveat in reports.flat_map(|it| &it.caveats) {
+            if !report.caveats.contains(caveat) {
+                report.caveats.push(caveat.clone());
+            }
+        }
+        Some(report)
+    }
+
+    fn add_rows(
+        &self,
+        report: &mut ReleaseReport,
+        releases: &[(&CheckedJob, &ReleaseReport)],
+        days: Option<&Instalments<'_>>,
+        has_gaps: bool,
+    ) {
+        let &Self { job, columns, kept } = self;
+        // Subtotals have the withheld cohorts too, so the sum is of those that roll up as much as it allows.
+        let depth = if columns.rollup { kept.last().map_or(0, |at| at + 1) } else { job.dimensions.len() };
+        let summed = (0..depth).filter(|at| !kept.contains(at));
+        let keeps_all = kept.len() == job.dimensions.len();
+        let is_wanted = |row: &LabelledRow| {
+            (keeps_all || row.labels.len() == depth) && days.is_none_or(|it| it.wants(row))
+        };
+        let mut sums = Vec::from_iter(add_up(releases, columns, kept, is_wanted));
+        let level = |labels: &[Value]| kept.len() - labels.len();
+        let estimator =
+            Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
+        sums.sort_by_key(|(_, sum)| sum.cohort);
+
+        let is_unlisted = |at: usize| {
+            report.caveats.contains(&Caveat::Unlisted { column: job.dimensions[at].column.clone() })
+        };
+        let lacks_values = summed.clone().any(is_unlisted);
+        let lacks_hours = days.is_none() && (report.hours_missed > 0 || has_gaps);
+        let whole =
+            self.cohorts(summed, report.slots).saturating_mul(days.map_or(releases.len() as u64, |_| 1));
+        let region = kept.iter().position(|at| Some(*at) == columns.region);
+        let is_answered = releases.iter().all(|(_, it)| it.hours_missed == 0);
+        for (labels, sum) in sums {
+            let level = level(&labels);
+            let mut row = columns.row(&estimator, level, &sum.totals, labels, report);
+            row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
+            if !keeps_all && columns.is_grouped_by_age() || has_gaps {
+                columns.drop_hourly(&mut row);
+            }
+            let by_upload = || Completion {
+                withheld: Interval::exactly(0.0),
+                phone_days: report
+                    .coverage
+                    .base(region.and_then(|at| row.labels.get(at)))
+                    .filter(|_| is_answered),
+                cohorts: sum.rows.len() as u64,
+                is_final: true,
+            };
+            let Completion { withheld, phone_days: base, cohorts, is_final } =
+                days.map_or_else(by_upload, |it| it.complete(&sum.rows, kept));
+            row.cohorts_withheld = (cohorts < whole && !job.is_opaque()).then(|| whole - cohorts);
+            // A withheld cohort's count is unknown, and not zero.
+            let lacks = [
+                (Lack::Hours, lacks_hours),
+                (Lack::Cohorts, cohorts < whole),
+                (Lack::Values, lacks_values),
+                (Lack::Instalments, !is_final),
+            ];
+            report.finish(&mut row, base, &lacks);
+            row.allow_for(withheld, columns);
+            if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
+        }
+    }
+
+    /// How many combinations of values some `dimensions` have, in a sum over `period`.
+    fn cohorts(&self, dimensions: impl Iterator<Item = usize>, period: Slots) -> u64 {
+        let (dates, others): (Vec<_>, Vec<_>) =
+            dimensions.partition(|at| self.columns.by_day.is_some_and(|it| it.dimension == *at));
+        let days = period.days_touched().pow(dates.len() as u32);
+        self.columns.cohorts(self.job, others.into_iter()).saturating_mul(days.into())
+    }
 }
 
 /// The measures of the cohorts of `report`, added up by its dimensions that are `kept`. Their errors may all go one way.
@@ -185,7 +259,7 @@ fn add_measures(report: &ReleaseReport, kept: &[String]) -> BTreeMap<Vec<Value>,
     sums
 }
 
-/// By the labels in the `kept` dimensions. Subtotals are of use only if those are all of them.
+/// By the labels in the `kept` dimensions.
 fn add_up<'a>(
     releases: &[(&CheckedJob, &'a ReleaseReport)],
     columns: &Columns,
@@ -195,9 +269,7 @@ fn add_up<'a>(
     let mut sums = BTreeMap::<Vec<Value>, Sum<'a>>::new();
     for (job, report) in releases {
         let Some(scheduled) = job.scheduled(report.slots) else { continue };
-        let is_of_use =
-            |row: &&LabelledRow| [kept.len(), row.labels.len()].contains(&report.dimensions.len());
-        for row in report.every_row().filter(is_of_use).filter(|row| is_wanted(row)) {
+        for row in report.every_row().filter(|row| is_wanted(row)) {
             let labels = kept.iter().filter_map(|at| row.labels.get(*at).cloned()).collect();
             let totals = noisy(job, &scheduled, &columns.as_released(row));
             let none = || Sum {
@@ -237,3 +309,6 @@ pub(crate) fn asks_the_same(one: &Job, other: &Job) -> bool {
         == (&other.question, &other.dimensions, &other.counters, other.max_cohorts)
         && notes(one) == notes(other)
 }
+
+#[cfg(test)]
+mod tests;

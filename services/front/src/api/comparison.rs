@@ -1,0 +1,70 @@
+//! How the cohorts that have one value of a dimension differ from those that have another. No I/O.
+
+use std::collections::{BTreeSet, HashMap};
+
+use query::Interval;
+use question::Value;
+use serde::{Deserialize, Serialize};
+
+use super::{LabelledRow, Lack, ReleaseReport};
+
+/// One row less another, with 95% intervals.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Difference {
+    /// Those that the two have in the other dimensions. A subtotal has fewer.
+    pub labels: Vec<Value>,
+    /// One for each column.
+    pub estimates: Vec<Interval>,
+    /// The places of those that are of a lower bound, so that the truth may be larger or smaller.
+    pub of_lower_bounds: Vec<usize>,
+    /// One for each measure. `None` if either row has none.
+    pub measures: Vec<Option<Interval>>,
+    /// One for each selected count, if both rows have a base.
+    pub per_1000: Vec<Interval>,
+    /// What either row lacks.
+    pub lacks: BTreeSet<Lack>,
+    /// In both rows together.
+    pub beyond_bounds: Option<u64>,
+}
+
+impl ReleaseReport {
+    /// Each released row whose `column` reads `second`, less its like that reads `first`. `None` if that is no dimension.
+    pub fn compared(&self, column: &str, first: &str, second: &str) -> Option<Vec<Difference>> {
+        let at = self.dimensions.iter().position(|name| name == column)?;
+        let with = |value: &str| {
+            let rows = self.every_row().filter(|row| match row.labels.get(at) {
+                Some(Value::Name(name)) => name == value,
+                Some(Value::Integer(number)) => number.to_string() == value,
+                None => false,
+            });
+            rows.map(|row| ([&row.labels[..at], &row.labels[at + 1..]].concat(), row)).collect::<Vec<_>>()
+        };
+        let before: HashMap<_, _> = with(first).into_iter().collect();
+        let pairs = with(second)
+            .into_iter()
+            .filter_map(|(labels, after)| Some((*before.get(&labels)?, after, labels)));
+        Some(pairs.map(|(before, after, labels)| Difference::of(before, after, labels)).collect())
+    }
+}
+
+impl Difference {
+    fn of(before: &LabelledRow, after: &LabelledRow, labels: Vec<Value>) -> Self {
+        let counts = before.estimates.iter().zip(&after.estimates);
+        let (measures, rates) =
+            (before.measures.iter().zip(&after.measures), before.per_1000.iter().zip(&after.per_1000));
+        let lower_bounds = counts.clone().enumerate().filter(|(_, (old, new))| old.at_least || new.at_least);
+        Self {
+            labels,
+            of_lower_bounds: lower_bounds.map(|(at, _)| at).collect(),
+            estimates: counts.map(|(old, new)| new.interval().minus(old.interval())).collect(),
+            measures: measures.map(|(old, new)| Some(new.as_ref()?.minus((*old)?))).collect(),
+            per_1000: rates.map(|(old, new)| new.interval.minus(old.interval)).collect(),
+            lacks: &before.lacks | &after.lacks,
+            beyond_bounds: before
+                .beyond_bounds
+                .into_iter()
+                .chain(after.beyond_bounds)
+                .reduce(u64::saturating_add),
+        }
+    }
+}

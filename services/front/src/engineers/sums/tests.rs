@@ -1,0 +1,276 @@
+//! Releases and sums against the true events of made-up fleets. The counting is the phones', and the noise the aggregators'.
+//! All of it is seeded.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use privacy::Noise;
+use protocol::{CheckedJob, CohortKey, Day, Hash, Release, Row, Slot};
+use query::{Caveat, Schema, coverage::Census};
+use question::{Question, Value};
+
+use crate::api::{
+    Context, Coverage, Denominator, Estimate, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
+    label, sum,
+};
+
+const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
+                                { name = 'platform', of = 'phone', from = 0, to = 1 }]";
+const FIRST_DAY: Selection = Selection { hours: None, from: None, to: Some(24) };
+
+/// Phones that do the same every day.
+#[derive(Clone, Copy)]
+struct Crowd {
+    region: i64,
+    platform: i64,
+    phones: u64,
+    warned: u64,
+    /// Of each that is warned.
+    warnings: usize,
+    /// How many days after a day they send it.
+    delay: u32,
+    /// Otherwise they skip every job.
+    can_answer: bool,
+}
+
+const CALM: Crowd = Crowd {
+    region: 0,
+    platform: 0,
+    phones: 200_000,
+    warned: 12_000,
+    warnings: 1,
+    delay: 1,
+    can_answer: true,
+};
+
+/// A check-in of a crowd's phone, or one of its warnings.
+struct Columns(BTreeMap<String, Value>);
+
+impl question::Row for &Columns {
+    fn get(&self, column: &str) -> Option<&Value> {
+        self.0.get(column)
+    }
+}
+
+/// A job, and the one that measures its coverage.
+struct Jobs([CheckedJob; 2]);
+
+impl Jobs {
+    fn grouped_by(keys: &str) -> Self {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*) AS n FROM warnings GROUP BY {keys}"
+        );
+        let schema: Schema = SCHEMA.parse().unwrap();
+        let jobs = [
+            query::compile("a", &sql, &schema, Slot(0)).unwrap(),
+            query::coverage::job("b", Slot(0), &schema),
+        ];
+        Self(jobs.map(|job| job.check_for(false).unwrap()))
+    }
+
+    /// Of days 1 to 7, which have all the instalments of day 0.
+    fn week(&self, fleet: &[Crowd], seed: u8) -> Vec<ReleaseReport> {
+        let ([job, measuring], noise) = (&self.0, &mut Noise::from_seed([seed; 32]));
+        let platforms = fleet.iter().map(|it| it.platform).fold(1, i64::max);
+        let caveats =
+            Caveat::outgrown(job, &SCHEMA.replace("to = 1", &format!("to = {platforms}")).parse().unwrap());
+        let domains: Vec<_> = job.dimensions.iter().map(|it| it.domain.clone()).collect();
+        let check_ins = fleet.iter().map(|it| it.phones).sum();
+        let report = |day| {
+            let census =
+                Census::of(measuring, &release(measuring, day, fleet, |it| (it.phones, 1), noise)).unwrap();
+            let (can_answer, censuses) = (census.share(check_ins), vec![Arc::new(census)]);
+            let coverage =
+                Coverage { check_ins, denominator: Denominator::PhoneDays, censuses, ..Coverage::default() };
+            let context = Context { can_answer, coverage, caveats: caveats.clone(), hours_missed: 0 };
+            let release = release(job, day, fleet, |it| (it.warned, it.warnings), noise);
+            label(job, &domains, &release, Hash::default(), context).unwrap()
+        };
+        (1..=7).map(Day).map(report).collect()
+    }
+
+    /// Of the `week`, less any release that is `lost`.
+    fn sum(
+        &self,
+        week: &[ReleaseReport],
+        lost: Option<Day>,
+        by: &[&str],
+        selection: Selection,
+    ) -> ReleaseReport {
+        let (lost, out): (Vec<_>, Vec<_>) = week.iter().partition(|it| Some(it.slots.start.day()) == lost);
+        let (share, standing) = (privacy::Fraction::ONE, ReleaseStanding::Lost);
+        let lost = lost.iter().map(|it| ReleaseSummary {
+            job: it.job,
+            slots: it.slots,
+            share,
+            standing,
+            hours_missed: 0,
+        });
+        let out = Vec::from_iter(out.into_iter().map(|it| (&self.0[0], it)));
+        let by = Vec::from_iter(by.iter().map(|it| it.to_string()));
+        sum(&out, &Vec::from_iter(lost), Some(&by), selection).unwrap()
+    }
+}
+
+/// `rows` gives how many of a crowd's phones have rows, and how many each has.
+fn release(
+    job: &CheckedJob,
+    day: Day,
+    fleet: &[Crowd],
+    rows: fn(&Crowd) -> (u64, usize),
+    noise: &mut Noise,
+) -> Release {
+    let (question, mut sums) =
+        (job.question.parse::<Question>().unwrap(), BTreeMap::<CohortKey, Vec<u64>>::new());
+    for crowd in fleet.iter().filter(|it| it.can_answer) {
+        let carried = format!("day_{}_covered", crowd.delay);
+        let columns =
+            [("region", crowd.region), ("platform", crowd.platform), ("event_date", crowd.delay.into())];
+        let columns = columns.into_iter().chain([("hours_covered", 24), (&carried, 1)]);
+        let row = Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).collect());
+        let (phones, each) = rows(crowd);
+        for cell in question.cells(job, std::iter::repeat_n(&row, each), &(), || 0) {
+            let sum = sums.entry(cell.cohort).or_insert(vec![0; job.columns()]);
+            sum.iter_mut()
+                .zip([1].into_iter().chain(cell.counts.iter().copied()))
+                .for_each(|(sum, it)| *sum += phones * u64::from(it));
+        }
+    }
+    let calibration = job.scheduled(day.slots()).unwrap().calibration;
+    let rows = sums
+        .into_iter()
+        .filter_map(|(cohort, it)| Some(Row { cohort, values: calibration.release(&it, noise)? }));
+    Release { salt: Hash::default(), job: job.id(), slots: day.slots(), rows: rows.collect() }
+}
+
+/// Each row's count, with the true number of events in so many `days`.
+fn with_truth(report: &ReleaseReport, fleet: &[Crowd], days: i64) -> Vec<(Estimate, i64)> {
+    let truth = |labels: &[Value]| {
+        let has = |name: &str, value| {
+            report
+                .dimensions
+                .iter()
+                .zip(labels)
+                .all(|(it, label)| it != name || *label == Value::Integer(value))
+        };
+        let own = fleet.iter().filter(|it| has("region", it.region) && has("platform", it.platform));
+        days * own.map(|it| it.warned as i64 * it.warnings as i64).sum::<i64>()
+    };
+    report.rows.iter().map(|row| (row.estimates[1], truth(&row.labels))).collect()
+}
+
+fn holds((count, truth): &(Estimate, i64)) -> bool {
+    count.low <= *truth && (count.at_least || *truth <= count.high)
+}
+
+/// `first` phones are on time, and `later` more send a day on each of the next six. All are warned.
+fn stragglers(like: Crowd, first: u64, later: u64) -> impl Iterator<Item = Crowd> {
+    (1..=7).map(move |delay| {
+        let phones = if delay == 1 { first } else { later };
+        Crowd { phones, warned: phones, delay, ..like }
+    })
+}
+
+#[test]
+fn a_days_interval_holds_for_a_cohort_that_is_later_than_the_fleet() {
+    let fleet = Vec::from_iter(stragglers(Crowd { region: 1, platform: 1, ..CALM }, 2000, 400).chain([CALM]));
+    let fleet = fleet.into_iter().map(|it| Crowd { warnings: 4, ..it }).collect::<Vec<_>>();
+    for key in ["platform", "region"] {
+        let jobs = Jobs::grouped_by(&format!("event_date, {key}"));
+        for seed in 0..10 {
+            let late = with_truth(&jobs.sum(&jobs.week(&fleet, seed), None, &[key], FIRST_DAY), &fleet, 1)[1];
+            assert!(!late.0.at_least && holds(&late), "{key}: {late:?}");
+        }
+    }
+}
+
+#[test]
+fn an_outage_of_one_cohort_scales_up_no_days_count() {
+    let fleet = [CALM, Crowd { platform: 1, warned: 4000, delay: 2, ..CALM }];
+    let jobs = Jobs::grouped_by("event_date, platform");
+    for instalments in [2, 7] {
+        let day = jobs.sum(&jobs.week(&fleet, 0)[..instalments], None, &["platform"], FIRST_DAY);
+        for (count, truth) in with_truth(&day, &fleet, 1) {
+            assert!(
+                count.at_least == (instalments < 7) && (count.value - truth).abs() < truth / 4,
+                "{count:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_lower_bound_is_what_was_released_and_a_whole_day_has_its_late_phones() {
+    let fleet = [Crowd { warned: 4000, ..CALM }, Crowd { phones: 20_000, warned: 400, delay: 2, ..CALM }];
+    let jobs = Jobs::grouped_by("event_date, region");
+    let week = jobs.week(&fleet, 0);
+    let [early, whole] =
+        [2, 7].map(|it| jobs.sum(&week[..it], None, &["region"], FIRST_DAY).rows[0].estimates[1]);
+    assert_eq!((early.value, early.at_least), (week[0].rows[0].estimates[1].value, true));
+    assert!(!whole.at_least && (whole.value - early.value * 11 / 10).abs() < 50, "{early:?}, {whole:?}");
+}
+
+#[test]
+fn a_day_reads_the_same_whichever_others_are_asked_for() {
+    let (jobs, by) = (Jobs::grouped_by("event_date, region"), ["event_date", "region"]);
+    let week = jobs.week(&[CALM, Crowd { region: 1, warned: 2000, warnings: 3, ..CALM }], 0);
+    let [one, all] = [FIRST_DAY, Selection::default()].map(|it| jobs.sum(&week, None, &by, it).rows);
+    assert_eq!((&one[..], all.len()), (&all[..2], 14));
+}
+
+#[test]
+fn a_region_that_is_a_number_has_its_own_phone_days() {
+    let week = Jobs::grouped_by("region").week(&[CALM, Crowd { region: 2, phones: 50_000, ..CALM }], 0);
+    let bases = week[0].rows.iter().map(|row| (row.base.unwrap().value / 10_000.0).round());
+    assert_eq!(Vec::from_iter(bases), [20.0, 5.0]);
+}
+
+#[test]
+fn a_sum_takes_withheld_cohorts_from_subtotals_or_else_counts_them() {
+    let fleet = [CALM, Crowd { platform: 1, warned: 300, warnings: 20, ..CALM }];
+    let row = |keys| {
+        let jobs = Jobs::grouped_by(keys);
+        let sum = jobs.sum(&jobs.week(&fleet, 0), None, &["region"], Selection::default());
+        assert!(holds(&with_truth(&sum, &fleet, 7)[0]));
+        (sum.rows[0].estimates[1].at_least, sum.rows[0].cohorts_withheld)
+    };
+    assert_eq!(["ROLLUP (region, platform)", "region, platform"].map(row), [(false, None), (true, Some(7))]);
+}
+
+/// With waves, late phones, old SDKs, and a platform that the schema has gained.
+fn drawn_fleet(mut below: impl FnMut(u64) -> u64) -> Vec<Crowd> {
+    let (mut fleet, platforms) = (vec![CALM], 2 + i64::from(below(5) == 0));
+    for (region, platform) in (0..3).flat_map(|region| (0..platforms).map(move |it| (region, it))) {
+        let warned = [300, 1000, 1000, 3000, 3000, 10_000, 10_000, 30_000][below(8) as usize];
+        let warnings = [1, 1, 2, 4, 9][below(5) as usize];
+        let crowd = Crowd { region, platform, phones: warned * (1 + below(20)), warned, warnings, ..CALM };
+        fleet.push(Crowd { delay: 1 + u32::from(below(6) == 0), ..crowd });
+        fleet.extend(stragglers(crowd, 0, [0, 0, 100, 500][below(4) as usize]).filter(|it| it.phones > 0));
+    }
+    fleet.extend((below(5) == 0).then_some(Crowd { can_answer: false, ..CALM }));
+    fleet
+}
+
+#[test]
+fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
+    let [by_upload, by_day] = ["region, platform", "event_date, region, platform"].map(Jobs::grouped_by);
+    let mut found: [Vec<_>; 3] = Default::default();
+    for seed in 0..200 {
+        let mut dice = (0u8..).flat_map(|at| Hash::of(&[seed, at]).0).map(u64::from);
+        let mut below = |end| dice.next().unwrap() % end;
+        let (fleet, lost) = (drawn_fleet(&mut below), Some(Day(below(32) as u32)));
+        let [uploaded, dated] = [&by_upload, &by_day].map(|it| it.week(&fleet, seed));
+        found[0].extend(with_truth(&uploaded[0], &fleet, 1));
+        for by in [&["region", "platform"][..], &["region"], &["platform"], &[]] {
+            found[1].extend(with_truth(&by_upload.sum(&uploaded, lost, by, Selection::default()), &fleet, 7));
+            found[2].extend(with_truth(&by_day.sum(&dated, lost, by, FIRST_DAY), &fleet, 1));
+        }
+    }
+    for (what, counts) in ["releases", "sums", "days"].iter().zip(found) {
+        for is_marked in [false, true] {
+            let those: Vec<_> = counts.iter().filter(|it| it.0.at_least == is_marked).collect();
+            let held = those.iter().filter(|it| holds(it)).count() as f64 / those.len() as f64;
+            println!("{what}, marked {is_marked}: {held:.3} of {} hold", those.len());
+            assert!(held >= 0.937 && those.len() >= counts.len() / 8, "{what}");
+        }
+    }
+}
