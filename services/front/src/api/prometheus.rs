@@ -11,8 +11,8 @@ use super::{LabelledRow, Rate, ReleaseReport};
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
 /// The labels that mean something already, here or to Prometheus and the shipped rules.
-const TAKEN_LABELS: [&str; 9] =
-    ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
+const TAKEN_LABELS: [&str; 10] =
+    ["name", "hours", "column", "subtotal", "caveat", "job", "instance", "node", "alertname", "severity"];
 /// Each metric's name and help. The first eight are for each number, and the rest for the release as a whole.
 const METRICS: [(&str, &str); 16] = [
     ("result", "A number of the job's newest release of that many hours."),
@@ -40,7 +40,7 @@ const METRICS: [(&str, &str); 16] = [
 pub struct Samples([String; METRICS.len()]);
 
 impl Samples {
-    /// Of a release of the job called `name`, from which so many small cohorts were `dropped` before it was labelled.
+    /// Of a release of the job called `name`, from whose result so many small cohorts were `dropped`.
     pub fn of(name: &str, report: &ReleaseReport, dropped: usize) -> Self {
         let mut samples = Self(Default::default());
         let release = format!("name={},hours=\"{}\"", quoted(name), report.slots.len());
@@ -57,6 +57,9 @@ impl Samples {
             }
             if row.labels.len() < dimensions.len() {
                 cohort += ",subtotal=\"true\"";
+            }
+            if row.beyond_bounds.is_some() {
+                samples.add(METRICS.len() - 1, &format!("{cohort},caveat=\"beyond_bounds\""), &[1.0]);
             }
             let mut taken = BTreeSet::new();
             for (column, numbers) in numbers(report, row) {

@@ -7,16 +7,18 @@ use std::{
 
 use axum::{extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
-use protocol::{Catalog, Entry, Hash, Slot, Slots};
+use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Row, Slot, Slots};
+use query::days::ByDay;
+use question::Notes;
 use transport::Problem;
 
 use super::{
     Shared, compute,
     releases::{charged, report},
-    room::keep_largest,
+    room::{can_label_all, keep_largest},
     series::{Listed, Series},
 };
-use crate::api::{Context, Samples};
+use crate::api::{Context, LabelledRow, ReleaseReport, Samples};
 
 /// A release stays on the page until a newer one of its length is out, or until that one is this many hours late.
 const KEPT_HOURS: u32 = 24;
@@ -72,15 +74,99 @@ impl Shared {
         let domains = self.domains(&release.job).await?;
         // A release that does not fit its job is passed over, so that it cannot hide the results of other jobs.
         let render = move || {
-            let mut dropped = 0;
-            let keep = |rows: &mut Vec<_>| {
-                dropped = keep_largest(&release.job, &domains, rows);
-                Ok(())
-            };
-            let report = report(&release, &domains, &blob, context.clone(), keep).ok();
-            let report = report.map(|it| it.of_yesterday(query::days::ByDay::of(&release.job)));
-            Ok(report.map(|report| (id, (context, Samples::of(&release.job.name, &report, dropped).into()))))
+            let result = largest_of_result(&release.job, &domains, |choose| {
+                let choose = |rows: &mut _| {
+                    choose(rows);
+                    Ok(())
+                };
+                report(&release, &domains, &blob, context.clone(), choose).ok()
+            });
+            let samples = result.map(|(report, dropped)| Samples::of(&release.job.name, &report, dropped));
+            Ok(samples.map(|samples| (id, (context, samples.into()))))
         };
         compute(render).await
+    }
+}
+
+/// As many of the rows of a result as the page can use, and how many are dropped. `label` makes the result of the rows that
+/// its argument chooses. A job's clauses must see them all, or they would keep others than the job's own.
+fn largest_of_result(
+    job: &CheckedJob,
+    domains: &[Domain],
+    label: impl FnOnce(&mut dyn FnMut(&mut Vec<Row>)) -> Option<ReleaseReport>,
+) -> Option<(ReleaseReport, usize)> {
+    let (mut chosen, mut dropped) = (Vec::new(), 0);
+    let report = label(&mut |rows| {
+        if !Notes::of(job).leaves_rows_out() {
+            dropped = keep_largest(job, domains, rows);
+        } else if !can_label_all(job, domains, rows) {
+            dropped = std::mem::take(rows).len();
+        }
+        chosen.clone_from(rows);
+    });
+    let mut report = report?.of_yesterday(ByDay::of(job));
+    let in_result: BTreeSet<_> =
+        report.rows.iter().chain(&report.totals).filter_map(LabelledRow::key).collect();
+    chosen.retain(|row| in_result.contains(&row.cohort));
+    dropped += keep_largest(job, domains, &mut chosen);
+    for rows in [&mut report.rows, &mut report.totals] {
+        rows.retain(|row| chosen.binary_search_by_key(&row.key(), |it| Some(it.cohort)).is_ok());
+    }
+    Some((report, dropped))
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Release;
+
+    use super::*;
+
+    /// The page for a release in which each of so many `cohorts` has these `values`.
+    fn page(what: &str, cohorts: u64, values: impl Fn(i64) -> Vec<i64>) -> String {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
+        let job = query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (domains, job) = (
+            Vec::from_iter(job.dimensions.iter().map(|it| it.domain.clone())),
+            job.check_for(false).unwrap(),
+        );
+        let rows = (0..cohorts).map(|at| Row { cohort: at.into(), values: values(at as i64) }).collect();
+        let release =
+            Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
+        let (report, dropped) = largest_of_result(&job, &domains, |choose| {
+            let mut shown = release.rows.clone();
+            choose(&mut shown);
+            crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), Context::default())
+        })
+        .unwrap();
+        Samples::page(&[Box::new(Samples::of("a", &report, dropped))])
+    }
+
+    #[test]
+    fn the_clauses_choose_among_all_cohorts_and_only_then_are_the_smallest_dropped() {
+        for (clauses, smallest, shown, omitted) in [
+            ("ORDER BY n LIMIT 3", 1000, 3, 0),
+            ("HAVING n < 3500", 2500, 1000, 1500),
+            ("", 3000, 1000, 2000),
+        ] {
+            let what = format!("model_version, region, COUNT(*) AS n FROM check_ins GROUP BY 1, 2 {clauses}");
+            let page = page(&what, 3000, |at| vec![1000 + at; 2]);
+            let counts =
+                page.lines().filter(|it| it.starts_with("tally_result{") && it.contains("column=\"n\""));
+            let counts: BTreeSet<i64> =
+                counts.map(|it| it.rsplit(' ').next().unwrap().parse().unwrap()).collect();
+            assert_eq!(counts, (smallest..smallest + shown).collect(), "{clauses}");
+            assert!(page.contains(&format!("omitted{{name=\"a\",hours=\"24\"}} {omitted}\n")), "{clauses}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_is_beyond_bounds_has_that_caveat() {
+        let what = "platform, COUNT(*) AS n FROM warnings GROUP BY 1";
+        let page = page(what, 2, |at| vec![100_000, 150_000, 140_000, 2000 * at]);
+        let marked: Vec<_> = page.lines().filter(|it| it.contains("beyond_bounds")).collect();
+        assert_eq!(
+            marked,
+            [r#"tally_result_caveat{name="a",hours="24",platform="ios",caveat="beyond_bounds"} 1"#]
+        );
     }
 }

@@ -37,18 +37,25 @@ impl Room {
 
     /// Takes what `rows` will need once they are labelled and written out.
     pub fn take(&mut self, job: &CheckedJob, domains: &[Domain], rows: &[Row]) -> Result<(), Problem> {
-        let (numbers, names) = numbers_of(job);
-        // JSON Lines repeats the columns' names in every row.
-        let needed =
-            rows.iter().map(|row| 256 + 96 * numbers + 3 * names + 4 * label_bytes(job, domains, row));
         let detail = "that is too large for a front to label; ask for fewer releases with `from` and `to`, or use \
                       `tally release get` or `tally release export`, which label the `/raw` numbers on your own machine";
         self.left = self
             .left
-            .checked_sub(needed.sum())
+            .checked_sub(needed(job, domains, rows))
             .ok_or_else(|| Problem::bad_request("too_many_rows", detail))?;
         Ok(())
     }
+}
+
+/// Whether all `rows` may be labelled for Prometheus's page, which is made one release at a time.
+pub(super) fn can_label_all(job: &CheckedJob, domains: &[Domain], rows: &[Row]) -> bool {
+    needed(job, domains, rows) <= MAX_BYTES / 2
+}
+
+fn needed(job: &CheckedJob, domains: &[Domain], rows: &[Row]) -> usize {
+    let (numbers, names) = numbers_of(job);
+    // JSON Lines repeats the columns' names in every row.
+    rows.iter().map(|row| 256 + 96 * numbers + 3 * names + 4 * label_bytes(job, domains, row)).sum()
 }
 
 /// Keeps the largest of `rows`, as many as Prometheus's page can use. Returns how many were dropped.
