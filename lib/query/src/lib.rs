@@ -18,6 +18,7 @@
 
 mod aggregate;
 mod amounts;
+pub mod backlog;
 mod budget;
 mod caveats;
 mod chances;
@@ -67,7 +68,7 @@ pub use estimate::{Interval, Total, Z_95, estimate};
 pub use estimator::{Estimated, Estimator};
 pub use forecast::{Fleet, FleetError};
 pub use held_back::{HeldBack, Turnout};
-pub use hourly::phones_behind;
+pub use hourly::{phones_behind, rests_on_backlog};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};
 pub use weighted::{chances, mean_sent};

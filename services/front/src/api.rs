@@ -333,6 +333,9 @@ pub struct Coverage {
     /// Whether its job gets a day [only after its actions](query::days::awaits_actions).
     #[serde(skip)]
     pub awaits_actions: bool,
+    /// Whether its uploads hold notably [more or less time](query::backlog) than usual.
+    #[serde(skip)]
+    pub is_after_outage: bool,
 }
 
 /// What counts are divided by.

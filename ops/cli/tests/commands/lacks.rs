@@ -224,3 +224,21 @@ async fn a_long_job_lacks_for_good_the_phones_that_its_28th_day_lacked() {
     assert_eq!([first(&long), first(&late)], [(3, true, vec![Lack::Phones]), (3, false, vec![])]);
     assert_eq!([long.caveats, late.caveats], [vec![Caveat::WipedMeters], vec![]]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_day_after_an_outage_is_marked_unless_its_rates_go_by_phone_days() {
+    let stage = start().await;
+    create(&stage, "default", "days = 4", "COUNT(*) AS n FROM warnings").await;
+    let job =
+        create(&stage, "bounded", "days = 4, max_groups_contributed = 1", "COUNT(*) AS n FROM warnings")
+            .await;
+    for day in [0, 1, 3] {
+        check_in(&stage, START.plus(24 * day + 12), job, Limits::for_tests(), "ios", &[1; 40]).await;
+    }
+    settle(&stage, START.plus(96), &["coverage", "default", "bounded"]).await;
+    let releases = ["get bounded 2", "get bounded 4", "get default 4"];
+    assert_eq!(
+        releases.map(|it| read(&stage, it).caveats.contains(&Caveat::AfterOutage)),
+        [false, true, false]
+    );
+}

@@ -7,7 +7,7 @@ use privacy::METER_DAYS;
 
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Slot, Slots};
 use query::{
-    Caveat, Interval, Schema, Total,
+    Caveat, Interval, Schema, Total, backlog,
     coverage::{self, Census},
     days::awaits_actions,
 };
@@ -74,6 +74,7 @@ impl Logged {
             check_ins: uploads_in(catalog, slots),
             check_ins_before: uploads_in(catalog, earlier),
             hourly: hourly_uploads(catalog, slots).collect(),
+            is_after_outage: is_after_outage(catalog, slots),
             awaits_actions: awaits_actions(job, schema),
             ..Coverage::default()
         };
@@ -172,6 +173,7 @@ impl Coverage {
     pub(super) fn sum<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let mut sum = Self { has_schema: least(parts.clone().map(|it| it.has_schema)), ..Self::default() };
         for part in parts.clone() {
+            sum.is_after_outage |= part.is_after_outage;
             let shared = part.hourly.iter().filter_map(|(hour, count)| sum.hourly.insert(*hour, *count));
             sum.check_ins = shared.fold(part.check_ins, u64::saturating_sub).saturating_add(sum.check_ins);
         }
@@ -230,4 +232,24 @@ pub(super) fn uploads_in(catalog: &Catalog, slots: Slots) -> u64 {
 fn hourly_uploads(catalog: &Catalog, slots: Slots) -> impl Iterator<Item = (Slot, u64)> {
     let hours = catalog.uploads_until(slots.end, u64::MAX).take_while(move |(slot, _)| *slot >= slots.start);
     hours.filter(move |(slot, _)| *slot < slots.end)
+}
+
+/// Each day that `slots` touch counts by its uploads in them.
+fn is_after_outage(catalog: &Catalog, slots: Slots) -> bool {
+    let (first, days) = (slots.start.day().0, slots.days_touched());
+    let Some(earliest) = first.checked_sub(backlog::USUAL_DAYS + 1) else { return false };
+    let before = Slots::starting(Day(earliest).slots().start, 24 * (backlog::USUAL_DAYS + days));
+    let mut uploads = vec![[0; 24]; before.days_touched() as usize];
+    for (slot, count) in hourly_uploads(catalog, before) {
+        uploads[(slot.day().0 - earliest) as usize][slot.0 as usize % 24] = count;
+    }
+    let extra =
+        (first..).zip(uploads.windows(backlog::USUAL_DAYS as usize + 1)).filter_map(|(day, before)| {
+            let (yesterday, earlier) = before.split_last()?;
+            Some(
+                backlog::extra_hours(yesterday, earlier)
+                    * uploads_in(catalog, Day(day).slots().within(slots)) as f64,
+            )
+        });
+    extra.sum::<f64>().abs() > backlog::NOTABLE_HOURS * uploads_in(catalog, slots) as f64
 }

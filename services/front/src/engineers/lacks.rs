@@ -38,8 +38,8 @@ impl Lack {
             | Caveat::MissingReleases { .. }
             | Caveat::PartialUploads
             | Caveat::Outgrown { .. } => None,
-            // It is about what the counts are divided by.
-            Caveat::CoveragePending => None,
+            // These are about what the counts are divided by.
+            Caveat::CoveragePending | Caveat::AfterOutage => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
             Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }

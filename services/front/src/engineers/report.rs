@@ -7,7 +7,7 @@ use query::{
 };
 use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
 
-use crate::api::{Column, Context, Estimate, LabelledRow, Lack, ReleaseReport};
+use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
@@ -173,7 +173,9 @@ impl Columns {
         let phones = query::phones_behind(report.coverage.check_ins, report.slots);
         let measure = |Measure { formula, .. }: &Measure| {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
-            Some(estimated.measure(formula, report.slots, &labels)?.scaled(scale))
+            let is_known =
+                !(report.coverage.is_after_outage && query::rests_on_backlog(formula, report.slots, &labels));
+            Some(estimated.measure(formula, report.slots, &labels).filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
             cohort: None,
@@ -261,6 +263,14 @@ impl ReleaseReport {
         }
         if self.caveats.contains(&Caveat::DomainsOff) {
             self.can_answer = None;
+        }
+        let is_hourly = |it: &Measure| matches!(it.formula, Formula::Hourly { .. });
+        if self.coverage.is_after_outage
+            && Caveat::depends_on_backlog(job)
+            && (self.coverage.denominator == Denominator::CheckIns
+                || Notes::of(job).measures.iter().any(is_hourly))
+        {
+            self.caveats.push(Caveat::AfterOutage);
         }
         if self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
