@@ -1,12 +1,15 @@
 //! `tally job plan`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, anyhow};
 use front::api::{Client, JobState, JobSummary, NamedSql, Query, move_long_lists_out, why_refused_by_any};
 use platform::Clock;
 use protocol::Job;
-use query::{Fleet, Plan, Together};
+use query::{Fleet, Plan, Together, coverage};
 use serde::Serialize;
 
 use super::{print, show_question};
@@ -52,6 +55,10 @@ pub async fn run(
     if let Some(client) = &client {
         all.extend(others(&all, client).await?);
     }
+    let needs_it =
+        all[..paths.len()].iter().filter(|job| coverage::matters_to(job)).map(|job| job.slots.start).min();
+    let measuring = needs_it.filter(|_| !all.iter().any(coverage::is_term));
+    all.extend(measuring.map(|start| coverage::job("coverage", start.day().slots().start, &schema)));
     let mut as_logged = all.clone();
     as_logged.iter_mut().for_each(|job| _ = move_long_lists_out(job));
     let plan = |at: usize| {
@@ -77,6 +84,11 @@ pub async fn run(
         if all.len() > 1 {
             show_together(&report.together);
         }
+        if measuring.is_some() {
+            say!(
+                "  One of them is the job coverage, which is logged with the first that needs it, and renews itself."
+            );
+        }
     })?;
     // The verdict is that of the check which creates jobs. With no deployment, it runs here.
     let mut named: Vec<_> =
@@ -91,17 +103,27 @@ pub async fn run(
     refusal.map_or(Ok(()), |why| Err(anyhow!(why).context("`tally job create` would be refused")))
 }
 
-/// The logged jobs that run at the same time as any of `planned`. Of each name there is one at most.
+/// The logged jobs that run at the same time as any of `planned`, in their present terms or later ones. Of each name there is
+/// only the costliest.
 async fn others(planned: &[Job], client: &Client) -> Result<Vec<Job>> {
     let competes = |other: &&JobSummary| {
-        other.state != JobState::Retired && planned.iter().any(|job| job.slots.overlaps(other.slots))
+        let meets = |job: &Job| {
+            (other.renews || job.slots.start < other.slots.end)
+                && (question::Notes::of(job).renews || other.slots.start < job.slots.end)
+        };
+        other.state != JobState::Retired
+            && planned.iter().any(meets)
+            && planned.iter().all(|it| it.name != other.name)
     };
-    let mut others: Vec<Job> = Vec::new();
-    for other in client.jobs().await?.iter().filter(competes) {
-        if planned.iter().chain(&others).all(|job| job.name != other.name) {
-            others.push(client.job(other.id).await?.job);
-        }
+    let jobs = client.jobs().await?;
+    let renewed: BTreeSet<_> = jobs.iter().filter(competes).filter_map(|it| it.renewal_of).collect();
+    let mut others = Vec::new();
+    for other in jobs.iter().filter(competes).filter(|it| !renewed.contains(&it.id)) {
+        others.push(client.job(other.id).await?.job);
     }
+    let cost = |job: &Job| query::together(std::slice::from_ref(job)).loss.epsilon;
+    others.sort_by(|a, b| a.name.cmp(&b.name).then_with(|| cost(b).total_cmp(&cost(a))));
+    others.dedup_by(|a, b| a.name == b.name);
     Ok(others)
 }
 

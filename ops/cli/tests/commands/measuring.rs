@@ -71,3 +71,29 @@ async fn a_job_of_that_shape_at_the_end_of_time_is_not_taken_for_the_one_that_me
     assert_eq!(measured_by(&stage, "plain").await, [(0, 0)]);
     stage.cluster.check_alive().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plans_bound_has_the_job_that_measures_and_the_coming_terms_of_others() {
+    let stage = Stage::start(Options::default()).await;
+    let job = |name: &str, options: &str| {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings");
+        fs::write(stage.site.path(&format!("{name}.sql")), &sql).unwrap();
+        query::compile(name, &sql, &schema(), START).unwrap()
+    };
+    let is_bound_of = |jobs: &[Job]| {
+        let plan: serde_json::Value =
+            serde_json::from_str(&eventually(|| stage.site.run("job plan later.sql --json"))).unwrap();
+        (plan["together"]["epsilon"].as_f64().unwrap() - query::together(jobs).loss.epsilon).abs() < 1e-9
+    };
+    let mut jobs = vec![
+        job("later", "epsilon = 0.2, start = '2030-01-10'"),
+        query::coverage::job("coverage", START, &schema()),
+    ];
+    assert!(is_bound_of(&jobs));
+    jobs.push(job("weekly", "epsilon = 1.5, days = 7, renew = TRUE"));
+    eventually(|| stage.site.run("job create weekly.sql"));
+    for front in stage.fronts() {
+        persist(async || front.job("weekly").await).await;
+    }
+    assert!(is_bound_of(&jobs));
+}
