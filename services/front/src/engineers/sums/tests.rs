@@ -15,7 +15,7 @@ use crate::api::{
 
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
                                 { name = 'platform', of = 'phone', from = 0, to = 1 }]";
-const FIRST_DAY: Selection = Selection { hours: None, from: None, to: Some(24) };
+const FIRST_DAY: Selection = Selection { hours: None, from: None, to: Some(8 * 24) };
 
 /// Phones that do the same every day.
 #[derive(Clone, Copy)]
@@ -67,7 +67,7 @@ impl Jobs {
         Self(jobs.map(|job| job.check_for(false).unwrap()))
     }
 
-    /// Of days 1 to 7, which have all the instalments of day 0.
+    /// Of days 8 to 14, which have all the instalments of day 7.
     fn week(&self, fleet: &[Crowd], seed: u8) -> Vec<ReleaseReport> {
         let ([job, measuring], noise) = (&self.0, &mut Noise::from_seed([seed; 32]));
         let platforms = fleet.iter().map(|it| it.platform).fold(1, i64::max);
@@ -85,7 +85,7 @@ impl Jobs {
             let release = release(job, day, fleet, |it| (it.warned, it.warnings), noise);
             label(job, &domains, &release, Hash::default(), context).unwrap()
         };
-        (1..=7).map(Day).map(report).collect()
+        (8..=14).map(Day).map(report).collect()
     }
 
     /// Of the `week`, less any release that is `lost`.
