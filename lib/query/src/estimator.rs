@@ -102,6 +102,11 @@ impl Estimator {
 
     /// For one of those rows.
     pub fn row(&self, level: usize, row: &[Total]) -> Estimated {
+        self.sum(level, row, 0)
+    }
+
+    /// For one that is a sum, whose parts showed so many uploads to be `beyond_bounds`. The others' noise may hide those.
+    pub fn sum(&self, level: usize, row: &[Total], beyond_bounds: u64) -> Estimated {
         let (mut totals, mut counts) = (row.to_vec(), row.iter().map(|it| it.interval()).collect::<Vec<_>>());
         let (mut lost, mut pairs) = (vec![0.0; row.len()], BTreeMap::new());
         let Some(job) = &self.sampled else {
@@ -115,7 +120,9 @@ impl Estimator {
             }
         }
         let pool = self.pools.get(&level);
-        let surely_cut = job.cuts(row, pool).find(is_surely_cut);
+        let in_parts =
+            Total { value: 1.0, variance: SURE_OF_CUT.powi(-2), cap: 1.0 }.scaled(beyond_bounds as f64);
+        let surely_cut = job.cuts(row, pool).find(is_surely_cut).or((beyond_bounds > 0).then_some(in_parts));
         let beyond_bounds = surely_cut.map(|it| it.value);
         let likely_beyond =
             job.cuts(row, pool).map(|it| it.value - LIKELY * it.variance.sqrt()).fold(0.0, f64::max);

@@ -165,7 +165,8 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let job = job::find(&client, &job).await?;
     let releases =
         if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
-    let &ReleaseSummary { job: id, slots, .. } = choose(&releases, number)?;
+    let is_retired = client.job(&job).await?.summary.state == api::JobState::Retired;
+    let &ReleaseSummary { job: id, slots, .. } = choose(&releases, number, is_retired)?;
     let verifying = target.verifying_client().await?;
     let verified = verifying.job(&job, id).await?;
     let (job, title) = (&verified.job, format!("{}, {}", one_line(&verified.job.name), period(slots)));
@@ -311,10 +312,12 @@ fn listing(releases: &[ReleaseSummary]) -> String {
     table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED"], (1..).zip(releases).map(row))
 }
 
-fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&ReleaseSummary> {
+/// A job that `is_retired` may have a last release in which no phone was asked.
+fn choose(releases: &[ReleaseSummary], number: Option<usize>, is_retired: bool) -> Result<&ReleaseSummary> {
     let Some(number) = number else {
         let out = releases.iter().filter(|release| release.standing == ReleaseStanding::Released);
-        let latest = out.max_by_key(|release| (release.slots.end, release.slots.start));
+        let latest = out
+            .max_by_key(|it| (!is_retired || it.hours_missed < it.slots.len(), it.slots.end, it.slots.start));
         return latest
             .context("none of this job's releases is out; add --wait to wait for the first, or see where each stands with `tally release list`");
     };

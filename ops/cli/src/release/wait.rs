@@ -43,7 +43,7 @@ pub async fn until_out(client: &Client, job: &str, number: Option<usize>) -> Res
 
 fn awaited(releases: &[ReleaseSummary], number: Option<usize>) -> Result<Option<&ReleaseSummary>> {
     let may_come = |release: &&ReleaseSummary| !release.standing.is_final();
-    Ok(match choose(releases, number) {
+    Ok(match choose(releases, number, false) {
         Ok(release) => Some(release).filter(may_come),
         Err(no_such_release) if number.is_some() => return Err(no_such_release),
         Err(_) => releases.iter().filter(may_come).min_by_key(|release| release.slots.end),

@@ -242,3 +242,32 @@ async fn the_day_after_an_outage_is_marked_unless_its_rates_go_by_phone_days() {
         [false, true, false]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 1", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
+    check_in(&stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    settle(&stage, START.plus(24), &["coverage", "n"]).await;
+    assert_eq!(read(&stage, "get n").caveats, []);
+    fs::write(stage.site.path("grown.toml"), Schema::EXAMPLE.replace("from = 5\n", "from = 4\n")).unwrap();
+    eventually(|| stage.site.run("schema apply grown.toml"));
+    assert_eq!(read(&stage, "get n").caveats, [Caveat::OlderApps]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_job_ends_with_its_last_numbers() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 4", "COUNT(*) AS n FROM check_ins").await;
+    check_in(&stage, START.plus(20), job, Limits::for_tests(), "ios", &[0; 3]).await;
+    persist(async || stage.api.retire_job(job).await).await;
+    let other =
+        create(&stage, "other", "days = 1, start = '2030-01-02'", "COUNT(*) AS n FROM check_ins").await;
+    check_in(&stage, START.plus(36), other, Limits::for_tests(), "ios", &[0; 3]).await;
+    settle(&stage, START.plus(48), &["n"]).await;
+    for report in ["get n", "sum n"].map(|it| read(&stage, it)) {
+        assert_eq!((first(&report).0, report.coverage.check_ins), (3, 3));
+    }
+    let page = served(&stage, "/api/metrics").await;
+    assert!(page.contains(r#"tally_result{name="n",hours="24",column="n"} 3"#), "{page}");
+}

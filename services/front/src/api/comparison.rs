@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use query::Interval;
-use question::Value;
+use question::{Formula, Measure, Term, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{LabelledRow, Lack, ReleaseReport};
@@ -43,12 +43,16 @@ impl ReleaseReport {
         let pairs = with(second)
             .into_iter()
             .filter_map(|(labels, after)| Some((*before.get(&labels)?, after, labels)));
-        Some(pairs.map(|(before, after, labels)| Difference::of(before, after, labels)).collect())
+        Some(
+            pairs
+                .map(|(before, after, labels)| Difference::of(before, after, labels, &self.measures))
+                .collect(),
+        )
     }
 }
 
 impl Difference {
-    fn of(before: &LabelledRow, after: &LabelledRow, labels: Vec<Value>) -> Self {
+    fn of(before: &LabelledRow, after: &LabelledRow, labels: Vec<Value>, formulas: &[Measure]) -> Self {
         let counts = before.estimates.iter().zip(&after.estimates);
         let (measures, rates) =
             (before.measures.iter().zip(&after.measures), before.per_1000.iter().zip(&after.per_1000));
@@ -57,7 +61,10 @@ impl Difference {
             labels,
             of_lower_bounds: lower_bounds.map(|(at, _)| at).collect(),
             estimates: counts.map(|(old, new)| new.interval().minus(old.interval())).collect(),
-            measures: measures.map(|(old, new)| Some(new.as_ref()?.minus((*old)?))).collect(),
+            measures: measures
+                .zip(formulas)
+                .map(|((old, new), it)| Some(less((*new)?, (*old)?, &it.formula)))
+                .collect(),
             per_1000: rates.map(|(old, new)| new.interval.minus(old.interval)).collect(),
             lacks: &before.lacks | &after.lacks,
             beyond_bounds: before
@@ -66,5 +73,44 @@ impl Difference {
                 .chain(after.beyond_bounds)
                 .reduce(u64::saturating_add),
         }
+    }
+}
+
+/// Where a percentile lies in its bucket is no matter of chance, so two can be at opposite ends in every release. A report does
+/// not say which measures its arithmetic is on.
+fn less(new: Interval, old: Interval, formula: &Formula) -> Interval {
+    let may_have_buckets = match formula {
+        Formula::Percentile { .. } => true,
+        Formula::Arithmetic(term) => term.nodes().iter().any(|it| matches!(it, Term::Measure(_))),
+        Formula::Ratio { .. } | Formula::Hourly { .. } => false,
+    };
+    match may_have_buckets {
+        true => new.plus(Interval { value: -old.value, low: -old.high, high: -old.low }),
+        false => new.minus(old),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Hash, Release, Row, Slot, Slots};
+
+    #[test]
+    fn a_difference_of_percentiles_holds_wherever_they_lie_in_their_buckets() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \
+                   platform, PERCENTILE_CONT(app_version, 0.5) FROM check_ins GROUP BY 1";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        // Android has versions from 9 to 12, and iOS from 13 to 16.
+        let row = |platform: u64| {
+            let values =
+                (0..job.columns() as u64).map(|at| 1_000_000 * i64::from(at == 0 || at == 3 + platform));
+            Row { cohort: platform.into(), values: values.collect() }
+        };
+        let (slots, rows) = (Slots::starting(Slot(0), 24), vec![row(0), row(1)]);
+        let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+        let report =
+            crate::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
+        let found = report.compared("platform", "android", "ios").unwrap()[0].measures[0].unwrap();
+        assert_eq!([found.low, found.high], [1.0, 7.0]);
     }
 }

@@ -9,7 +9,7 @@
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
 
-use std::{str::FromStr, sync::Arc};
+use std::{collections::BTreeMap, str::FromStr, sync::Arc};
 
 use jiff::Timestamp;
 use parquet::{
@@ -19,12 +19,18 @@ use parquet::{
     file::writer::{SerializedColumnWriter, SerializedFileWriter},
     schema::types::Type,
 };
-use protocol::{CheckedJob, Domain, Job};
-use query::{Caveat, days::ByDay};
+use protocol::{CheckedJob, Domain, Job, Slot};
+use query::{
+    Caveat,
+    days::{self, ByDay},
+};
 use question::{Formula, Notes, Value};
 
 use super::{Rate, ReleaseReport, ReleaseSummary, Selection, sum};
-use crate::engineers::{report::Columns, sums::asks_the_same};
+use crate::engineers::{
+    report::Columns,
+    sums::{asks_the_same, of_day},
+};
 
 /// How a [`Table`] is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,8 +177,18 @@ impl Export {
             let releases: Vec<_> = alike.iter().map(|(job, release)| (job, release)).collect();
             let mut not_out = not_out.to_vec();
             not_out.retain(|it| alike.iter().any(|(job, _)| job.id() == it.job));
-            if let Ok(days) = sum(&releases, &not_out, None, self.selection) {
-                self.table.add_rows(releases[0].0, &days)?;
+            let Ok(all) = sum(&releases, &not_out, None, self.selection) else { continue };
+            // Each row has its own day's period, coverage and caveats.
+            let alone = |start: Slot| {
+                let (releases, not_out, day) = of_day(start.day(), &releases, &not_out);
+                Some((days::label(start.day()), sum(&releases, &not_out, None, day).ok()?))
+            };
+            let mut days: BTreeMap<_, _> = all.slots.iter().step_by(24).filter_map(alone).collect();
+            let date = ByDay::of(releases[0].0)?.dimension;
+            for rows in all.rows.chunk_by(|one, next| one.labels[date] == next.labels[date]) {
+                let day = days.get_mut(&rows[0].labels[date])?;
+                day.rows = rows.to_vec();
+                self.table.add_rows(releases[0].0, day)?;
             }
         }
         Some(self.table)

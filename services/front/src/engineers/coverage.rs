@@ -11,7 +11,7 @@ use query::{
     coverage::{self, Census},
     days::awaits_actions,
 };
-use question::Value;
+use question::{Notes, Value};
 
 use super::releases::charged;
 use crate::api::{Coverage, Denominator};
@@ -46,6 +46,8 @@ pub struct Logged {
     earlier: Vec<Option<Source>>,
     /// Whether every day of the release is measured, but not all of those releases are charged yet.
     is_pending: bool,
+    /// Whether the schema is newer than the job. Apps that have the job's schema then drop the newer values that it covers.
+    has_grown: bool,
 }
 
 /// A charged release of a job that measures coverage.
@@ -97,6 +99,7 @@ impl Logged {
         Self {
             context,
             is_pending: days.is_none() && whole().all(|day| coming.contains(&day) || of_day(day).is_some()),
+            has_grown: schema.is_some_and(|it| Some(it.size()) > Notes::of(job).schema_size),
             days: days.unwrap_or_default(),
             shares: touched.map(|day| latest(day, &sources)).collect::<Option<_>>().unwrap_or_default(),
             earlier: earlier
@@ -122,9 +125,10 @@ impl Logged {
         };
         let census = |source: &Source| Census::of(&source.job, release(source)?);
         let share = |source: &Source| census(source)?.share(source.uploads);
-        let Self { mut context, days, shares, earlier, is_pending } = self;
+        let Self { mut context, days, shares, earlier, is_pending, has_grown } = self;
         context.can_answer = least(shares.iter().map(share));
-        context.coverage.has_schema = least(shares.iter().map(|it| census(it)?.share_with_schema_of(job)));
+        context.coverage.has_schema =
+            least(shares.iter().map(|it| census(it)?.share_with_schema_of(job))).filter(|_| !has_grown);
         let less =
             |left: Interval, it: &Option<Source>| Some(left.minus(coverage::ALL.minus(share(it.as_ref()?)?)));
         if !earlier.iter().try_fold(coverage::ALL, less).is_some_and(coverage::is_nearly_all) {

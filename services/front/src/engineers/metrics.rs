@@ -56,7 +56,11 @@ impl Shared {
         let mut recent = BTreeMap::<_, Vec<_>>::new();
         for name in names {
             let series = Series::find(catalog, name, |job| self.groups.is_retired(job));
-            for release in series.iter().flat_map(|series| series.releases(|_, slots| is_recent(slots))) {
+            let releases = series.iter().flat_map(|series| series.releases(|_, slots| is_recent(slots)));
+            // A retired job may have a last release in which no phone was asked.
+            for release in
+                releases.filter(|it| it.hours_missed < it.slots.len() || !self.groups.is_retired(&it.job))
+            {
                 recent.entry((release.job.name.clone(), release.slots.len())).or_default().push(release);
             }
         }

@@ -2,7 +2,7 @@
 
 use protocol::{CheckedJob, CohortKey, Day, Domain, Hash, Job, Release, Row, Scheduled};
 use query::{
-    Caveat, Estimator, Interval, Total, coverage,
+    Caveat, Estimated, Estimator, Interval, Total, coverage,
     days::{self, ByDay},
 };
 use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
@@ -81,7 +81,8 @@ pub fn label_rows(
         let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
         let (level, totals) = level_and_totals(row);
         let cohort = row.cohort.number().filter(|_| !job.is_opaque());
-        let mut row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
+        let mut row =
+            LabelledRow { cohort, ..columns.row(&estimator.row(level, &totals), &totals, labels, &report) };
         let region = columns.region.and_then(|at| row.labels.get(at).cloned());
         let mut base = report.base(region.as_ref());
         if let Some(by_day) = columns.by_day {
@@ -152,16 +153,14 @@ impl Columns {
         !self.is_part(at) || self.notes.terms().flat_map(Term::nodes).any(|it| *it == Term::Count(at))
     }
 
-    /// The numbers for these `totals`, in a row of `report` that rolls up `level` dimensions.
+    /// The numbers of a row of `report`, which are `estimated` from these `totals`.
     pub(super) fn row(
         &self,
-        estimator: &Estimator,
-        level: usize,
+        estimated: &Estimated,
         totals: &[Total],
         labels: Vec<Value>,
         report: &ReleaseReport,
     ) -> LabelledRow {
-        let estimated = estimator.row(level, totals);
         let wide_totals = self.sources[totals.len()..].iter().map(|at| totals[*at].interval());
         let estimate = |(at, Interval { value, low, high })| Estimate {
             value: value.round() as i64,

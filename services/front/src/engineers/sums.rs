@@ -50,6 +50,11 @@ pub fn sum(
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
+    // A retired job may have a last release in which no phone was asked. It is as if it had not been collected.
+    let was_asked =
+        |(_, it): &(_, &ReleaseReport)| it.hours_missed < it.slots.len() || it.every_row().next().is_some();
+    let last = releases.iter().rposition(was_asked).filter(|_| selection.to.is_none());
+    let releases = last.map_or(releases, |last| &releases[..=last]);
     let &(job, first) = releases.first().ok_or(SumError::Nothing)?;
     if !releases.iter().all(|(other, _)| asks_the_same(job, other)) {
         return Err(SumError::OtherQuestion);
@@ -64,10 +69,15 @@ pub fn sum(
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
         report.caveats.push(Caveat::WithheldCohorts);
     }
-    // `HAVING` and `LIMIT` are about the job's own cohorts, and not about sums of several.
+    // `HAVING` and `LIMIT` are about a job's own cohorts: not about sums of several, nor about another job's.
+    let clauses = |Notes { having, order, limit, offset, .. }| (having, order, limit, offset);
     let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
-    let notes =
-        if kept.len() == first.dimensions.len() { notes } else { Notes { having, limit, offset, ..notes } };
+    let are_alike = releases.iter().all(|(other, _)| clauses(Notes::of(other)) == clauses(notes.clone()));
+    let notes = if kept.len() == first.dimensions.len() && are_alike {
+        notes
+    } else {
+        Notes { having, limit, offset, ..notes }
+    };
     let additive = notes.derived.iter().map(|(_, term)| term).filter(|it| it.is_additive());
     let mut weighted_by: Vec<_> = additive.flat_map(Term::dimensions).map(String::from).collect();
     weighted_by.retain(|name| first.dimensions.contains(name) && !is_kept(name));
@@ -93,6 +103,21 @@ pub fn sum(
     Ok(report)
 }
 
+/// Of the releases of a job by day, those that have an instalment of `day`, and the selection of that day.
+pub(crate) fn of_day<'a>(
+    day: Day,
+    releases: &[(&'a CheckedJob, &'a ReleaseReport)],
+    not_out: &[ReleaseSummary],
+) -> (Vec<(&'a CheckedJob, &'a ReleaseReport)>, Vec<ReleaseSummary>, Selection) {
+    let Slots { start, end } = day.slots();
+    let week = Slots::starting(end, 24 * MAX_DAYS_AGO);
+    (
+        releases.iter().copied().filter(|it| week.covers(it.1.slots)).collect(),
+        not_out.iter().copied().filter(|it| week.covers(it.slots)).collect(),
+        Selection { hours: None, from: Some(start.0), to: Some(end.0) },
+    )
+}
+
 /// How the releases of `job` are added up.
 struct Adding<'a> {
     job: &'a CheckedJob,
@@ -114,20 +139,23 @@ impl Adding<'_> {
         let asked = Selection { to: selection.to.filter(|_| self.columns.by_day.is_none()), ..selection };
         let gaps = Gaps::new(reports.clone().map(|it| it.slots).reduce(spanning)?, not_out, asked);
         let mut report = self.heading(reports.clone(), &gaps)?;
-        let days = Instalments::new((self.job, self.columns), reports, gaps.period, selection.starts());
+        let days =
+            Instalments::new((self.job, self.columns), reports.clone(), gaps.period, selection.starts());
         if let Some(days) = &days {
             (report.slots, report.coverage.phone_days) = (days.slots()?, days.phone_days());
             report.hours_missed = report.hours_missed.min(report.slots.len());
+            // A day goes by the release of its first instalment.
+            let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
+            let firsts = reports.filter(|it| period.covers(it.slots));
+            report.coverage.check_ins = Coverage::sum(firsts.clone().map(|it| &it.coverage)).check_ins;
+            report.job = firsts.map(|it| it.job).next_back().unwrap_or(report.job);
         }
         let keeps_date = self.columns.by_day.is_some_and(|it| self.kept.contains(&it.dimension));
         match days.as_ref().filter(|it| keeps_date && it.days.len() > 1) {
             // Each day is made by itself, so that it reads the same whichever others are asked for.
             Some(several) => {
-                for Slots { start, end } in several.days.values().map(|it| it.slots()) {
-                    let day = Selection { from: Some(start.0), to: Some(end.0), ..selection };
-                    let has_it = |slots: Slots| Slots::starting(end, 24 * MAX_DAYS_AGO).covers(slots);
-                    let releases = Vec::from_iter(releases.iter().copied().filter(|it| has_it(it.1.slots)));
-                    let not_out = Vec::from_iter(not_out.iter().copied().filter(|it| has_it(it.slots)));
+                for day in several.days.values() {
+                    let (releases, not_out, day) = of_day(*day, releases, not_out);
                     report
                         .rows
                         .extend(self.report(&releases, &not_out, day).into_iter().flat_map(|it| it.rows));
@@ -206,7 +234,10 @@ impl Adding<'_> {
         let is_answered = releases.iter().all(|(_, it)| it.hours_missed == 0);
         for (labels, sum) in sums {
             let level = level(&labels);
-            let mut row = columns.row(&estimator, level, &sum.totals, labels, report);
+            let beyond_bounds =
+                sum.rows.iter().filter_map(|it| it.1.beyond_bounds).fold(0, u64::saturating_add);
+            let mut row =
+                columns.row(&estimator.sum(level, &sum.totals, beyond_bounds), &sum.totals, labels, report);
             row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
             if !keeps_all && columns.is_grouped_by_age() || has_gaps {
                 columns.drop_hourly(&mut row);

@@ -9,8 +9,8 @@ use query::{Caveat, Schema, coverage::Census};
 use question::{Question, Value};
 
 use crate::api::{
-    Context, Coverage, Denominator, Estimate, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
-    label, sum,
+    Context, Coverage, Denominator, Estimate, Export, Format, ReleaseReport, ReleaseStanding, ReleaseSummary,
+    Selection, label, sum,
 };
 
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
@@ -234,6 +234,48 @@ fn a_sum_takes_withheld_cohorts_from_subtotals_or_else_counts_them() {
         (sum.rows[0].estimates[1].at_least, sum.rows[0].cohorts_withheld)
     };
     assert_eq!(["ROLLUP (region, platform)", "region, platform"].map(row), [(false, None), (true, Some(7))]);
+}
+
+#[test]
+fn a_sum_is_beyond_bounds_if_one_of_its_parts_is() {
+    let (jobs, flood) = (Jobs::grouped_by("region"), [CALM, Crowd { warned: 900, warnings: 100, ..CALM }]);
+    let mut week = jobs.week(&[CALM], 0);
+    week[0] = jobs.week(&flood, 0).remove(0);
+    let (part, whole) = (&week[0].rows[0], &jobs.sum(&week, None, &["region"], Selection::default()).rows[0]);
+    assert!(part.beyond_bounds.is_some() && whole.beyond_bounds == part.beyond_bounds, "{whole:?}");
+    assert!(whole.estimates[1].at_least && whole.estimates[1].high > 7 * 12_000 + 90_000, "{whole:?}");
+}
+
+#[test]
+fn a_replaced_jobs_having_drops_no_rows_and_each_exported_day_has_its_own_heading() {
+    let fleet = [CALM, Crowd { region: 1, warned: 2000, ..CALM }];
+    let jobs = ["event_date, region HAVING n > 8000", "event_date, region"].map(Jobs::grouped_by);
+    let mut export = Export::new([].into_iter(), Selection::default());
+    for (day, of) in [0, 0, 1].into_iter().enumerate() {
+        export.add(&jobs[of].0[0], jobs[of].week(&fleet, 0).remove(day)).unwrap();
+    }
+    let lines = String::from_utf8(export.finish(&[]).unwrap().write(Format::JsonLines)).unwrap();
+    let found = lines.lines().map(|line| {
+        let line: serde_json::Value = serde_json::from_str(line).unwrap();
+        let [date, start] = ["event_date", "release_start"].map(|it| line[it].as_str().unwrap());
+        assert!(start.starts_with(date) && line["check_ins"] == 400_000, "{line}");
+        jobs.iter().position(|it| line["job_id"] == it.0[0].id().to_string()).unwrap()
+    });
+    assert_eq!(Vec::from_iter(found), [0, 0, 0, 0, 1, 1]);
+}
+
+/// See journal/bug-an22-old-phones-in-one-cohort.md.
+#[test]
+#[should_panic(expected = "short, and unmarked")]
+fn known_issue_an22_a_cohort_that_has_all_of_the_few_old_phones_is_marked() {
+    let small = Crowd { region: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
+    let fleet = [
+        Crowd { phones: 1_000_000, ..CALM },
+        small,
+        Crowd { phones: 6000, warned: 6000, can_answer: false, ..small },
+    ];
+    let counts = with_truth(&Jobs::grouped_by("region").week(&fleet, 0)[0], &fleet, 1);
+    assert!(holds(&counts[1]), "short, and unmarked");
 }
 
 /// With waves, late phones, old SDKs, and a platform that the schema has gained.
