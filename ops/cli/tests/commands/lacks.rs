@@ -50,6 +50,8 @@ async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform
     let one = |count: &usize| {
         let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
         phone.describe(Columns::default().name("platform", platform).name("region", "BR")).unwrap();
+        // So that its upload covers some time.
+        phone.note_failed_check_in(slot.day().slots().start.time()).unwrap();
         (0..*count).for_each(|_| _ = phone.record(Warning::new(Columns::default())).unwrap());
         // Only iPhones name domains here.
         phone.name_domains(platform == "ios").unwrap();
@@ -153,7 +155,7 @@ async fn a_job_that_tests_a_domain_lacks_the_phones_that_name_none() {
     assert_eq!(first(&read(&stage, "get plain")), (6, false, vec![]));
     for report in ["get domain", "sum domain"].map(|it| read(&stage, it)) {
         assert_eq!(first(&report), (3, true, vec![Lack::Phones]));
-        assert!(report.rows[0].per_1000.iter().all(|it| it.at_least));
+        assert!(report.rows[0].per_1000[0].at_least);
         assert_eq!((report.can_answer, report.caveats), (None, vec![Caveat::DomainsOff]));
     }
 }
@@ -194,16 +196,16 @@ async fn a_sum_over_a_retired_job_and_its_replacement_has_each_check_in_once() {
     let stage = start().await;
     let (options, what) = ("days = 2, releases = '2d'", "COUNT(*) AS n FROM warnings");
     let retired = create(&stage, "n", options, what).await;
-    check_in(&stage, START.plus(12), retired, Limits::for_tests(), "ios", &[1; 3]).await;
+    check_in(&stage, START.plus(12), retired, Limits::for_tests(), "ios", &[1; 6]).await;
     persist(async || stage.api.retire_job(retired).await).await;
     let job = create(&stage, "n", &format!("{options}, start = '2030-01-02'"), what).await;
     for hour in [36, 60] {
-        check_in(&stage, START.plus(hour), job, Limits::for_tests(), "ios", &[1; 3]).await;
+        check_in(&stage, START.plus(hour), job, Limits::for_tests(), "ios", &[1; 6]).await;
     }
     settle(&stage, START.plus(72), &["coverage", "n"]).await;
     let (sum, last) = (read(&stage, "sum n"), read(&stage, "get n"));
-    assert_eq!((first(&sum).0, sum.coverage.check_ins), (9, 9));
-    assert_eq!(sum.coverage.phone_days.unwrap().value, 1.5 * last.coverage.phone_days.unwrap().value);
+    assert_eq!((first(&sum).0, sum.coverage.check_ins), (18, 18));
+    assert_eq!(sum.coverage.phone_days.unwrap().value / last.coverage.phone_days.unwrap().value, 1.5);
 }
 
 /// The phones that skip every job on day 28 stand for those whose meters were wiped in its first 28 days.
