@@ -323,6 +323,11 @@ impl<S: Storage> Phone<S> {
         self.commit_at_once(|state| (state.installed, state.is_meter_in_doubt) = (Some(Slot(0)), false))
     }
 
+    /// For simulations: empties the privacy meter. **The phone then gives every job a second budget.**
+    pub fn forget_spending(&mut self) -> Result<(), StorageError> {
+        self.commit_at_once(|state| state.meter = crate::Meter::default())
+    }
+
     /// Whether the user has opted out, or has yet to opt in.
     pub fn is_opted_out(&self) -> bool {
         self.state.opted_out

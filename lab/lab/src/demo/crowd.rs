@@ -1,8 +1,8 @@
 //! The demo's phones: the real library, each check-in on an HTTPS connection of its own. They share only the models and
 //! a memory of which signatures have been checked.
 //!
-//! Each phone keeps its tokens from day to day, and nothing else. It lives each day as a fresh copy of itself, with an
-//! unspent privacy meter. A real meter would hold back nearly everything from a phone that was warned this often.
+//! Each phone begins each day with an unspent privacy meter. A real meter would hold back nearly everything from a phone that
+//! was warned this often.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,10 +28,6 @@ use super::{
     app::{App, Truth, VERSIONS},
     stage::{Stage, patiently},
 };
-
-/// What a phone learns in a check-in goes with that day's copy. So it reads the ledger again after this many days, to
-/// learn the issuer's next key in good time.
-const REFRESH_AFTER_DAYS: u32 = 8;
 
 const AT_ONCE: u32 = 192;
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -175,9 +171,9 @@ impl Shared {
         number: u32,
         lines: &mut Option<TokenLines<'a>>,
     ) -> Result<Truth> {
-        let mut kept = self.phones[number as usize].lock().await;
-        ensure!(self.fetch_tokens(&mut kept, number, lines).await?, "the issuer refused a phone its token");
-        let mut phone = kept.clone();
+        let mut phone = self.phones[number as usize].lock().await;
+        ensure!(self.fetch_tokens(&mut phone, number, lines).await?, "the issuer refused a phone its token");
+        phone.forget_spending()?;
         let truth = self.app.live_a_day(&mut phone, number, self.clock.now())?;
         match self.call(&mut phone, &self.front).await? {
             Outcome::Answered { verdict: Verdict::Saved, .. } => Ok(truth),
@@ -217,14 +213,7 @@ impl Shared {
         account: u32,
         TokenLines { front, issuer }: &mut TokenLines<'_>,
     ) -> Result<bool, Refusal> {
-        let now = self.clock.now();
-        if phone.checkpoint().is_some()
-            && (Slot::at(now).day().0 + account).is_multiple_of(REFRESH_AFTER_DAYS)
-        {
-            let step = phone.refresh(now)?;
-            front.carry(phone, step).await?;
-        }
-        let mut step = phone.fetch_tokens(now)?;
+        let mut step = phone.fetch_tokens(self.clock.now())?;
         while let Step::Send(requests) = step {
             let mut responses = Vec::new();
             for request in requests {

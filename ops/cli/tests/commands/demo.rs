@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use front::api::ReleaseReport;
 use rustix::process::Signal;
 
 use crate::{
@@ -80,6 +81,26 @@ fn the_demo_goes_on_as_a_sandbox_for_the_users_own_jobs() {
     site.fails(&format!("audit --dir {folder}"), "unendorsed");
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
+}
+
+#[test]
+fn the_demos_phones_keep_their_events_until_the_day_has_ended() {
+    const LINKS_A_DAY: i64 = 4 * 2400;
+    let site = Site::empty();
+    let mut demo = site.start("demo --phones 2400 --days 1");
+    demo.wait_for("tally audit");
+    let story = demo.output();
+    let folder = story.split_once("export TALLY_DIR=").unwrap().1.lines().next().unwrap();
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, noise = 'typical')
+        event_date, COUNT(*, contribution_bounds_per_group => (0, 12)) AS links FROM links_scanned GROUP BY ALL";
+    fs::write(site.path("links.sql"), sql).unwrap();
+    eventually(|| site.run(&format!("job create links.sql --dir {folder}")));
+    let (json, _) = site.output(&format!("release get links --wait --json --dir {folder}"));
+    let report: ReleaseReport = serde_json::from_slice(&json).unwrap();
+    let links = report.rows.iter().map(|row| row.estimates[1]).max_by_key(|links| links.value).unwrap();
+    // About nine standard deviations of the noise and the draws.
+    assert!((links.value - LINKS_A_DAY).abs() < LINKS_A_DAY / 5, "{links:?}");
+    assert!(demo.signal(Signal::INT).success());
 }
 
 #[test]
