@@ -529,3 +529,16 @@ fn notes_cannot_pass_a_job_off_as_one_that_measures_its_loss() {
         assert!(Caveat::of(&job).starts_with(&[Caveat::Bounded, Caveat::MayHoldBack]), "{job:?}");
     }
 }
+
+/// See journal/bug-kd14-a-few-very-busy-phones.md.
+#[test]
+#[should_panic(expected = "short, and unmarked")]
+fn known_issue_kd14_a_count_with_a_few_very_busy_phones_holds_or_is_marked() {
+    let mut fleet = Fleet::new(Kind::Guessed);
+    for phone in fleet.phones.iter_mut().filter(|phone| phone.region == 19).take(5) {
+        phone.warnings = (0..100).map(|_| Warning(phone.warnings[0].0.clone())).collect();
+    }
+    let numbers = fleet.day(job("epsilon = 1", "region, COUNT(*) AS n FROM warnings GROUP BY 1")).numbers(1);
+    let unmarked = numbers.iter().filter(|it| it.cohort == 19.into() && !it.is_beyond_bounds);
+    assert!(10 * unmarked.filter(|it| !it.holds()).count() <= RELEASES, "short, and unmarked");
+}
