@@ -36,12 +36,12 @@ tests:
     input_series:
       - { series: 'tally_result_low{name="piled",hours="1",column="warnings"}', values: 50x50 900x10 }
       - { series: 'tally_result{name="piled",hours="1",column="warnings"}', values: 75x50 950x10 }
-      - { series: 'tally_result_per_1000_low{name="piled",hours="1",column="warnings"}', values: 5x60 }
-      - { series: 'tally_result_per_1000{name="piled",hours="1",column="warnings"}', values: 7.5x60 }
+      - { series: 'tally_result_per_1000_low{name="piled",hours="1",column="warnings",denominator="check_ins"}', values: 5x60 }
+      - { series: 'tally_result_per_1000{name="piled",hours="1",column="warnings",denominator="check_ins"}', values: 7.5x60 }
       - { series: 'tally_result_low{name="waves",hours="1",column="warnings"}', values: 50x50 900x10 }
       - { series: 'tally_result{name="waves",hours="1",column="warnings"}', values: 75x50 950x10 }
-      - { series: 'tally_result_per_1000_low{name="waves",hours="1",column="warnings"}', values: 5x50 90x10 }
-      - { series: 'tally_result_per_1000{name="waves",hours="1",column="warnings"}', values: 7.5x50 95x10 }
+      - { series: 'tally_result_per_1000_low{name="waves",hours="1",column="warnings",denominator="check_ins"}', values: 5x50 90x10 }
+      - { series: 'tally_result_per_1000{name="waves",hours="1",column="warnings",denominator="check_ins"}', values: 7.5x50 95x10 }
     alert_rule_test:
       - alertname: TallyResultSpike
         eval_time: 265m

@@ -12,7 +12,7 @@ groups:
           max without (instance, node) (tally_result_low)
           > max without (instance, node) (2 * clamp_min(avg_over_time(tally_result[7d]), 0)
             + avg_over_time(tally_result[7d]) - avg_over_time(tally_result_low[7d]))
-          unless max without (instance, node) (tally_result_per_1000_low)
+          unless ignoring (denominator) max without (instance, node) (tally_result_per_1000_low)
           <= 1.5 * clamp_min(max without (instance, node) (avg_over_time(tally_result_per_1000[7d])), 0)
           unless on (name, hours, column) (
             tally_result_low{column="uploads"} and on (name, hours)

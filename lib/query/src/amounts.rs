@@ -1,26 +1,39 @@
 //! What a row can add to a logged job's counters, as far as the job alone shows.
 
+use std::sync::LazyLock;
+
 use phone::MAX_WARNINGS;
 use protocol::Job;
-use question::{Expr, Formula, Notes, Question, Value};
+use question::{CHECK_INS, Expr, Formula, Notes, Question, Value};
 
-use crate::{nulls::may_be_null, set::Set};
+use crate::{Schema, nulls::may_be_null, set::Set};
 
 /// The least and the most that `expr` can be in a check-in, under the schema that the job was made for.
 pub(crate) fn ends(expr: &Expr, notes: &Notes) -> (i64, i64) {
-    match expr {
-        // The columns that have no range in the notes count a table's rows.
-        Expr::Column(name) => notes.ranges.get(name).copied().unwrap_or((0, MAX_WARNINGS as i64)),
+    ends_unless_null(expr, notes).unwrap_or((0, 0))
+}
+
+fn ends_unless_null(expr: &Expr, notes: &Notes) -> Option<(i64, i64)> {
+    Some(match expr {
+        Expr::Column(name) => notes.ranges.get(name).copied().unwrap_or_else(|| ends_of_built_in(name)),
         Expr::Value(Value::Integer(value)) => (*value, *value),
-        Expr::Clamp(inner, low, _) => (0, ends(inner, notes).1.saturating_sub(*low)),
-        Expr::First(_, inner) => ends(inner, notes),
+        Expr::Clamp(inner, low, _) => (0, ends_unless_null(inner, notes)?.1.saturating_sub(*low)),
+        Expr::First(_, inner) => ends_unless_null(inner, notes)?,
         Expr::Case(cases) => {
-            Set::of(reached(cases, notes).map(|it| ends(it, notes))).ends().unwrap_or((0, 0))
+            Set::of(reached(cases, notes).filter_map(|it| ends_unless_null(it, notes))).ends()?
         }
         Expr::Value(_) | Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) => {
             (0, 1)
         }
-    }
+    })
+}
+
+/// They are the same in every schema. Those that the example lacks count the rows of some other table.
+fn ends_of_built_in(name: &str) -> (i64, i64) {
+    static EXAMPLE: LazyLock<Schema> =
+        LazyLock::new(|| Schema::EXAMPLE.parse().expect("the example is sound"));
+    let column = EXAMPLE.columns(CHECK_INS).find(|it| it.name == name && it.is_built_in());
+    column.map_or((0, MAX_WARNINGS as i64), |it| it.values.ends())
 }
 
 /// Whether some average or percentile of `job` moves values into its bounds.

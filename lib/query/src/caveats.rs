@@ -11,6 +11,7 @@ use crate::{
     Schema,
     amounts::{clamps_values, counts_every_row, ends},
     noise::can_run_out,
+    numbers::needs_all_uploads,
     unlisted::lacks_values,
 };
 
@@ -26,7 +27,7 @@ const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 pub enum Caveat {
     /// The job's bounds cut off an amount that nothing measures.
     Bounded,
-    /// The job's arithmetic is on `uploads`, which lacks the phones that add to none of its counts.
+    /// The job's arithmetic or clauses use `uploads`, which lacks the phones that add to none of its counts.
     PartialUploads,
     /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
     OlderSdks,
@@ -91,9 +92,11 @@ impl Caveat {
                     || question.as_ref().is_some_and(is_clamped)
             }
         };
-        let mut operands = notes.derived.iter().flat_map(|(_, term)| term.nodes());
-        let has_partial_uploads = operands.any(|it| *it == Term::Count(0))
-            && question.is_some_and(|it| !counts_every_row(job, &it, &notes));
+        let has_partial_uploads = question.is_some_and(|it| {
+            let has_one_cohort = notes.one_cohort || it.from == CHECK_INS;
+            needs_all_uploads(&notes.derived, notes.having.as_ref(), &notes.order, has_one_cohort)
+                && !counts_every_row(job, &it, &notes)
+        });
         is_bounded
             .then_some(Self::Bounded)
             .into_iter()
@@ -190,7 +193,7 @@ impl Caveat {
                               much. So its counts are lower bounds, and its other numbers are of what phones sent."
                 .into(),
             Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
-                                     so its arithmetic on uploads is not about all phones. Create the job again."
+                                     so its arithmetic and clauses on uploads are not about all phones. Replace the job."
                 .into(),
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
                                 phones can answer. So its counts are lower bounds."

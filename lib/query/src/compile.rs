@@ -55,7 +55,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     if let Some(count) = counters.outvoted().filter(|_| !is_sampled && cohorts > options.max_cohorts.into()) {
         let at = aggregates.iter().find(|it| it.name == count).map_or(statement.options_at, |it| it.at);
         let message = format!(
-            "a rate, an average or a percentile beside {count} would lower it, by changing which cohorts a phone keeps"
+            "arithmetic on uploads, a rate, an average or a percentile beside {count} would lower it, by changing which cohorts a phone keeps"
         );
         let mut hint = format!("put {count} in a job of its own");
         if cohorts.saturating_mul(levels.into()) <= MAX_GROUPS.into() {

@@ -2,7 +2,7 @@
 
 use question::{Expr, Row, Value};
 
-use crate::{Column, Values, budget::size, narrowing::passing};
+use crate::{Column, Values, budget::size, narrowing::passing, set::Set};
 
 /// Of the rows that are tried, times the size of the expression.
 const MAX_WORK: u64 = 1 << 22;
@@ -10,7 +10,7 @@ const MAX_WORK: u64 = 1 << 22;
 /// A row that has only these columns.
 struct Tried<'a>(Vec<(&'a str, Option<Value>)>);
 
-/// Whether `expr` is NULL in some row that `columns` allow and `filter` may pass. It tries every such row, if there are few.
+/// Whether `expr` is NULL in some row that `columns` allow and `filter` may pass. It tries each kind of row, if there are few.
 pub(crate) fn is_ever_null<'a>(
     expr: &Expr,
     columns: impl Iterator<Item = &'a Column>,
@@ -21,20 +21,21 @@ pub(crate) fn is_ever_null<'a>(
     if !may_be_null(expr, &|name| read.iter().any(|it| it.name == name && may_lack(it))) {
         return false;
     }
-    let work = read
-        .iter()
-        .fold(size(expr) as u64, |work, it| work.saturating_mul(it.values.size().saturating_add(1)));
-    if work > MAX_WORK || read.iter().any(|it| it.values == Values::Domains) {
+    if read.iter().any(|it| it.values == Values::Domains) {
         return true;
     }
     let values = |column: &&Column| {
-        let left = passing(filter.unwrap_or(&Expr::ONE), column);
+        let left = passing(filter.unwrap_or(&Expr::ONE), column)
+            .and(&edges([expr].into_iter().chain(filter), column));
         left.members()
             .map(|at| Some(column.values.value(at)))
             .chain(may_lack(column).then_some(None))
             .collect()
     };
     let values: Vec<Vec<_>> = read.iter().map(values).collect();
+    if values.iter().fold(size(expr) as u64, |work, it| work.saturating_mul(it.len() as u64)) > MAX_WORK {
+        return true;
+    }
     (0..values.iter().map(Vec::len).product()).any(|mut number: usize| {
         let cells = read.iter().zip(&values).map(|(column, values)| {
             let value = values[number % values.len()].clone();
@@ -43,6 +44,16 @@ pub(crate) fn is_ever_null<'a>(
         });
         expr.value(&Tried(cells.collect()), 0).is_none()
     })
+}
+
+/// The values of `column` at which the tests in `exprs` may begin to come out differently. They compare only with constants.
+fn edges<'a>(exprs: impl Iterator<Item = &'a Expr>, column: &Column) -> Set {
+    let constants = exprs.flat_map(Expr::nodes).flat_map(|node| match node {
+        Expr::In(_, values) => values.iter().filter_map(|it| column.values.number(it)).collect(),
+        Expr::Between(_, low, high) => low.iter().chain(high).copied().collect(),
+        _ => Vec::new(),
+    });
+    Set::of(constants.chain([0, column.values.ends().0]).map(|it| (it, it.saturating_add(1))))
 }
 
 impl Row for Tried<'_> {

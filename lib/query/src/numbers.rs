@@ -44,15 +44,10 @@ impl Numbers {
             return Err(SqlError::new(other.at, message, "give COUNT(*) another name"));
         }
         let mut counters = Counters::of(&aggregates, &selection.taken())?;
-        let has_uploads = |term: &Term| term.nodes().contains(&&Term::Count(0));
-        let is_in_clause = having.iter().chain(order.iter().flat_map(|it| &it.term)).any(has_uploads)
-            || order.iter().any(|it| it.column == UPLOADS);
-        // If a phone chooses among its cohorts, no counter could make a clause go by all of a cohort's phones.
-        let needs_uploads = derived.iter().any(|(_, term)| has_uploads(term))
-            || is_in_clause && !selection.keys.iter().any(|key| table.varies(&key.value.expr));
+        let has_one_cohort = !selection.keys.iter().any(|key| table.varies(&key.value.expr));
         // A phone names no cohort to which it adds nothing, so `uploads` is whole only beside a count of every row.
         if let Some(at) = aggregates.first().map(|it| it.at)
-            && needs_uploads
+            && needs_all_uploads(&derived, having.as_ref(), &order, has_one_cohort)
             && !counters.counts.iter().any(|(_, count)| count.is_plain())
         {
             let aggregate = Aggregate::Count(Count { adds: Expr::ONE, cap: 1, noise: None, most_per_row: 1 });
@@ -67,6 +62,25 @@ impl Numbers {
             aggregates,
             counters,
         })
+    }
+}
+
+/// Whether a job's result is wrong if `uploads` lacks some of the phones with rows. Unless a phone `has_one_cohort`, no
+/// counter could prevent that, so only arithmetic counts then.
+pub(crate) fn needs_all_uploads(
+    derived: &[(String, Term)],
+    having: Option<&Term>,
+    order: &[Order],
+    has_one_cohort: bool,
+) -> bool {
+    let has_them = |term: &Term| term.nodes().contains(&&Term::Count(0));
+    let mut selected = derived.iter().map(|(_, term)| term);
+    match has_one_cohort {
+        true => {
+            selected.chain(having).chain(order.iter().flat_map(|it| &it.term)).any(has_them)
+                || order.iter().any(|it| it.column == UPLOADS)
+        }
+        false => selected.any(|it| *it != Term::Count(0) && has_them(it)),
     }
 }
 

@@ -77,6 +77,10 @@ fn an_average_or_a_percentile_is_bounded_if_values_are_clamped_at_either_end() {
         ("PERCENTILE_CONT(app_version, 0.9)", false),
         ("PERCENTILE_CONT(links_scanned_seen, 0.9)", false),
         ("AVG(app_version)", false),
+        ("PERCENTILE_CONT(hours_covered, 0.5)", false),
+        ("AVG(hours_covered)", false),
+        ("AVG(IF(platform = 'ios', NULL, app_version))", false),
+        ("AVG(NULLIF(app_version, 1))", false),
         ("AVG(IF(platform = 'ios', 20, 5))", false),
     ] {
         let caveats = Caveat::of(&job(&format!("{number} FROM check_ins")));
@@ -125,4 +129,29 @@ fn uploads_that_lack_quiet_phones_are_a_lower_bound_and_logged_arithmetic_on_the
     let derived = vec![("share".into(), Operation::Divide.of([Term::Count(1), Term::Count(0)]))];
     let logged = Job { notes: Notes { derived, ..Notes::of(&job) }.text(), ..job };
     assert!(Caveat::of(&logged).iter().any(|it| it.to_string() == "partial_uploads"));
+}
+
+#[test]
+fn a_logged_clause_on_such_uploads_is_marked_too() {
+    let job = job("region, COUNTIF(warnings_seen > 0) FROM check_ins GROUP BY 1");
+    let having = Some(Operation::Less.of([Term::Number(2000.0), Term::Count(0)]));
+    let logged = Job { notes: Notes { having, ..Notes::of(&job) }.text(), ..job };
+    assert!(Caveat::of(&logged).contains(&Caveat::PartialUploads));
+}
+
+#[test]
+fn uploads_may_be_selected_where_phones_choose_among_cohorts() {
+    let job = job(
+        "sender, COUNTIF(action = 'reported', contribution_bounds_per_group => (0, 2)), uploads FROM warnings GROUP BY 1",
+    );
+    assert!(job.counters.len() == 1 && !Caveat::of(&job).contains(&Caveat::PartialUploads));
+}
+
+#[test]
+fn a_case_with_no_else_lacks_no_values_of_a_column_however_wide() {
+    let wide = schema().replace("to = 64", "to = 60000000");
+    for (last, lacks) in [("app_version >= 10", false), ("app_version BETWEEN 10 AND 64", true)] {
+        let key = format!("CASE WHEN app_version < 10 THEN 'old' WHEN {last} THEN 'new' END");
+        assert_eq!(is_unlisted(&key, "", &wide), lacks, "{key}");
+    }
 }

@@ -11,8 +11,19 @@ use super::{LabelledRow, Rate, ReleaseReport};
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
 /// The labels that mean something already, here or to Prometheus and the shipped rules.
-const TAKEN_LABELS: [&str; 10] =
-    ["name", "hours", "column", "subtotal", "caveat", "job", "instance", "node", "alertname", "severity"];
+const TAKEN_LABELS: [&str; 11] = [
+    "name",
+    "hours",
+    "column",
+    "subtotal",
+    "caveat",
+    "denominator",
+    "job",
+    "instance",
+    "node",
+    "alertname",
+    "severity",
+];
 /// Each metric's name and help. The first eight are for each number, and the rest for the release as a whole.
 const METRICS: [(&str, &str); 16] = [
     ("result", "A number of the job's newest release of that many hours."),
@@ -71,7 +82,8 @@ impl Samples {
                 let column = unused(report.columns[at].name.clone(), &mut taken);
                 let numbers: Vec<_> =
                     [it.value, it.low, it.high].into_iter().chain(at_least.then_some(1.0)).collect();
-                samples.add(4, &format!("{cohort},column={}", quoted(&column)), &numbers);
+                let (column, denominator) = (quoted(&column), quoted(report.coverage.denominator.code()));
+                samples.add(4, &format!("{cohort},column={column},denominator={denominator}"), &numbers);
             }
         }
         let about_the_release = [

@@ -139,7 +139,9 @@ mod tests {
         let (report, dropped) = largest_of_result(&job, &domains, |choose| {
             let mut shown = release.rows.clone();
             choose(&mut shown);
-            crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), Context::default())
+            let coverage = crate::api::Coverage { check_ins: 2000, ..Default::default() };
+            let context = Context { coverage, ..Context::default() };
+            crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), context)
         })
         .unwrap();
         Samples::page(&[Box::new(Samples::of("a", &report, dropped))])
@@ -161,6 +163,13 @@ mod tests {
             assert_eq!(counts, (smallest..smallest + shown).collect(), "{clauses}");
             assert!(page.contains(&format!("omitted{{name=\"a\",hours=\"24\"}} {omitted}\n")), "{clauses}");
         }
+    }
+
+    #[test]
+    fn a_rate_names_its_denominator() {
+        let page = page("COUNT(*) AS n FROM check_ins", 1, |_| vec![1000; 2]);
+        let line = r#"tally_result_per_1000{name="a",hours="24",column="n",denominator="check_ins"} 500"#;
+        assert!(page.contains(line), "{page}");
     }
 
     #[test]
