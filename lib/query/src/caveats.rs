@@ -4,7 +4,7 @@ use std::fmt;
 
 use phone::HOURS_AGO;
 use protocol::{CheckedJob, Counter, Job, Slots};
-use question::{CHECK_INS, Notes, Question, Term, WARNINGS};
+use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
