@@ -106,7 +106,10 @@ browse("models are compared by rate, with the front's own intervals", async (pag
   await see(page, /So far it has cost a phone at most ε \d/);
   const shown = await rowOf(page, "All phones").getByRole("cell").allInnerTexts();
   const [old, young, change] = shown.map((text) => text.replaceAll("−", "-").match(/-?[\d.]+(?=%)/g).map(Number));
-  const rounding = shown.map((text) => (text.includes(".") ? 0.051 : 0.501));
+  // Only an interval that is ten points wide may do without decimals.
+  const [a, b] = rows.map((row) => row.measures[0]);
+  const ofChange = Math.hypot(b.high - b.value, a.value - a.low) + Math.hypot(b.value - b.low, a.high - a.value);
+  const rounding = [a.high - a.low, b.high - b.low, ofChange].map((width) => (width < 0.1 ? 0.051 : 0.501));
   for (const [at, numbers] of [old, young].entries()) {
     const { value, low, high } = rows[at].measures[0];
     [value, low, high].forEach((rate, end) => assert.ok(Math.abs(100 * rate - numbers[end]) <= rounding[at], shown));

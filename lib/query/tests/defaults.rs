@@ -267,42 +267,54 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
     values[values.len() / 2]
 }
 
+/// Judges six jobs on one fleet, and returns the median half-width of their large counts.
+fn judge(kind: Kind) -> f64 {
+    let (fleet, mut numbers, mut released) = (Fleet::new(kind), Vec::new(), Vec::new());
+    for what in [
+        "action, COUNT(*) AS n FROM warnings GROUP BY 1",
+        "region, COUNT(*) AS n, COUNTIF(action = 'reported') AS r FROM warnings GROUP BY 1",
+        "score, COUNT(*) AS n, COUNTIF(action = 'trusted') / n AS t FROM warnings GROUP BY 1",
+        "model_version, COUNT(*) AS n FROM warnings WHERE action <> 'none' GROUP BY 1",
+        "action, SUM(score) AS s, AVG(score) AS m FROM warnings GROUP BY 1",
+        "model_version, action, COUNT(*) AS n FROM warnings GROUP BY ROLLUP (1, 2)",
+    ] {
+        let (own, shares): (Vec<_>, Vec<_>) =
+            fleet.day(job("epsilon = 1", what)).releases(1).into_iter().unzip();
+        // A sum's caps allow for the greatest values, and each level of a `ROLLUP` pays for itself. So those have more
+        // noise than a plain count, and only their intervals are judged.
+        let plain = |it: Number| Number {
+            is_count: it.is_count && !what.contains("ROLLUP") && !what.contains("SUM"),
+            ..it
+        };
+        numbers.extend(own.into_iter().flatten().map(plain));
+        released.extend(shares);
+    }
+    let large = || numbers.iter().filter(|it| it.is_large);
+    let (held, held_if_large) = (share_holding(numbers.iter()), share_holding(large()));
+    let released = released.iter().sum::<f64>() / released.len() as f64;
+    let worst = large().filter(|it| it.is_count).map(Number::error).fold(0.0, f64::max);
+    let width = median(large().filter(|it| it.is_count).map(Number::half_width));
+    println!(
+        "{kind:?}: {held:.3} hold, and {held_if_large:.3} of the large; {released:.3} released; large counts are at \
+             most {worst:.3} off, ±{width:.3}"
+    );
+    assert!(held >= 0.93 && held_if_large >= 0.85 && released >= 0.95 && worst <= 0.15);
+    width
+}
+
 #[test]
 fn counts_sums_rates_averages_and_subtotals_are_of_all_events_on_any_fleet() {
     for kind in [Kind::Guessed, Kind::Bursts, Kind::Clumps, Kind::Groups] {
-        let (fleet, mut numbers, mut released) = (Fleet::new(kind), Vec::new(), Vec::new());
-        for what in [
-            "action, COUNT(*) AS n FROM warnings GROUP BY 1",
-            "region, COUNT(*) AS n, COUNTIF(action = 'reported') AS r FROM warnings GROUP BY 1",
-            "score, COUNT(*) AS n, COUNTIF(action = 'trusted') / n AS t FROM warnings GROUP BY 1",
-            "model_version, COUNT(*) AS n FROM warnings WHERE action <> 'none' GROUP BY 1",
-            "action, SUM(score) AS s, AVG(score) AS m FROM warnings GROUP BY 1",
-            "model_version, action, COUNT(*) AS n FROM warnings GROUP BY ROLLUP (1, 2)",
-        ] {
-            let (own, shares): (Vec<_>, Vec<_>) =
-                fleet.day(job("epsilon = 1", what)).releases(1).into_iter().unzip();
-            // A sum's caps allow for the greatest values, and each level of a `ROLLUP` pays for itself. So those have more
-            // noise than a plain count, and only their intervals are judged.
-            let plain = |it: Number| Number {
-                is_count: it.is_count && !what.contains("ROLLUP") && !what.contains("SUM"),
-                ..it
-            };
-            numbers.extend(own.into_iter().flatten().map(plain));
-            released.extend(shares);
-        }
-        let large = || numbers.iter().filter(|it| it.is_large);
-        let (held, held_if_large) = (share_holding(numbers.iter()), share_holding(large()));
-        let released = released.iter().sum::<f64>() / released.len() as f64;
-        let worst = large().filter(|it| it.is_count).map(Number::error).fold(0.0, f64::max);
-        let width = median(large().filter(|it| it.is_count).map(Number::half_width));
-        println!(
-            "{kind:?}: {held:.3} hold, and {held_if_large:.3} of the large; {released:.3} released; large counts are at \
-             most {worst:.3} off, ±{width:.3}"
-        );
-        assert!(held >= 0.93 && held_if_large >= 0.85 && released >= 0.95 && worst <= 0.15);
         // The aim is 6%. The smallest fleet misses it by half a point, since its large cohorts are barely large.
-        assert!(width <= if kind == Kind::Groups { 0.066 } else { 0.06 });
+        assert!(judge(kind) <= if kind == Kind::Groups { 0.066 } else { 0.06 });
     }
+}
+
+/// Intervals that borrow from other cohorts meet this bar. See journal/intervals-for-each-cohort.md.
+#[test]
+#[should_panic(expected = "too wide")]
+fn known_issue_the_smallest_fleets_large_counts_are_within_6_2_percent() {
+    assert!(judge(Kind::Groups) <= 0.062, "too wide");
 }
 
 #[test]

@@ -119,12 +119,17 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
     // A phone that kept its busiest cohort would never name the second, and one with a cap of 3 would halve the first.
     assert_eq!(report.rows.len(), 2);
     let uncut = without_noise_in_cut(&stage, &report).await;
+    // Within one standard deviation, `cut` adds nothing. Beyond it, a row allows four caps of 24 for each of at most both rows'
+    // cut uploads, and half as many again.
+    let cut = report.rows.iter().map(|row| row.estimates[3].value).max().unwrap();
+    let for_cut = if cut as f64 <= report.columns[3].standard_deviation { 0 } else { 4 * 24 * 3 * cut };
     for (at, truth) in [6 * PHONES as i64, 2 * PHONES as i64].into_iter().enumerate() {
         let Estimate { value, high, at_least, .. } = report.rows[at].estimates[1];
         let margin = uncut.rows[at].estimates[1].high - value;
         // Six standard deviations. In five million simulated runs, neither number passed 87% of its bound.
         assert!((value - truth).abs() <= 3 * margin && margin < truth / 3, "{report:?}");
         assert!(high >= value + margin && value == uncut.rows[at].estimates[1].value, "{report:?}");
+        assert!(high <= value + margin + for_cut, "{report:?}");
         assert!(at_least, "so few phones cannot show that 99% can answer, whatever the noise");
     }
 }
@@ -215,7 +220,7 @@ async fn such_a_job_and_its_coverage_go_on_in_their_second_terms() {
     stage.advance_to(day.plus(26)).await;
     let report = in_every_form(&stage, Slots::starting(day, 24)).await;
     assert!(report.job == ids[1] && !report.caveats.contains(&Caveat::Bounded), "{report:?}");
-    let Estimate { value, high, .. } = report.rows[1].estimates[1];
+    let Estimate { value, high, .. } = without_noise_in_cut(&stage, &report).await.rows[1].estimates[1];
     // Six standard deviations. In five million simulated runs, the error never passed 79% of this.
     assert!((value - 2 * PHONES as i64).abs() <= 3 * (high - value), "{report:?}");
     // Its noise has a standard deviation of 4.6 points, so this fails by chance once in ten billion runs.
@@ -263,7 +268,7 @@ async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases
 
     let table = stage.site.ok("release sum did --by platform");
     assert!(
-        has_row(&table, "ios at least 160 ± 0 at least 1280 ") && table.contains("sum of 2 release(s)"),
+        has_row(&table, "ios at least 160 ± 0 at least 1280 ±") && table.contains("sum of 2 release(s)"),
         "{table}"
     );
     let whole: ReleaseReport =

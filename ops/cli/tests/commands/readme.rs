@@ -53,10 +53,13 @@ fn the_readmes_commands_work_in_the_order_given() {
     shell.args(["-c", &format!("{READER}{script}")]).current_dir(&site.folder);
     shell.env("TALLY", TALLY).env("REPOSITORY", repository("")).env("ADDRESS", site.loopback.address());
     let said = run(shell.env_remove("TALLY_DIR").env_remove("TALLY_TOKEN").env_remove("MAKEFLAGS"));
-    let is_count = |cell: &str| cell.contains('±') || cell.contains(" to ") && !cell.contains('%');
+    let has_count = |line: &str| {
+        let first = line.split("  ").filter(|cell| !cell.is_empty()).nth(1);
+        first.is_some_and(|cell| (cell.contains('±') || cell.contains(" to ")) && !cell.contains(['%', '.']))
+    };
     for cohort in ["stranger ", "settings ", "camera "] {
         assert!(
-            said.lines().any(|line| line.starts_with(cohort) && line.split("  ").any(is_count)),
+            said.lines().any(|line| line.starts_with(cohort) && has_count(line)),
             "{cohort} has no number: {said}"
         );
     }
