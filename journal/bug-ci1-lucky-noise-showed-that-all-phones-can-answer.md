@@ -18,6 +18,7 @@ Any reading over 107% took the marks off, which is 6.3% of releases. The share o
 | A rare action's error is within three margins | Never in five million simulated runs, whose worst was 86% of the bound, and 78% in the second term's test. It is six standard deviations |
 | Its upper margin is under a third of the truth | 1% of runs, all through noise in `cut`, which raises the upper end by design. Even 45,000 phones would only just reach one in a million. So the same bound is put on the same release with that column at its true 0. The worst of five million is then 72% of it. The served end may pass that one only by what its `cut` accounts for |
 | Over 70% can answer | 6.5 standard deviations: 5e-11 |
+| The console shows the demo's counts with no "at least" | One run in 340, since 1% of its 6,000 phones was 2.8 standard deviations. The demo's `coverage` has epsilon 24 in place of 8, which makes it 6.8 |
 | A drawn day's count in `coverage.rs`, "four standard deviations" | The bound was at least 560. It is now 504 for the busy weekly phones, which cannot pass it, and 280 for the rest, under 1e-7 by Hoeffding's bound |
 
 `coverage.rs` also assumed that yesterday's slots had closed when a phone tried again. It waits for that.

@@ -130,7 +130,7 @@ impl Stage {
 
 /// The usual one has too much noise to show that nearly all of so few phones can answer.
 fn coverage(start: Slot) -> Result<Job> {
-    let budget = Some(privacy::Budget { epsilon: 8.0, delta: 1e-6 });
+    let budget = Some(privacy::Budget { epsilon: 24.0, delta: 1e-6 });
     Ok(Job { budget, k: 10, ..query::coverage::job("coverage", start, &query::Schema::EXAMPLE.parse()?) }
         .calibrated()?)
 }

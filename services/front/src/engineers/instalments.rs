@@ -244,7 +244,9 @@ mod tests {
             }
         };
         let report = |day: u32| {
-            let covered = [vec![200_000, 25 * 200_000, 0, 190_000, 10_000], vec![0; 12]].concat();
+            // The late ones never send the day to a job that waits for actions.
+            let days = [[190_000, 10_000, 0, 0, 0, 0, 0], [190_000, 0, 0, 0, 0, 0, 0]].concat();
+            let covered = [vec![200_000, 25 * 200_000, 0], days].concat();
             let measured = release(census, Day(day).slots(), [(0, covered.clone()), (250, covered)]);
             let censuses = vec![Arc::new(Census::of(census, &measured).unwrap())];
             let coverage = Coverage {
@@ -288,6 +290,14 @@ mod tests {
             let mean = counts.iter().map(|it| it.0.value).sum::<i64>() / 100;
             assert!(busier != 1 || (truth - 80..truth + 400).contains(&mean), "{mean}");
         }
+    }
+
+    #[test]
+    fn a_day_allows_for_the_phones_that_kept_it_for_actions_until_it_was_too_old() {
+        let jobs = selecting("COUNTIF(action = 'reported')");
+        let uploads = (0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[0].value);
+        let mean = uploads.sum::<i64>() / 100;
+        assert!((3920..4080).contains(&mean), "{mean}");
     }
 
     #[test]
