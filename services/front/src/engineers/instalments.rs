@@ -253,6 +253,7 @@ mod tests {
                 check_ins: 200_000,
                 denominator: Denominator::PhoneDays,
                 censuses,
+                awaits_actions: days::awaits_actions(job, None),
                 ..Coverage::default()
             };
             let context = Context {
