@@ -10,7 +10,7 @@ use query::{
     Interval, Total, Z_95, coverage,
     days::{self, ByDay, MAX_DAYS_AGO},
 };
-use question::{Question, Value};
+use question::{Expr, Question, Value};
 
 use super::report::Columns;
 use crate::api::{LabelledRow, ReleaseReport};
@@ -90,10 +90,12 @@ impl<'a> Instalments<'a> {
             (columns.by_day?, columns.region, job.question.parse::<Question>().ok()?);
         let [first, end] = [period.start, period.end].map(|it| it.day().0.saturating_sub(1));
         let days = (first..end).map(Day).filter(|day| wanted.contains(day.slots().start));
+        let mut tested = question.filter.iter().flat_map(Expr::columns);
         Some(Self {
             by_day,
             region,
-            has_all_phones: question.filter.is_none() && job.dimensions.len() == 1 + region.iter().len(),
+            has_all_phones: tested.all(|it| region.is_some() && it == coverage::REGION)
+                && job.dimensions.len() == 1 + region.iter().len(),
             weight: if question.sample.is_some() { MAX_DAYS_AGO.into() } else { 1.0 },
             releases: releases.map(|it| (it.slots.start.day(), it)).collect(),
             days: days.map(|day| (days::label(day), day)).collect(),
