@@ -298,9 +298,11 @@ mod tests {
     #[test]
     fn a_day_allows_for_the_phones_that_kept_it_for_actions_until_it_was_too_old() {
         let jobs = selecting("COUNTIF(action = 'reported')");
-        let uploads = (0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[0].value);
-        let mean = uploads.sum::<i64>() / 100;
-        assert!((3920..4080).contains(&mean), "{mean}");
+        let counts =
+            Vec::from_iter((0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[1]));
+        let held = counts.iter().filter(|it| !it.at_least && (it.low..=it.high).contains(&4400)).count();
+        let mean = counts.iter().map(|it| it.value).sum::<i64>() / 100;
+        assert!(held >= 93 && (3920..4400).contains(&mean), "{held}, {mean}");
     }
 
     #[test]
