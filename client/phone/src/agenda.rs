@@ -4,12 +4,9 @@
 use std::time::Duration;
 
 use protocol::{CheckedJob, Slot};
-use question::{CHECK_INS, Expr, Question};
+use question::{CHECK_INS, Question};
 
-use crate::{
-    Config, Excess, Schema, Subject, Tariff, Values, pace::counting_time, reading::Verified, rows::Cursor,
-    state::State,
-};
+use crate::{Config, Excess, Tariff, pace::counting_time, reading::Verified, rows::Cursor, state::State};
 
 /// The work of one upload.
 pub(crate) struct Agenda<'a> {
@@ -39,6 +36,7 @@ pub(crate) struct Answered<'a> {
     pub question: &'a Question,
     pub cursor: Cursor,
     pub reads_domains: bool,
+    pub least_schema: u32,
     /// A test job without noise has none.
     pub tariff: Option<Tariff>,
 }
@@ -73,7 +71,7 @@ impl<'a> Agenda<'a> {
             let (_, cost) = verified.known.jobs[&job.id()];
             let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
                 let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
-                let reads_domains = check_needs(job, question, config, state.names_domains)?;
+                let reads_domains = check_needs(job, question, config, state)?;
                 question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
                 let tariff = Tariff::of(job, verified.slot).map(|it| check_tariff(it, state.installed));
                 answered.push(Answered {
@@ -83,6 +81,7 @@ impl<'a> Agenda<'a> {
                     question,
                     cursor: Cursor::of(question, job, config),
                     reads_domains,
+                    least_schema: least_schema(job, question, config, state),
                     tariff: tariff.transpose()?,
                 });
                 Ok(question)
@@ -116,51 +115,20 @@ fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip>
 }
 
 /// Whether the app records all that the job reads. Returns whether that includes domains.
-fn check_needs(
-    job: &CheckedJob,
-    question: &Question,
-    config: &Config,
-    names_domains: bool,
-) -> Result<bool, Skip> {
+fn check_needs(job: &CheckedJob, question: &Question, config: &Config, state: &State) -> Result<bool, Skip> {
     let mut reads_domains = job.is_opaque();
-    if let Some(schema) = config.schema() {
-        let (table, columns) = (&question.from, question.columns(job));
-        let has = |name: &&str| schema.columns(table).any(|column| column.name == *name);
-        if !schema.table_names().any(|name| name == table) || !columns.iter().all(has) {
+    if let Some((schema, outline)) = config.schema().zip(state.outlines.last()) {
+        if !outline.can_answer(job, question, schema) {
             return Err(Skip::Newer);
         }
-        // An app that cannot record a value would add to the denominator of its rate, and never to the numerator.
-        let mut tests = question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes);
-        let has_values = |(name, &(low, high)): (&String, &(i64, i64))| {
-            let column = schema.columns(table).find(|column| column.name == *name);
-            column.map(|it| it.values.ends()).is_some_and(|(least, most)| least <= low && high <= most)
-        };
-        if tests.any(|test| asks_for_newer_values(test, schema, table))
-            || !question.needs.iter().all(has_values)
-        {
-            return Err(Skip::Newer);
-        }
-        reads_domains |= columns.iter().any(|column| schema.holds_domains(column));
+        reads_domains |= question.columns(job).iter().any(|column| schema.holds_domains(column));
     }
-    if reads_domains && !names_domains { Err(Skip::Domains) } else { Ok(reads_domains) }
+    if reads_domains && !state.names_domains { Err(Skip::Domains) } else { Ok(reads_domains) }
 }
 
-/// Whether `test` names a value of a column that `schema` lacks, or a range in which it has none.
-fn asks_for_newer_values(test: &Expr, schema: &Schema, table: &str) -> bool {
-    let (Expr::In(operand, _) | Expr::Between(operand, ..)) = test else { return false };
-    let Expr::Column(name) = &**operand else { return false };
-    let Some(column) = schema.columns(table).find(|column| column.name == *name) else { return false };
-    let (least, most) = column.values.ends();
-    match (test, &column.values) {
-        // A number that describes the phone, such as the app's version, is truly low on an old app. If that app skipped
-        // the job, every phone would seem to have the new version.
-        (_, Values::Range { .. }) if column.of == Subject::Phone => false,
-        (Expr::In(_, values), Values::Names(_) | Values::Range { .. }) => {
-            values.iter().any(|value| column.values.number(value).is_none_or(|it| it < least || it > most))
-        }
-        (Expr::Between(_, low, high), Values::Range { .. }) => {
-            low.is_some_and(|low| low > most) || high.is_some_and(|high| high < least)
-        }
-        _ => false,
-    }
+/// The least size of a schema whose rows the job may count.
+fn least_schema(job: &CheckedJob, question: &Question, config: &Config, state: &State) -> u32 {
+    let Some(schema) = config.schema() else { return 0 };
+    let too_old = state.outlines.iter().filter(|outline| !outline.can_answer(job, question, schema));
+    too_old.map(|outline| outline.size.saturating_add(1)).max().unwrap_or(0)
 }

@@ -16,10 +16,11 @@ use crate::{
 };
 
 /// A whole page of flash, so that a write which a power cut tears cannot damage an earlier one.
-const BLOCK_BYTES: usize = 4096;
-const BLOCKS: usize = 64;
-/// A block holds a checksum, a length of four bytes, and then the changes of one call with their padding.
-const ROOM: usize = BLOCK_BYTES - size_of::<Hash>() - 4;
+pub(crate) const BLOCK_BYTES: usize = 4096;
+pub(crate) const LOG_BYTES: usize = 64 * BLOCK_BYTES;
+/// A record is a checksum, a length of four bytes, and then the changes of one call with their padding. A block holds two copies of
+/// one if they fit, so that a flipped bit loses nothing.
+const FRAMING: usize = size_of::<Hash>() + 4;
 
 /// The offsets of the blocks that may still be written. By default there are none, so the whole file must be written.
 #[derive(Clone, Default)]
@@ -29,17 +30,20 @@ impl FreeBlocks {
     /// Those of an empty log that follows the first `used` bytes of a file.
     pub fn after(used: usize) -> Self {
         let start = used.next_multiple_of(BLOCK_BYTES);
-        Self(start..start + BLOCKS * BLOCK_BYTES)
+        Self(start..start + LOG_BYTES)
     }
 
     /// Reads the log that follows the first `used` bytes of `file`.
     ///
     /// A block that fails its checksum is from a write that never succeeded. Later blocks still count.
     pub fn read(file: &[u8], used: usize) -> (Vec<Change>, Self) {
-        let (mut changes, mut free) = (Vec::new(), Self::after(used).0.start..file.len());
+        let all = Self::after(used).0;
+        let (mut changes, mut free) = (Vec::new(), all.start..all.end.min(file.len()));
         for offset in free.clone().step_by(BLOCK_BYTES) {
-            let block = file.get(offset..offset + BLOCK_BYTES).and_then(<[u8]>::split_first_chunk);
-            let whole = block.filter(|(checksum, padded)| Hash::of(padded).0 == **checksum);
+            let Some(block) = file.get(offset..offset + BLOCK_BYTES) else { break };
+            let mut records =
+                block.chunks(BLOCK_BYTES / 2).chain([block]).filter_map(<[u8]>::split_first_chunk);
+            let whole = records.find(|(checksum, padded)| Hash::of(padded).0 == **checksum);
             if let Some(more) = whole.and_then(|(_, padded)| unpad::<Vec<Change>>(padded)) {
                 changes.extend(more);
                 free.start = offset + BLOCK_BYTES;
@@ -55,9 +59,13 @@ impl FreeBlocks {
 
     /// The offset and the bytes of a block that holds `changes`. `None` if no block is free, or if they need more than one.
     pub fn block_for(&self, changes: &[Change]) -> Option<(usize, Bytes)> {
-        let padded = (self.0.len() >= BLOCK_BYTES).then(|| pad(&changes, ROOM))?;
-        let block = Zeroizing::new([&Hash::of(&padded).0[..], &padded].concat());
-        (block.len() == BLOCK_BYTES).then(|| (self.0.start, Bytes::from_owner(block)))
+        let block_of = |copies: usize| {
+            let padded = pad(&changes, BLOCK_BYTES / copies - FRAMING);
+            let checksum = (padded.len() < BLOCK_BYTES).then(|| Hash::of(&padded))?;
+            let block = Zeroizing::new([&checksum.0[..], &padded].repeat(copies).concat());
+            (block.len() == BLOCK_BYTES).then(|| (self.0.start, Bytes::from_owner(block)))
+        };
+        if self.0.len() < BLOCK_BYTES { None } else { block_of(2).or_else(|| block_of(1)) }
     }
 
     /// Says that the first of them has been written.

@@ -37,6 +37,8 @@ pub(crate) struct Moment {
     pub now: Slot,
     /// If not, the upload is empty, and its rows and its time wait for the next.
     pub takes_rows: bool,
+    /// If so, a day that has ended does not wait for actions. See [`Coverage::is_hurried`].
+    pub is_hurried: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,6 +51,20 @@ pub(crate) struct Coverage {
     last_broken_day: Option<Day>,
     /// The first hour of each of the latest days in which the app tried to check in.
     attempts: BTreeSet<Slot>,
+    /// The first day that jobs which wait for actions have not been given, if that is known.
+    settled_until: Option<Day>,
+    /// The same, if the pending upload counts.
+    sealed_settled_until: Option<Day>,
+}
+
+/// As format 2 kept it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Coverage2(Option<Slot>, Option<Slot>, Option<Day>, BTreeSet<Slot>);
+
+impl From<Coverage2> for Coverage {
+    fn from(Coverage2(counted_until, sealed_until, last_broken_day, attempts): Coverage2) -> Self {
+        Self { counted_until, sealed_until, last_broken_day, attempts, ..Self::default() }
+    }
 }
 
 /// What one upload covers.
@@ -62,7 +78,7 @@ pub(crate) struct Covered<'a> {
 impl Moment {
     /// The first day that has not ended by both clocks, with time to act on its last warning if that is awaited.
     pub fn first_open_day(self, awaits_actions: bool) -> Day {
-        first_open_day(self.hour(), awaits_actions)
+        first_open_day(self.hour(), awaits_actions && !self.is_hurried)
     }
 
     fn hour(self) -> Slot {
@@ -82,7 +98,7 @@ impl Coverage {
             counted_until: noon,
             last_broken_day: day,
             attempts: noon.into_iter().collect(),
-            sealed_until: None,
+            ..Self::default()
         }
     }
 
@@ -95,6 +111,13 @@ impl Coverage {
         self.attempts.first().copied()
     }
 
+    /// Whether the last upload was over half a week before `now`. Yesterday may then be too old for the next, so it goes in this
+    /// one, and any late action follows.
+    pub fn is_hurried(&self, now: Slot) -> bool {
+        let last = self.counted_until.or(self.first_attempt());
+        last.is_some_and(|last| now.day().0.saturating_sub(last.day().0) > MAX_DAYS_AGO / 2)
+    }
+
     pub fn note_attempt(&mut self, now: Slot) {
         if !self.has_attempt(now) {
             self.attempts.retain(|it| it.day().0.abs_diff(now.day().0) <= MAX_HOURS_COVERED / 24);
@@ -105,11 +128,13 @@ impl Coverage {
     pub fn seal(&mut self, moment: Moment) {
         self.note_attempt(moment.now);
         self.sealed_until = moment.takes_rows.then(|| moment.hour());
+        self.sealed_settled_until = moment.takes_rows.then(|| moment.first_open_day(true));
     }
 
     /// The pending upload has counted, or may have.
     pub fn erase_sealed(&mut self) {
         self.counted_until = self.counted_until.max(self.sealed_until.take());
+        self.settled_until = self.settled_until.max(self.sealed_settled_until.take());
     }
 
     /// The rows of the upload in `slot` are erased, though it did not count.
@@ -142,6 +167,7 @@ impl Covered<'_> {
     pub fn carries(&self, days_ago: u32, awaits_actions: bool) -> bool {
         self.moment.slot.day().0.checked_sub(days_ago).map(Day).is_some_and(|day| {
             self.coverage.counted_until.is_none_or(|hour| first_open_day(hour, awaits_actions) <= day)
+                && (!awaits_actions || self.coverage.settled_until <= Some(day))
                 && day < self.moment.first_open_day(awaits_actions)
                 && self.days_ago(day).is_some()
                 && has_day(&self.signs, day)

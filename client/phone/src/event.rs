@@ -24,7 +24,7 @@ pub const HOURS_AGO: &str = "hours_ago";
 pub const MAX_HOURS_AGO: u32 = 48;
 
 /// Named values, such as a region or a model's version. A job says which it groups and filters by.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Columns(Vec<(String, Value)>);
 
 /// Something that happened on the phone: one row of one of the schema's tables.
@@ -63,6 +63,13 @@ pub enum Action {
 /// Every [`Action`] that the user has taken on one warning, a bit each.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Actions(u8);
+
+/// All that the user had done about a warning at some time, and what its column held then.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Reaction {
+    pub actions: Actions,
+    column: Actions,
+}
 
 /// Names a recorded event, so that a warning's action can follow later. It never leaves the phone.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -227,6 +234,10 @@ impl Actions {
         }
     }
 
+    pub fn reaction(self, event: &Event) -> Reaction {
+        Reaction { actions: self, column: Self::of(event) }
+    }
+
     pub fn has(self, action: Action) -> bool {
         self.0 & 1 << action as u8 != 0
     }
@@ -237,6 +248,12 @@ impl Actions {
 
     pub fn is_final(self) -> bool {
         self.0 & Self::FINAL != 0
+    }
+}
+
+impl Reaction {
+    pub fn column(self) -> Option<Value> {
+        Action::ALL.into_iter().find(|it| self.column.has(*it)).map(|it| Value::Name(it.name().into()))
     }
 }
 

@@ -55,7 +55,11 @@ impl<S: Storage> Phone<S> {
         let (mut state, free_blocks) = state.unwrap_or_else(|| {
             // Without a state, only the mark shows that the user has agreed. So no recovery turns collection on.
             let has_agreed = config.is_first_installation() || mark == Some(UNMARKED);
-            (State { opted_out: !has_agreed, ..State::after_loss(head.as_deref()) }, FreeBlocks::default())
+            let lost_uploads = (has_agreed && head.is_some()).into();
+            (
+                State { opted_out: !has_agreed, lost_uploads, ..State::after_loss(head.as_deref()) },
+                FreeBlocks::default(),
+            )
         });
         // The file stays a copy until it is replaced, and what replaces it holds this.
         if storage.holds_a_copy().map_err(|why| StorageError::Failed(File::State, why))? {
@@ -82,12 +86,17 @@ impl<S: Storage> Phone<S> {
             waiting: None,
             fates: Vec::new(),
         };
+        let is_updated = phone.state.adopt_schema(&phone.config);
         phone.agree_with(mark);
         if phone.state.names_domains
             && File::NoDomains.read(&mut phone.storage)?.is_some_and(|file| file.is_empty())
         {
             // It takes effect even if it cannot be written.
             phone.name_domains(false).ok();
+        }
+        if is_updated {
+            // The change log's rows are taken to be of the schema in its file. If this fails, they pass for older.
+            phone.commit(|_| ()).ok();
         }
         let our_log = phone.config.trust().ledger.log.name();
         if phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.origin != our_log) {
@@ -254,8 +263,8 @@ impl<S: Storage> Phone<S> {
         self.state.names_domains
     }
 
-    /// Adds to what the user did about a warning. Returns false if that is too late, because the warning has been sealed with
-    /// its earlier action, or dropped. A warning that has a time is not sealed so until [`HOURS_TO_ACT`](crate::HOURS_TO_ACT) have passed.
+    /// Adds to what the user did about a warning. Returns whether a later upload will count that. A warning that has a time
+    /// waits for [`HOURS_TO_ACT`](crate::HOURS_TO_ACT), and for a week a later action still adds to the counts that it raises.
     pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
         self.apply(vec![Change::Act(warning, action)])?;
         Ok(self.state.rows.awaits_action(warning))
@@ -319,8 +328,10 @@ impl<S: Storage> Phone<S> {
     /// Says that the user has agreed to take part. Until then a new phone records and uploads nothing.
     pub fn opt_in(&mut self) -> Result<(), StorageError> {
         File::OptOut.write(&mut self.storage, UNMARKED)?;
+        let config = self.config.clone();
         let change = |state: &mut State| {
             state.opted_out = false;
+            state.adopt_schema(&config);
             // This saves the first fetch of tokens a write.
             state.recovery.get_or_insert_with(Recovery::new);
         };

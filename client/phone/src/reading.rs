@@ -10,7 +10,8 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    CheckedJob, CheckedKey, CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode, pick,
+    CheckedJob, CheckedKey, CheckedOffer, Entry, Offer, OfferError, ProvenEntry, PublicKey, Slot, View,
+    decode, pick,
 };
 use tlog::Hash;
 
@@ -19,6 +20,7 @@ use crate::{
     head::Head,
     known::{Known, Sources, check_job, lists_of},
     random,
+    upload::keys_that_lost,
 };
 
 /// The most requests in one step.
@@ -45,6 +47,7 @@ pub(crate) struct Reading {
     others: BTreeMap<Hash, ProvenEntry>,
     /// Whether an attachment has failed to come. The rest then wait for the next reading.
     lacks_attachment: bool,
+    lost_keys: Vec<PublicKey>,
 }
 
 /// Something that a [`Reading`] lacks.
@@ -60,6 +63,8 @@ pub(crate) struct Verified {
     pub slot: Slot,
     pub offer: CheckedOffer,
     pub known: Arc<Known>,
+    /// Those that take no upload in this slot.
+    pub lost_keys: Vec<PublicKey>,
 }
 
 impl Reading {
@@ -83,6 +88,7 @@ impl Reading {
         let key = place.vacated_by().is_none().then_some(place.id);
         let index = view.offer.index;
         let mut reading = Self {
+            lost_keys: keys_that_lost(Slot::at(head.time), &view, &head),
             head,
             offer,
             index,
@@ -170,7 +176,7 @@ impl Reading {
         let job = |id: &Hash| known.jobs.get(id).map(|(job, _)| job.clone());
         let offer = self.offer.check(Vec::from_iter(key.clone()), |id| known.builds.get(id).cloned(), job)?;
         key.iter().try_for_each(|key| endorsements::require(offer.offer(), key, &known, config))?;
-        Ok(Verified { slot: Slot::at(self.head.time), offer, known })
+        Ok(Verified { lost_keys: self.lost_keys, slot: Slot::at(self.head.time), offer, known })
     }
 
     /// The attachments that neither the phone nor the view holds.

@@ -38,6 +38,8 @@ pub enum Refusal {
     NotLogged(Hash),
     #[error("the offer is not for the present hour")]
     OutOfDate,
+    #[error("the ledger has closed the present hour as lost, so an upload would not count")]
+    SlotLost,
     #[error("the offer has no usable gateway key, and this phone uploads only through a relay")]
     NoGateway,
     #[error(transparent)]
@@ -102,7 +104,7 @@ impl Refusal {
             Self::Older => ("older", Retry),
             Self::Stale { .. } => ("stale", Retry),
             Self::Early { .. } => ("early", Retry),
-            Self::OutOfDate => ("out-of-date", Retry),
+            Self::OutOfDate | Self::SlotLost => ("out-of-date", Retry),
             Self::Storage(_) => ("storage", Retry),
             Self::OutOfStep => ("out-of-step", Retry),
             Self::NoToken => ("no-token", Retry),

@@ -2,9 +2,12 @@
 //!
 //! Each job reads by one [`Cursor`], and so counts each row once. A cursor is a flag on every row, and never a time, since
 //! clocks move. Sealing an upload takes the flags of the rows that it counts. Its verdict either erases them, or puts them back
-//! for the next upload. A row goes when it has no flag left.
+//! for the next upload. A row goes when it has no flag left, and the user can no longer act on it.
+//!
+//! A late action gives a warning back the flags of the jobs that read actions. They are then told only what it adds to their counts.
 
 mod bounds;
+pub(crate) mod format_2;
 
 use std::{collections::BTreeMap, iter, mem};
 
@@ -14,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Config, Event, HOURS_AGO, WarningId,
-    coverage::{Coverage, Covered, Moment},
-    event::Actions,
+    coverage::{Coverage, Covered, MAX_DAYS_AGO, Moment},
+    event::{Actions, Reaction},
 };
 
 /// How many whole hours a user has to act on a warning before jobs that read the action count it.
@@ -49,6 +52,10 @@ pub(crate) struct Rows {
     /// It is public, since it lists empty uploads too.
     uploads: Vec<Slot>,
     pub coverage: Coverage,
+    /// The [size](crate::Schema::size) of the schema that new rows are recorded by, or 0 if there is none.
+    schema: u32,
+    /// How many events have made way that were only in the pending upload.
+    dropped_if_carried: u64,
     /// How many events have made way since the phone was opened, before every job had counted them.
     #[serde(skip)]
     pub dropped: u64,
@@ -69,10 +76,18 @@ pub(crate) struct Row {
     sealed: Cursors,
     /// The first of [`Rows::uploads`] that held it.
     first_upload: Option<Slot>,
+    /// As [`Rows::schema`] was when it was recorded.
+    pub schema: u32,
+    /// What each of [`Cursor::SETTLED`] has counted it with, in uploads that have ended.
+    told: [Option<Reaction>; 2],
+    /// What the pending upload counts it with.
+    telling: Option<Reaction>,
 }
 
 impl Cursor {
     pub const ALL: [Self; 4] = [Self::Prompt, Self::Settled, Self::WholeDay, Self::SettledDay];
+    /// Those of the jobs that wait for actions.
+    const SETTLED: [Self; 2] = [Self::Settled, Self::SettledDay];
 
     /// A job that reads [`HOURS_AGO`] asks about the hours just before an upload, and would find them empty if it waited.
     pub fn of(question: &Question, job: &Job, config: &Config) -> Self {
@@ -107,8 +122,27 @@ impl Row {
     }
 
     fn after(mut self, actions: Option<Vec<Action>>) -> Self {
+        let before = self.actions;
         actions.into_iter().flatten().for_each(|action| self.actions.add(action, &mut self.event));
+        // Only an action of a new kind, so that none is counted twice.
+        if self.actions != before && self.takes_late_actions() {
+            Cursor::SETTLED.iter().for_each(|cursor| self.waiting |= cursor.bit());
+        }
         self
+    }
+
+    fn takes_late_actions(&self) -> bool {
+        self.event.table == WARNINGS && self.event.hour.is_some() && !self.actions.is_final()
+    }
+
+    /// Whether it is kept only in case the user acts on it.
+    fn is_idle(&self) -> bool {
+        self.waiting | self.sealed == 0
+    }
+
+    /// What the user had done when the jobs of `cursor` counted it, if they have.
+    pub fn told(&self, cursor: Cursor) -> Option<Reaction> {
+        self.told[Cursor::SETTLED.iter().position(|it| *it == cursor)?]
     }
 
     fn events(&self) -> impl Iterator<Item = &Event> {
@@ -146,7 +180,16 @@ impl Rows {
             waiting,
             sealed: 0,
             first_upload: None,
+            schema: self.schema,
+            told: [None; 2],
+            telling: None,
         });
+    }
+
+    /// Later rows are recorded by the schema of this `size`. So, for all that is known, were any that have none.
+    pub fn set_schema(&mut self, size: u32) {
+        self.schema = size;
+        self.rows.iter_mut().filter(|row| row.schema == 0).for_each(|row| row.schema = size);
     }
 
     /// Notes what the user did, in order, about each warning that is still held. It is one pass for all of them, since a search
@@ -227,9 +270,12 @@ impl Rows {
     /// Moves the cursors, for an upload that is sealed at `moment`.
     pub fn seal(&mut self, moment @ Moment { slot, .. }: Moment) {
         self.coverage.seal(moment);
+        let is_recent = |hour: Slot| hour.day().0.abs_diff(moment.now.day().0) <= MAX_DAYS_AGO;
+        self.rows.retain(|row| !row.is_idle() || row.event.hour.is_some_and(is_recent));
         for row in &mut self.rows {
             row.sealed = Cursor::ALL.iter().filter(|it| row.is_due(**it, moment)).map(|it| it.bit()).sum();
             row.waiting &= !row.sealed;
+            row.telling = Some(row.actions.reaction(&row.event));
             row.first_upload = row.first_upload.or((row.sealed != 0).then_some(slot));
         }
         self.uploads.push(slot);
@@ -237,8 +283,14 @@ impl Rows {
 
     /// The pending upload has counted, or may have. So its rows must never be counted again.
     pub fn erase_sealed(&mut self) {
-        self.rows.retain(|row| row.waiting != 0);
-        self.rows.iter_mut().for_each(|row| (row.sealed, row.first_upload) = (0, None));
+        self.rows.retain(|row| row.waiting != 0 || row.takes_late_actions());
+        for row in &mut self.rows {
+            for (cursor, told) in Cursor::SETTLED.iter().zip(&mut row.told) {
+                *told = row.telling.filter(|_| row.sealed & cursor.bit() != 0).or(*told);
+            }
+            (row.sealed, row.first_upload) = (0, None);
+        }
+        self.dropped_if_carried = 0;
         self.uploads.clear();
         self.coverage.erase_sealed();
     }
@@ -246,6 +298,7 @@ impl Rows {
     /// The pending upload has not counted, and never will. So the cursors move back.
     pub fn carry_sealed(&mut self) {
         self.rows.iter_mut().for_each(|row| (row.waiting, row.sealed) = (row.waiting | row.sealed, 0));
+        self.dropped += mem::take(&mut self.dropped_if_carried);
         self.abandon(self.uploads.len().saturating_sub(MAX_CARRIES));
     }
 

@@ -10,12 +10,14 @@ use zeroize::Zeroizing;
 
 use crate::{
     Change, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
-    change_log::FreeBlocks,
+    change_log::{BLOCK_BYTES, FreeBlocks, LOG_BYTES},
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
     migration::{Pending1, State1, State2},
+    outline::Outline,
     pace::STATE_TIME,
     padding::{pad, unpad},
+    parity,
     recovery::Recovery,
     rows::Rows,
     tokens::Tokens,
@@ -24,6 +26,9 @@ use crate::{
 
 /// The room in a real phone's file for all but the pending upload, whose size is public.
 const ROOM: usize = 2 * MAX_WARNINGS_BYTES;
+
+/// The rows of a week come from no more schemas than this.
+const MAX_OUTLINES: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -55,6 +60,8 @@ pub(crate) struct State {
     pub may_send_domains: bool,
     /// How many uploads were given up, though not known to have counted, since the app was last told.
     pub lost_uploads: u32,
+    /// Of the app's last few schemas, the smallest first. The last is its present one.
+    pub outlines: Vec<Outline>,
 }
 
 impl State {
@@ -69,17 +76,21 @@ impl State {
 
     /// The state with the file's change log replayed, and the blocks of that log which are still free.
     pub fn from_file(file: &[u8], config: &Config) -> Result<(Self, FreeBlocks), StorageError> {
-        let damaged = || StorageError::Damaged(File::State);
-        let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
-        let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
+        let mut file = Zeroizing::new(file.to_vec());
+        if open_frame(&file).is_err()
+            && let Some(length) = file.len().checked_sub(LOG_BYTES + BLOCK_BYTES)
+        {
+            let (start, rest) = file.split_at_mut(length);
+            parity::repair(start, &rest[LOG_BYTES..], |start| open_frame(start).is_ok());
+        }
+        let (body, used) = open_frame(&file)?;
         let log = |state: &mut Self| {
-            let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
+            let (changes, free) = FreeBlocks::read(&file, used);
             state.apply(changes, config);
             // They were counted when they were first dropped.
             state.rows.dropped = 0;
             free
         };
-        let body = File::State.open_frame(frame)?;
         Self::decode::<Self, Pending>(body, config, log)
             .or_else(|_| Self::decode::<State2, Pending>(body, config, log))
             .or_else(|_| Self::decode::<State1, Pending1>(body, config, log))
@@ -109,17 +120,33 @@ impl State {
         pad(self, config.clock().map_or(0, |_| ROOM))
     }
 
-    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log. `padded` is what
+    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log and the frame's parity.
+    /// `padded` is what
     /// [`padded`](Self::padded) gave, so nothing here depends on the events.
     pub fn to_file(&self, padded: Bytes, config: &Config) -> (Bytes, FreeBlocks) {
         let frame = File::State.frame(&(padded, &self.pending));
         let length = (frame.len() as u32).to_le_bytes();
         let used = length.len() + frame.len();
         let free = config.clock().map_or_else(FreeBlocks::default, |_| FreeBlocks::after(used));
-        let mut file = Zeroizing::new(vec![0; free.end().max(used)]);
+        let mut file = Zeroizing::new(vec![0; if free.end() > 0 { free.end() + BLOCK_BYTES } else { used }]);
         file[..length.len()].copy_from_slice(&length);
         file[length.len()..used].copy_from_slice(&frame);
+        if free.end() > 0 {
+            let parity = parity::of(&file[..used]);
+            file[free.end()..].copy_from_slice(&*parity);
+        }
         (Bytes::from_owner(file), free)
+    }
+
+    /// Notes the app's schema. Returns whether it had another before.
+    pub fn adopt_schema(&mut self, config: &Config) -> bool {
+        let Some(outline) = config.schema().map(Outline::of) else { return false };
+        let is_update = self.outlines.last().is_some_and(|last| last.size != outline.size);
+        self.rows.set_schema(outline.size);
+        self.outlines.retain(|earlier| earlier.size < outline.size);
+        self.outlines.push(outline);
+        self.outlines.drain(..self.outlines.len().saturating_sub(MAX_OUTLINES));
+        is_update
     }
 
     /// Takes in what the app recorded, in order.
@@ -175,4 +202,12 @@ impl State {
 
 pub(crate) fn last_slot_of(day: Day) -> Slot {
     Slot(day.slots().end.0 - 1)
+}
+
+/// The body of the frame with which `file` begins, and where that frame ends.
+fn open_frame(file: &[u8]) -> Result<(&[u8], usize), StorageError> {
+    let damaged = || StorageError::Damaged(File::State);
+    let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
+    let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
+    Ok((File::State.open_frame(frame)?, length.len() + frame.len()))
 }

@@ -8,6 +8,7 @@ use question::{CHECK_INS, Value};
 use crate::{
     Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
     coverage::{Covered, EVENT_DATE, HOURS_COVERED, MAX_DAYS_AGO, Moment, SCHEMA_SIZE, day_column},
+    event::Actions,
     rows::{self, Cursor},
     state::State,
 };
@@ -27,6 +28,10 @@ pub(crate) enum Row<'a> {
         days_ago: Option<Value>,
         /// The columns of [`Action::EVER`] that the library fills in.
         ever: [Option<(&'static str, Action)>; 2],
+        actions: Actions,
+        /// If this is the warning as it was counted before, what its column held then.
+        earlier_action: Option<Value>,
+        as_counted: Option<Box<Self>>,
     },
     CheckIn {
         columns: &'a Columns,
@@ -51,13 +56,13 @@ impl<'a> Tables<'a> {
                 };
                 let age = |hour: Slot| Value::Integer(now.0.saturating_sub(hour.0).min(MAX_HOURS_AGO).into());
                 let (table, hours_ago) = (row.event.table.as_str(), row.event.hour.map(age));
-                tables.entry((cursor, table)).or_default().push(Row::Event {
-                    row,
-                    hours_ago,
-                    days_ago,
-                    ever,
-                });
-                *seen.entry(table).or_default() += i64::from(row.times);
+                let with = |actions, earlier_action, as_counted| {
+                    let (hours_ago, days_ago) = (hours_ago.clone(), days_ago.clone());
+                    Row::Event { row, hours_ago, days_ago, ever, actions, earlier_action, as_counted }
+                };
+                let as_counted = row.told(cursor).map(|it| Box::new(with(it.actions, it.column(), None)));
+                *seen.entry(table).or_default() += i64::from(row.times) * i64::from(as_counted.is_none());
+                tables.entry((cursor, table)).or_default().push(with(row.actions, None, as_counted));
             }
             if cursor.is_by_day() {
                 continue;
@@ -73,8 +78,11 @@ impl<'a> Tables<'a> {
         Self(tables)
     }
 
-    pub fn rows(&self, cursor: Cursor, table: &'a str) -> impl Iterator<Item = &Row<'a>> {
-        self.0.get(&(cursor, table)).into_iter().flatten()
+    /// Without the rows of apps whose schemas were smaller than `least_schema`.
+    pub fn rows(&self, cursor: Cursor, table: &'a str, least_schema: u32) -> impl Iterator<Item = &Row<'a>> {
+        let is_too_old =
+            move |row: &Row<'_>| matches!(row, Row::Event { row, .. } if row.schema < least_schema);
+        self.0.get(&(cursor, table)).into_iter().flatten().filter(move |row| !is_too_old(row))
     }
 }
 
@@ -93,15 +101,22 @@ impl question::Row for &Row<'_> {
         match self {
             Row::Event { hours_ago, .. } if column == HOURS_AGO => hours_ago.as_ref(),
             Row::Event { days_ago: Some(days), .. } if column == EVENT_DATE => Some(days),
-            Row::Event { row, ever, .. } => match ever.iter().flatten().find(|(name, _)| *name == column) {
-                Some((_, action)) => Some(if row.actions.has(*action) { &ONE } else { &ZERO }),
-                None => row.event.columns.get(column),
-            },
+            Row::Event { earlier_action: Some(action), .. } if column == Action::COLUMN => Some(action),
+            Row::Event { row, ever, actions, .. } => {
+                match ever.iter().flatten().find(|(name, _)| *name == column) {
+                    Some((_, action)) => Some(if actions.has(*action) { &ONE } else { &ZERO }),
+                    None => row.event.columns.get(column),
+                }
+            }
             Row::CheckIn { columns, seen, coverage } => match column.strip_suffix("_seen") {
                 Some(table) => seen.get(table).or(Some(&ZERO)),
                 None => coverage.get(column).or_else(|| columns.get(column)),
             },
         }
+    }
+
+    fn as_counted(&self) -> Option<Self> {
+        if let Row::Event { as_counted, .. } = *self { as_counted.as_deref() } else { None }
     }
 
     fn times(&self) -> u32 {

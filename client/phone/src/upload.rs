@@ -79,15 +79,16 @@ impl Pending {
     fn has_expired(&self, time: u64) -> bool {
         Slot::at(time).day().0 > self.slot.day().0.saturating_add(1)
     }
+}
 
-    /// Whether `entry` says that its group has lost what it knew of its slot.
-    fn is_lost_by(&self, entry: &[u8]) -> bool {
-        let (Ok(Entry::Close(close)), Ok(upload)) = (decode(entry), Upload::parse(&self.upload)) else {
-            return false;
-        };
-        let is_frozen = matches!(close.closing, Closing::Frozen { .. });
-        close.key == upload.header.key && close.slots.contains(self.slot) && !is_frozen
-    }
+/// The keys of which `view` proves that their groups have lost what they knew of `slot`.
+pub(crate) fn keys_that_lost(slot: Slot, view: &View, head: &Head) -> Vec<PublicKey> {
+    let lost = view.entries.iter().filter_map(|proven| {
+        let Ok(Entry::Close(close)) = decode(&proven.entry) else { return None };
+        let is_lost = close.slots.contains(slot) && !matches!(close.closing, Closing::Frozen { .. });
+        (is_lost && head.includes(proven).is_ok()).then_some(close.key)
+    });
+    lost.collect()
 }
 
 impl<S: Storage> Phone<S> {
@@ -101,6 +102,9 @@ impl<S: Storage> Phone<S> {
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let gateway = verified.offer.offer().gateway;
         let key = verified.offer.keys().first().ok_or(Refusal::NoGroup)?;
+        if verified.lost_keys.contains(&key.public) {
+            return Err(Refusal::SlotLost);
+        }
         let header = Header { offer: verified.offer.id(), key: key.public, slot };
         let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
@@ -109,7 +113,8 @@ impl<S: Storage> Phone<S> {
             // Jobs miss the day of installation only if that is truly the phone's first, and a newer job wants its rows.
             let takes_rows = !has_job_for_tomorrow
                 || !agenda.answered.is_empty() && !self.state.rows.has_run_before(now.day());
-            let moment = Moment { slot, now, takes_rows };
+            let moment =
+                Moment { slot, now, takes_rows, is_hurried: self.state.rows.coverage.is_hurried(now) };
             let tables = Tables::of(&self.state, moment, &self.config);
             let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
@@ -185,8 +190,9 @@ impl<S: Storage> Phone<S> {
     /// Gives up the pending upload if no verdict can come any more.
     pub(crate) fn discard_if_hopeless(&mut self, view: &View, head: &Head) -> Result<(), StorageError> {
         let is_hopeless = self.state.pending.as_ref().is_some_and(|pending| {
-            let mut closes = view.entries.iter().filter(|it| pending.is_lost_by(&it.entry));
-            pending.has_expired(head.time) || closes.any(|close| head.includes(close).is_ok())
+            let is_lost =
+                |upload: Upload<'_>| keys_that_lost(pending.slot, view, head).contains(&upload.header.key);
+            pending.has_expired(head.time) || Upload::parse(&pending.upload).is_ok_and(is_lost)
         });
         if is_hopeless { self.give_up_upload() } else { Ok(()) }
     }

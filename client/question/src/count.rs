@@ -73,10 +73,17 @@ impl Question {
         lists: &impl Lists,
     ) -> Vec<Touched> {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
-        for row in rows.filter(|row| self.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true)))
-        {
+        for row in rows.filter(|row| self.selects(row)) {
+            let earlier = row.as_counted().filter(|earlier| self.selects(earlier));
+            let earlier_cohorts =
+                earlier.as_ref().and_then(|it| self.cohorts(job, it, lists)).unwrap_or_default();
             for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
-                let Some(cohort) = cohort else { continue };
+                let counted_in = earlier_cohorts.get(level).copied().flatten();
+                // No count can be taken back, so a row that has moved to another cohort would count twice.
+                let Some(cohort) = cohort.filter(|it| counted_in.is_none_or(|earlier| earlier == *it)) else {
+                    continue;
+                };
+                let counted = earlier.as_ref().filter(|_| counted_in.is_some());
                 let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
                     touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
@@ -86,7 +93,7 @@ impl Question {
                 while left > 0 {
                     let step = if left > 1 { steps.iter().find(|step| **step > to.rows) } else { None };
                     let alike = step.map_or(left, |step| left.min(step - to.rows));
-                    self.add(job, &row, alike, to);
+                    self.add(job, &row, counted, alike, to);
                     left -= alike;
                 }
             }
@@ -105,8 +112,13 @@ impl Question {
         steps.collect::<BTreeSet<_>>().into_iter().take(MOST).collect()
     }
 
-    fn add(&self, job: &CheckedJob, row: &impl Row, times: u32, to: &mut Touched) {
-        let mut is_counted = job.counters.is_empty();
+    fn selects(&self, row: &impl Row) -> bool {
+        self.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true))
+    }
+
+    /// Adds what `row` has more of than it had when it was `counted`.
+    fn add<R: Row>(&self, job: &CheckedJob, row: &R, counted: Option<&R>, times: u32, to: &mut Touched) {
+        let mut is_counted = job.counters.is_empty() && counted.is_none();
         for (count, counter) in to.cell.counts.iter_mut().zip(&job.counters) {
             let most = match &self.sample {
                 None => counter.cap,
@@ -114,12 +126,16 @@ impl Question {
                 // The draw must see that a count is over its cap.
                 Some(_) => u32::MAX,
             };
-            let amount = self.select.get(&counter.name).map_or(Some(1), |expr| expr.integer(row, to.rows));
-            let amount = amount.unwrap_or(0).clamp(0, most.into()) as u32;
+            let amount_of = |row| {
+                let amount =
+                    self.select.get(&counter.name).map_or(Some(1), |expr| expr.integer(row, to.rows));
+                amount.unwrap_or(0).clamp(0, most.into()) as u32
+            };
+            let amount = amount_of(row).saturating_sub(counted.map_or(0, amount_of));
             *count = count.saturating_add(amount.saturating_mul(times));
             is_counted |= amount > 0;
         }
-        to.rows = to.rows.saturating_add(times);
+        to.rows = to.rows.saturating_add(times * u32::from(counted.is_none()));
         to.counted_rows = to.counted_rows.saturating_add(u32::from(is_counted) * times);
     }
 

@@ -27,6 +27,14 @@ pub trait Row {
     fn times(&self) -> u32 {
         1
     }
+
+    /// The row as an earlier upload counted it, if it has changed since.
+    fn as_counted(&self) -> Option<Self>
+    where
+        Self: Sized,
+    {
+        None
+    }
 }
 
 /// Something that a phone works out from a row.

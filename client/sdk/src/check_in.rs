@@ -10,7 +10,7 @@ use crate::{
     folder::Folder,
     history::{self, Ending},
     schedule::{DAY, now, pause_for},
-    session::Session,
+    session::{BUSY, Session},
     timetable::Timetable,
 };
 
@@ -53,9 +53,7 @@ impl Tally {
     /// `do_daily_work` calls it. An app that keeps its own timers must call it every day, warnings or not.
     pub fn check_in(&self) -> CheckIn {
         let Some(session) = self.session_for_upload() else {
-            return CheckIn::busy(
-                "tokens are being fetched; check in later, at a time of the app's own choosing",
-            );
+            return CheckIn::busy(BUSY);
         };
         self.upload(&session, |_| false)
     }
@@ -65,7 +63,7 @@ impl Tally {
     ///
     /// `issuer` sends requests to the deployment's issuer, and adds the account's credential. It gets no other request.
     pub fn fetch_tokens(&self, issuer: Arc<dyn Https>) -> CheckIn {
-        let session = self.session();
+        let Some(session) = self.session() else { return CheckIn::busy(BUSY) };
         self.flush_for(&session);
         let stock = self.phone_in_fixed_time().token_stock(now());
         if stock.is_due && stock.days > 0 && self.timetable(&session).objects_to_a_fetch(now()) {
@@ -106,6 +104,7 @@ impl Tally {
         };
         // If this write fails, a later check-in reports them.
         let days_lost = phone.take_losses().unwrap_or(0);
+        self.store.with_queue(|queue| queue.dropped = phone.dropped_events());
         drop(phone);
         self.change_timetable(session, |it| {
             it.done_through = done_through.unwrap_or(it.done_through);

@@ -11,7 +11,7 @@ use phone::{Advice, Phone, Refusal};
 use crate::{
     CheckIn, Https, Outcome, Tally, TallyError,
     schedule::{DAY, LONGEST_RETRY, now, pause_for},
-    session::Session,
+    session::{BUSY, Session},
     timetable::{Standing, Task, Timetable, Tries},
 };
 
@@ -80,7 +80,7 @@ impl Tally {
 
     /// For the app's tests: has the next `do_daily_work` check in, instead of waiting for its random moment.
     pub fn test_make_check_in_due(&self) -> Result<(), TallyError> {
-        let session = self.session();
+        let session = self.session().ok_or(TallyError::InUse)?;
         Ok(self.change_timetable(&session, |it| it.make_check_in_due(now()))?)
     }
 }
@@ -88,7 +88,10 @@ impl Tally {
 impl Tally {
     /// Returns when to run again. Each task is written down before it begins, since the app may be killed during it.
     pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<u64> {
-        let session = &self.session();
+        let Some(session) = &self.session() else {
+            work.problem = Some(BUSY.into());
+            return Ok(now() + LONGEST_RETRY);
+        };
         self.flush_for(session);
         // A pending upload can leave even from a full disk.
         self.change_timetable(session, |it| it.begin_run(now())).ok();
@@ -164,7 +167,7 @@ impl Tally {
                 why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
             let tries_again = may_pass && Instant::now() + pause < until;
             if tries_again {
-                pause_for(pause);
+                session.waiting(|| pause_for(pause));
                 pause *= 2;
             }
             tries_again

@@ -14,6 +14,8 @@
 //! There it is an empty file, for which the SDK reserves space on the disk. A backup sees only an empty file, whenever it looks, so no copy has
 //! that space. Either kind outlasts a change of owner, mode or label. Where no space can be reserved, the file's time of last change must do.
 
+mod marks;
+
 use std::{
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, ErrorKind, Write},
@@ -31,6 +33,7 @@ use rustix::{
 };
 use zeroize::Zeroizing;
 
+use self::marks::Mark;
 use crate::{TallyError, Vault};
 
 /// How the name of a file ends until it is whole.
@@ -51,6 +54,8 @@ pub(crate) struct Folder {
     pub vault: Option<Arc<dyn Vault>>,
     /// Tests replace it, to stand for a system that does not tell.
     created: fn(&Metadata) -> io::Result<SystemTime>,
+    /// Tests replace it, to stand for a disk that can make no file.
+    create: fn(&Path) -> io::Result<File>,
 }
 
 /// What a state file says of its stamp. Neither the inode number nor the mark is enough alone: Linux uses the numbers again, and Apple's
@@ -103,6 +108,7 @@ impl Folder {
                     handle: Locked(handle, process::id()).into(),
                     vault: None,
                     created: Metadata::created,
+                    create: |path| File::create(path),
                 };
                 // A process that was killed while it wrote has left a draft, which may hold all the free space.
                 folder.remove(|name| name.ends_with(DRAFT)).ok();
@@ -129,7 +135,7 @@ impl Folder {
         // Always the same draft, so that the next write also wipes whatever a crash left in it.
         let draft = self.path.join(format!("{name}{DRAFT}"));
         let write = || {
-            let mut file = File::create(&draft)?;
+            let mut file = (self.create)(&draft)?;
             fill(&mut file)?;
             file.sync_all()?;
             fs::rename(&draft, self.path.join(name))
@@ -225,6 +231,9 @@ impl phone::Storage for Folder {
                 self.vault.as_ref().map_or(Ok(None), |vault| vault.read()).map_err(io::Error::other)?;
             return Ok(bytes.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes))));
         }
+        if let Some(mark) = Mark::of(file) {
+            return mark.read(self);
+        }
         let hidden = if file == phone::File::State { IDENTITY_BYTES } else { 0 };
         let bytes = Self::read(self, file.name())?.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
         Ok(bytes.map(|bytes| bytes.slice(..bytes.len().saturating_sub(hidden))))
@@ -238,8 +247,18 @@ impl phone::Storage for Folder {
                 .try_for_each(|vault| vault.write(bytes.to_vec()))
                 .map_err(io::Error::other);
         }
+        if let Some(mark) = Mark::of(file) {
+            return mark.write(self, &bytes);
+        }
+        // Some full disks cannot make even an empty file. To the phone, a missing one is the same.
+        let or_remove = |why: io::Error| match why.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded if bytes.is_empty() => {
+                self.remove(|name| name == file.name())
+            }
+            _ => Err(why),
+        };
         if file != phone::File::State {
-            return self.replace(file.name(), &bytes);
+            return self.replace(file.name(), &bytes).or_else(or_remove);
         }
         let stamp = phone::WarningId::random().0;
         let written = self.replace_with(file.name(), |new| {
@@ -251,6 +270,7 @@ impl phone::Storage for Folder {
             new.write_all(&bytes)?;
             new.write_all([inode, stamp, mark].map(u64::to_le_bytes).as_flattened())
         });
+        let written = written.or_else(or_remove);
         if written.is_err() {
             // A phone tries again and again on a full disk, so the new stamp must go, unless the new state is in place.
             if self.read_identity().is_ok_and(|it| it.is_none_or(|identity| identity.stamp != stamp)) {
@@ -613,6 +633,17 @@ mod tests {
         let _inherited = folder.handle.0.try_clone().unwrap();
         drop(folder);
         assert!(Folder::claim(parent.path().join("tally")).is_ok());
+    }
+
+    #[test]
+    fn ap6_a_folder_stays_where_it_was_though_its_path_comes_to_mean_another() {
+        let parent = tempfile::tempdir().unwrap();
+        let link = parent.path().join("here");
+        std::os::unix::fs::symlink(".", &link).unwrap();
+        let folder = Folder::claim(link.join("tally")).unwrap();
+        fs::remove_file(link).unwrap();
+        folder.replace("state", b"kept").unwrap();
+        assert_eq!(fs::read(parent.path().join("tally/state")).unwrap(), b"kept");
     }
 
     #[test]

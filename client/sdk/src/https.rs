@@ -1,5 +1,7 @@
 //! The network, which the app's language supplies.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use uniffi::UnexpectedUniFFICallbackError;
 
@@ -57,8 +59,28 @@ impl From<UnexpectedUniFFICallbackError> for HttpsError {
     }
 }
 
+thread_local! {
+    static IS_SENDING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller is within [`Https::send`].
+pub(crate) fn is_within_a_request() -> bool {
+    IS_SENDING.get()
+}
+
+/// Dropping it ends a request.
+struct Sending;
+
+impl Drop for Sending {
+    fn drop(&mut self) {
+        IS_SENDING.set(false);
+    }
+}
+
 /// What a phone heeds of the response, or else why there is nothing.
 pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes, HttpsError> {
+    IS_SENDING.set(true);
+    let _sending = Sending;
     let response = https.send(Request {
         path: request.path.clone(),
         body: request.body.as_deref().map(<[u8]>::to_vec),

@@ -8,7 +8,11 @@ use std::{
 use phone::{CheckedModel, Phone, Request};
 use protocol::Hash;
 
-use crate::{Tally, TallyError, folder::Folder, session::Session};
+use crate::{
+    Tally, TallyError,
+    folder::Folder,
+    session::{BUSY, Session},
+};
 
 const PREFIX: &str = "model-";
 const VERSION_COLUMN: &str = "model_version";
@@ -32,7 +36,7 @@ impl Tally {
     /// newest that the app's schema allows as `model_version`. It blocks on the network. It uploads nothing, and needs no opt-in.
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
-        let session = self.session();
+        let session = self.session().ok_or_else(|| TallyError::Model(BUSY.into()))?;
         session.is_for_models.set(true);
         self.refresh(&session)?;
         let version = self.download_model(&session, version)?;

@@ -72,8 +72,8 @@ impl Tally {
         self.record(&table, columns);
     }
 
-    /// Adds to what the user did about a warning. Jobs that read actions count a warning only once it is three hours old, so
-    /// a check-in may come between. A report outranks a block.
+    /// Adds to what the user did about a warning. It counts for a week, but a job that groups by the action hears of it only within
+    /// three hours. A report outranks a block.
     pub fn record_action(&self, warning: u64, action: Action) {
         self.enqueue("an action", |_| Ok(Change::Act(WarningId(warning), action.into())));
     }
@@ -187,7 +187,10 @@ impl Tally {
             if let Some(message) = refusal.filter(|_| !queue.is_opted_out()) {
                 queue.count_error(RecordingErrorKind::Refused, message);
             }
-            change.into_iter().for_each(|change| queue.push(change));
+            // An app describes the phone at each launch, and on a full disk every write uses up a block of the change log.
+            let is_news =
+                |change: &Change| !matches!(change, Change::Describe(it) if it == queue.description());
+            change.filter(is_news).into_iter().for_each(|change| queue.push(change));
         });
     }
 

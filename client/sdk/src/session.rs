@@ -2,7 +2,9 @@
 
 use std::{
     cell::{Cell, RefCell},
-    sync::{Arc, MutexGuard, TryLockError, atomic::Ordering::Relaxed},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError, atomic::Ordering::Relaxed},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -12,8 +14,8 @@ use protocol::Slot;
 
 use crate::{
     Https, HttpsError, Tally,
-    https::fetch,
-    store::{Pause, Store, lock},
+    https::{fetch, is_within_a_request},
+    store::{Pause, lock},
     timetable::Timetable,
 };
 
@@ -22,7 +24,13 @@ use crate::{
 const PATIENCE: Duration = Duration::from_mins(10);
 const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
 
-/// A phone has one at a time. Nothing that the app records is written while it lasts.
+/// For each spell of this length that a session waits, it writes what the app has recorded. That is within a flush's patience.
+pub(crate) const FLUSH_INTERVAL: Duration = Duration::from_secs(12);
+/// Why a task could not begin.
+pub(crate) const BUSY: &str =
+    "another task is under way; try again later, at a time of the app's own choosing";
+
+/// A phone has one at a time. While it lasts, nothing is written because the app has recorded it.
 pub(crate) struct Session<'a> {
     https: MutexGuard<'a, Arc<dyn Https>>,
     /// Why the last request that failed did so. The phone itself is told only that there was no response.
@@ -36,14 +44,17 @@ pub(crate) struct Session<'a> {
     pub is_for_models: Cell<bool>,
     /// Once it has been read.
     pub timetable: Cell<Option<Timetable>>,
-    store: &'a Store,
+    /// How long it has waited since it last wrote what the app recorded.
+    waited: Cell<Duration>,
+    tally: &'a Tally,
     _pause: Pause<'a>,
 }
 
 impl Tally {
-    pub(crate) fn session(&self) -> Session<'_> {
+    /// Waits for any other session. `None` within a request, whose session would be waiting for this one.
+    pub(crate) fn session(&self) -> Option<Session<'_>> {
         self.store.check_process();
-        self.session_with(lock(&self.https))
+        (!is_within_a_request()).then(|| self.session_with(lock(&self.https)))
     }
 
     /// Waits for any other session, but not for the issuer. That knows the account, and by holding back its answer it could
@@ -56,8 +67,12 @@ impl Tally {
                 Err(TryLockError::Poisoned(poisoned)) => {
                     return Some(self.session_with(poisoned.into_inner()));
                 }
-                Err(TryLockError::WouldBlock) if self.awaits_issuer.load(Relaxed) => return None,
-                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+                Err(TryLockError::WouldBlock)
+                    if self.awaits_issuer.load(Relaxed) || is_within_a_request() =>
+                {
+                    return None;
+                }
+                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(10)),
             }
         }
     }
@@ -72,7 +87,8 @@ impl Tally {
             deadline: Cell::new(Instant::now() + PATIENCE),
             is_for_models: Cell::new(false),
             timetable: Cell::new(None),
-            store: &self.store,
+            waited: Cell::default(),
+            tally: self,
             _pause: self.store.pause_writer(),
         }
     }
@@ -89,16 +105,50 @@ impl Session<'_> {
     }
 
     pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
-        if !self.is_for_models.get() && self.store.is_opted_out() {
+        if !self.is_for_models.get() && self.tally.is_opted_out() {
             return Err(HttpsError::NotSent { why: "the user has opted out".into() });
         }
         let is_late = Instant::now() >= self.deadline.get();
         let too_slow = || HttpsError::NotSent { why: "the server is too slow".into() };
-        let fetched = if is_late { Err(too_slow()) } else { fetch(https, request) };
+        let fetched = if is_late { Err(too_slow()) } else { self.waiting(|| fetch(https, request)) };
         let body = fetched.inspect_err(|why| self.last_failure.set(Some(why.to_string())))?;
         self.deadline
             .update(|it| it + Duration::from_millis(1000 * body.len() as u64 / LEAST_BYTES_PER_SECOND));
         Ok(body)
+    }
+
+    /// Does `wait`, for a server or a pause, and meanwhile keeps to the [`FLUSH_INTERVAL`]. Those writes are the same whether or not
+    /// anything was recorded (P7).
+    pub fn waiting<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let mut result = None;
+        self.flush_during(Box::new(|| result = Some(wait())));
+        result.expect("the wait has returned")
+    }
+
+    /// It is not generic, so that apps carry one copy of its thread's code.
+    fn flush_during(&self, wait: Box<dyn FnOnce() + '_>) {
+        let (tally, mut waited) = (self.tally, self.waited.get());
+        let (has_ended, ending) = (Mutex::new(false), Condvar::new());
+        let keep_flushing = || loop {
+            let (since, left) = (Instant::now(), tally.flush_interval.saturating_sub(waited));
+            let ended = ending.wait_timeout_while(lock(&has_ended), left, |has_ended| !*has_ended);
+            if *ended.unwrap_or_else(PoisonError::into_inner).0 {
+                waited += since.elapsed();
+                return;
+            }
+            // If this write fails, the rows stay in the queue.
+            drop(tally.flush_in_fixed_time());
+            waited = Duration::ZERO;
+        };
+        let result = thread::scope(|threads| {
+            threads.spawn(keep_flushing);
+            let result = catch_unwind(AssertUnwindSafe(wait));
+            *lock(&has_ended) = true;
+            ending.notify_all();
+            result
+        });
+        self.waited.set(waited);
+        result.unwrap_or_else(|panic| resume_unwind(panic));
     }
 
     #[cfg(test)]

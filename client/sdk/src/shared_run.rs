@@ -42,7 +42,7 @@ impl Tally {
                     delay();
                     requests.iter().map(send).collect::<Vec<_>>()
                 });
-                (check_in(), fetching.join().expect("a request does not panic"))
+                (check_in(), session.waiting(|| fetching.join()).expect("a request does not panic"))
             })
         })?;
         session.last_failure.set(answers.iter().find_map(|it| Some(it.as_ref().err()?.to_string())));

@@ -40,6 +40,8 @@ pub struct Tally {
     pub(crate) https: Mutex<Arc<dyn Https>>,
     /// Whether the latest session has called on the issuer, or is about to.
     pub(crate) awaits_issuer: AtomicBool,
+    /// Tests change it.
+    pub(crate) flush_interval: Duration,
     pub(crate) folder: Folder,
     pub(crate) schema: Schema,
     pub(crate) withdrawals: Withdrawals,
@@ -94,6 +96,7 @@ impl Tally {
             config,
             https: https.into(),
             awaits_issuer: false.into(),
+            flush_interval: crate::session::FLUSH_INTERVAL,
             folder,
             schema,
             withdrawals: Withdrawals::default(),
@@ -186,7 +189,8 @@ impl Tally {
     /// Notes the uploads that ended outside a check-in. Once the user has turned domains off, none that never left may stay.
     fn tidy_history(&self, phone: &Phone<Folder>) -> io::Result<()> {
         phone.fates().iter().for_each(|it| self.note_fate(*it));
-        let has_withdrawn = self.folder.read(phone::File::NoDomains.name())?.is_some_and(|it| it.is_empty());
+        let has_withdrawn = phone::Storage::read(&mut self.folder.clone(), phone::File::NoDomains)?
+            .is_some_and(|it| it.is_empty());
         if has_withdrawn { history::forget_unsent(&self.folder) } else { Ok(()) }
     }
 

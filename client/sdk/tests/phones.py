@@ -192,6 +192,20 @@ class Phones(unittest.TestCase):
             address = deaf.getsockname()
             self.assertRaises(HttpsError.NotSent, https(DEPLOYMENT).send, request)
 
+    def test_ap7_an_interruption_during_a_request_reaches_the_app(self):
+        for interruption in KeyboardInterrupt, SystemExit:
+            tally = opened(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, Meddler())
+            with mock.patch("http.client.HTTPSConnection", side_effect=interruption):
+                self.assertRaises(interruption, tally.check_in)
+
+    def test_dl13_a_server_that_takes_no_connection_is_passed_over(self):
+        request = Request(path="/v1/view/0", body=None, content_type="", max_response_bytes=1 << 22)
+        with socket.socket() as deaf:
+            deaf.bind(("127.0.0.1", 0))
+            servers = DEPLOYMENT.servers() + [f"127.0.0.1:{deaf.getsockname()[1]}"] * 100
+            front = https(Deployment(FILES | {"relays.txt": "\n".join(servers)}))
+            self.assertEqual(front.send(request).status, 200)
+
     def test_a_new_installation_tells_a_running_job_nothing(self):
         tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         tally.record_warning(columns(PHONE | WARNING))

@@ -33,17 +33,30 @@ struct Measured {
 impl Rows {
     /// Brings the rows within their bounds.
     pub fn make_way(&mut self) {
-        let measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
-        let tables = tables(&self.rows, measured.iter().map(|it| it.size));
-        let bytes: usize = tables.values().map(|table| table.bytes).sum();
-        let excess =
-            tables.iter().map(|(name, it)| (name.to_string(), it.rows.len().saturating_sub(MAX_WARNINGS)));
-        let excess_rows: BTreeMap<_, _> = excess.filter(|(_, rows)| *rows > 0).collect();
-        if bytes > MAX_WARNINGS_BYTES || !excess_rows.is_empty() {
-            let mut sizes = self.fold(&measured, bytes.saturating_sub(MAX_WARNINGS_BYTES), excess_rows);
+        let mut measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
+        if self.excess(&measured).is_some() {
+            let mut rows = self.rows.iter();
+            measured.retain(|_| rows.next().is_some_and(|row| !row.is_idle()));
+            self.rows.retain(|row| !row.is_idle());
+        }
+        if let Some((bytes, rows)) = self.excess(&measured) {
+            let mut sizes = self.fold(&measured, bytes, rows);
             self.forget_names(&mut sizes);
             self.drop_oldest(sizes);
         }
+    }
+
+    /// The bytes that are too many, and each table's rows that are, if any are.
+    fn excess(&self, measured: &[Measured]) -> Option<(usize, BTreeMap<String, usize>)> {
+        let (mut bytes, mut rows) = (0, BTreeMap::new());
+        for (name, table) in tables(&self.rows, measured.iter().map(|it| it.size)) {
+            bytes += table.bytes;
+            if table.rows.len() > MAX_WARNINGS {
+                rows.insert(name.to_owned(), table.rows.len() - MAX_WARNINGS);
+            }
+        }
+        (bytes > MAX_WARNINGS_BYTES || !rows.is_empty())
+            .then_some((bytes.saturating_sub(MAX_WARNINGS_BYTES), rows))
     }
 
     /// Has equal events share the row of the oldest, which loses none of them. It folds no more than it must, since it changes their order.
@@ -60,8 +73,16 @@ impl Rows {
             let excess_rows = excess_rows.get_mut(&row.event.table).filter(|rows| **rows > 0);
             let is_needed = excess_bytes > 0 || excess_rows.is_some();
             // The same for rows that every job will count alike.
-            let likeness =
-                (&event[..], row.actions, row.waiting, row.sealed, row.first_upload.map(|it| it.0));
+            let likeness = (
+                &event[..],
+                row.actions,
+                row.waiting,
+                row.sealed,
+                row.first_upload.map(|it| it.0),
+                row.schema,
+                row.told,
+                row.telling,
+            );
             let place = if is_needed { *firsts.entry(likeness).or_insert(kept.len()) } else { kept.len() };
             let Some(first) = kept.get_mut(place) else {
                 kept.push(row);
@@ -97,7 +118,6 @@ impl Rows {
     /// The oldest of the largest table go first, so that a flood of one kind of event cannot push out a rare kind.
     fn drop_oldest(&mut self, sizes: Vec<usize>) {
         let (mut tables, mut is_kept) = (tables(&self.rows, sizes), vec![true; self.rows.len()]);
-        let mut dropped = 0;
         loop {
             let is_too_large = tables.values().map(|table| table.bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
             let too_full =
@@ -106,9 +126,9 @@ impl Rows {
             let (place, size) = table.rows.pop_front().expect("a table that is too full has a row");
             (is_kept[place], table.bytes) = (false, table.bytes - size);
             let row = &self.rows[place];
-            dropped += if row.waiting == 0 { 0 } else { u64::from(row.times) };
+            *if row.waiting == 0 { &mut self.dropped_if_carried } else { &mut self.dropped } +=
+                u64::from(row.times);
         }
-        self.dropped += dropped;
         let mut is_kept = is_kept.into_iter();
         self.rows.retain(|_| is_kept.next() == Some(true));
     }

@@ -136,3 +136,63 @@ fn an_action_is_not_credited_to_equal_warnings_whose_names_have_made_way() {
     assert_eq!(phone.events().count(), 40_000);
     assert!((4_999..20_000).contains(&untouched), "{untouched}");
 }
+
+#[test]
+fn kd3_a_late_action_counts_once_and_its_warning_is_not_counted_again() {
+    let is_reported = Expr::column("action").is_one_of(&["reported"]);
+    let count_if =
+        job_with("if", |job| job.question = Question::of(WARNINGS).selecting(WARNINGS, is_reported).text());
+    let any = counting("any", Expr::column("action").is_one_of(&["none", "reported"]));
+    let grouped = job_with("grouped", |job| {
+        let domain = protocol::Domain::Names(vec!["none".into(), "reported".into()]);
+        job.dimensions = vec![protocol::Dimension { column: "action".into(), domain }];
+    });
+    for (days, loses_receipt) in [(0, false), (0, true), (1, false), (6, false)] {
+        let mut world =
+            World::new([job("all"), any.clone(), grouped.clone(), with_action("reported"), count_if.clone()]);
+        let mut phone = world.phone();
+        let warning = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+        if loses_receipt {
+            world.check_in_via(&mut phone, crate::world::drop_receipts).unwrap_err();
+            phone.record_action(warning, Action::Reported).unwrap();
+        }
+        assert_eq!(counts(&mut world, &mut phone), [1, 1, 1, 0, 0]);
+        for day in 0..days + 3 {
+            if day >= days {
+                phone.record_action(warning, Action::Reported).unwrap();
+            }
+            world.pass(24);
+            phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+            let reports = u64::from(day == days);
+            assert_eq!(counts(&mut world, &mut phone), [0, 0, 0, reports, reports], "{day} of {days}");
+        }
+    }
+}
+
+#[test]
+fn jn18_a_weekly_phone_that_runs_just_after_midnight_sends_every_day_once() {
+    let blocked = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["blocked"]));
+    let days = [1, 2, 7].map(|days_ago| {
+        let question = Question::of(phone::CHECK_INS)
+            .filtered(Expr::column(&phone::coverage::day_column(days_ago, true)));
+        job_with("covered", |job| job.question = question.text())
+    });
+    let by_day = job_with("by day", |job| {
+        (job.question, job.counters[0].cap) = (Question { whole_days: true, ..blocked }.text(), 9)
+    });
+    let mut world = World::new([by_day].into_iter().chain(days));
+    let mut phone = world.phone();
+    phone.describe(Columns::default().integer("n", 1)).unwrap();
+    world.pass(15);
+    world.collect(&mut phone);
+    for _week in 0..2 {
+        for _day in 0..7 {
+            let warning = phone.record(Event::from(warning(1)).at(world.time + 9 * HOUR)).unwrap();
+            phone.record_action(warning, Action::Blocked).unwrap();
+            world.pass(24);
+        }
+        assert_eq!(counts(&mut world, &mut phone), [7, 1, 1, 1]);
+    }
+    world.pass(24);
+    assert_eq!(counts(&mut world, &mut phone), [0; 4]);
+}

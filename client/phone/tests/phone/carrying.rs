@@ -180,3 +180,35 @@ fn known_issue_s11_an_upload_that_was_lost_on_its_way_is_carried_after_its_key_h
     phone.check_in_with(world.time, |it| if it.body == lost { None } else { world.serve(it) }).unwrap();
     assert_eq!(world.read(&world.posts()[0]), [[(1, vec![1])]], "the warning was never counted");
 }
+
+#[test]
+fn ph11_sealed_events_that_made_way_are_counted_as_dropped_only_if_their_upload_did_not_count() {
+    for (verdict, dropped) in [(Verdict::Saved, 0), (Verdict::Refused, 200)] {
+        let mut world = World::new([job("a")]);
+        let mut phone = world.phone();
+        phone.record_all((0..600).map(warning).collect()).unwrap();
+        world.check_in_via(&mut phone, drop_receipts).unwrap_err();
+        phone.record_all((600..1200).map(warning).collect()).unwrap();
+        let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+        world.verdict = verdict;
+        world.check_in(&mut phone).unwrap();
+        assert_eq!(phone.dropped_events(), dropped);
+    }
+}
+
+#[test]
+fn kd6_a_phone_keeps_its_events_while_the_ledger_shows_the_present_hour_as_lost() {
+    let mut world = World::new([job("a")]);
+    let (mut phone, key) = (warned(&world), world.key());
+    let slots = protocol::Slots::starting(Slot::at(world.time), 1);
+    let close = protocol::Close { key: key.terms.public, slots, closing: protocol::Closing::Lost };
+    world.publish_key(key);
+    world.log(protocol::Entry::Close(close));
+    let outcome = phone.check_in_with(world.time, |request| match request.path.strip_prefix("/v1/view/") {
+        Some(since) => Some(world.fronts_view(since.parse().unwrap())),
+        None => world.serve(request),
+    });
+    assert_eq!((outcome.unwrap_err().code(), phone.last_day()), ("out-of-date", None));
+    world.pass(1);
+    assert_eq!(world.collect(&mut phone), [[(1, vec![1])]]);
+}

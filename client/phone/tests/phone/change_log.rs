@@ -114,3 +114,31 @@ fn sealing_and_opting_out_each_wipe_the_change_log() {
         assert!(!holds_a_warning(&phone));
     }
 }
+
+#[test]
+fn jo4_no_flipped_bit_in_the_state_loses_a_warning() {
+    let config = real(&World::new([job("a")]));
+    let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+    // The first is in the frame, and the second in the first block of the log.
+    (0..2).for_each(|n| _ = phone.record(warning(n)).unwrap());
+    let mut storage = phone.into_storage();
+    let whole = storage.read(File::State).unwrap().unwrap();
+    let log = whole.len() - 65 * 4096;
+    for place in [0, 2, 9, 30, 300_000, log - 4090, log, log + 40, log + 3000, whole.len() - 1] {
+        let mut file = whole.to_vec();
+        file[place] ^= 4;
+        storage.write(File::State, file.into()).unwrap();
+        assert_eq!(Phone::open(config.clone(), storage.clone()).unwrap().events().count(), 2, "{place}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the change log is full")]
+fn known_issue_k20e_a_full_disk_has_room_for_a_hundred_small_writes() {
+    let config = real(&World::new([job("a")]));
+    let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
+    phone.record(warning(1)).unwrap();
+    let full = Flash { lacks_room: Some(io::ErrorKind::StorageFull), ..phone.into_storage() };
+    let mut phone = Phone::open(config, full).unwrap();
+    assert!((0..100).all(|_| phone.record(warning(1)).is_ok()), "the change log is full");
+}

@@ -436,3 +436,36 @@ fn a_link_in_brackets_at_the_end_of_a_sentence_gives_its_own_domain() {
         assert_eq!(kept.get("link"), Some(&phone::Value::Name("evil.top".into())), "{link}");
     }
 }
+
+#[test]
+fn ph6_rows_from_before_an_update_count_only_for_the_jobs_that_the_old_app_could_answer() {
+    let asking = |column: &str, name| {
+        let question =
+            Question::of(phone::WARNINGS).selecting("some", Expr::column(column).is_one_of(&[name]));
+        job_with(name, |job| {
+            job.question = question.text();
+            job.counters.push(protocol::Counter { name: "some".into(), cap: 5 });
+        })
+    };
+    let mut world = World::new([asking("kind", "old"), asking("kind", "new"), asking("surface", "chat")]);
+    let mut storage = MemoryStorage::default();
+    let columns = Columns::default().integer("n", 1).name("kind", "old");
+    for (more, columns) in [
+        ("]}", columns.clone()),
+        (", 'new']}, {name='surface', of='warnings', values=['chat']}", columns.name("surface", "chat")),
+    ] {
+        let schema = format!(
+            "column = [{{name='n', of='warnings', from=0, to=99}}, {{name='kind', of='warnings', values=['old'{more}]"
+        );
+        let mut phone =
+            Phone::open(crate::change_log::real(&world).with_schema(schema.parse().unwrap()), storage)
+                .unwrap();
+        phone.record(phone::Event::new(phone::WARNINGS, columns)).unwrap();
+        storage = phone.into_storage();
+        if more.len() > 2 {
+            let mut phone =
+                Phone::open(world.config().with_schema(schema.parse().unwrap()), storage.clone()).unwrap();
+            assert_eq!(world.collect(&mut phone), [[(1, vec![2, 2])], [(1, vec![1, 0])], [(1, vec![1, 1])]]);
+        }
+    }
+}

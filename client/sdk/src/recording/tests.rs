@@ -47,7 +47,7 @@ impl Handset {
 
     /// The writer inherits the disk from the thread that opens the folder. The user of a new phone opts in.
     fn open_with(&self, on_request: impl Fn() + Send + Sync + 'static) -> Tally {
-        let is_new = !self.folder().join("opt-out").exists();
+        let is_new = !self.folder().join("state").exists();
         let tally = self.open_unasked(on_request);
         if is_new {
             self.run(|| tally.opt_in()).unwrap();
@@ -59,7 +59,12 @@ impl Handset {
         let (folder, https) =
             (self.folder().display().to_string(), Arc::new(Unreachable(Box::new(on_request))));
         let vault = Some(crate::vault_in_folder(format!("{folder}-vault")));
-        self.run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false, vault)).unwrap()
+        let mut tally = self
+            .run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false, vault))
+            .unwrap();
+        // So that the number of a task's writes does not depend on the machine's speed.
+        tally.flush_interval = Duration::from_hours(1);
+        tally
     }
 
     fn open(&self) -> Tally {
@@ -367,7 +372,7 @@ fn p7_a_flush_in_the_middle_of_a_check_in_writes_only_once_that_has_ended() {
     describe(&tally, "PT");
     handset.run(|| tally.flush()).unwrap();
     thread::scope(|threads| {
-        let session = tally.session();
+        let session = tally.session().unwrap();
         let before = handset.disk.syncs_asked();
         handset.run(|| tally.flush()).expect("with nothing to write, it returns at once");
         warn(&tally, 5);
@@ -589,7 +594,7 @@ fn a_row_is_kept_without_the_columns_that_the_schema_does_not_allow() {
 fn a_session_that_has_lasted_too_long_makes_no_more_requests() {
     let handset = Handset::new();
     let tally = handset.open();
-    let session = tally.session();
+    let session = tally.session().unwrap();
     session.use_up_patience();
     let ended = tally.upload(&session, |_| false);
     assert_eq!(ended.detail, "the front did not answer (the server is too slow)");
@@ -636,4 +641,44 @@ fn pv3_a_check_in_does_not_wait_for_a_row_that_is_being_checked() {
         assert_eq!(checking_in.join().unwrap(), "unreachable");
         Ok(Change::Describe(Columns::default()))
     });
+}
+
+#[test]
+fn k20f_a_task_that_is_begun_within_a_request_says_busy() {
+    check_in_with(|tally| {
+        let issuer = Arc::new(Unreachable(Box::new(|| ())));
+        assert_eq!([tally.check_in().code, tally.fetch_tokens(issuer).code], ["busy"; 2]);
+        assert!(tally.do_daily_work(None, false, 0).problem.is_some() && tally.update_model(None).is_err());
+    });
+}
+
+#[test]
+fn jo2_a_row_can_be_flushed_while_a_server_is_slow() {
+    let (handset, gate) = (Handset::new(), Arc::new(Mutex::new(())));
+    let (in_request, held, requests) = (gate.clone(), gate.lock().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counted = requests.clone();
+    let mut tally = handset.open_with(move || {
+        counted.fetch_add(1, Relaxed);
+        drop(in_request.lock());
+    });
+    tally.flush_interval = Duration::from_millis(100);
+    thread::scope(|threads| {
+        let _held = held;
+        threads.spawn(|| handset.run(|| tally.check_in()));
+        wait_until(|| requests.load(Relaxed) > 0);
+        describe(&tally, "PT");
+        warn(&tally, 5);
+        tally.flush_within(Duration::from_mins(2)).unwrap();
+        assert_eq!(tally.store.phone().events().count(), 1);
+    });
+}
+
+#[test]
+fn k20e_a_description_that_changes_nothing_is_not_written() {
+    let handset = Handset::new();
+    describe(&handset.open(), "PT");
+    let tally = handset.open();
+    let _pause = tally.store.pause_writer();
+    describe(&tally, "PT");
+    assert!(tally.store.with_queue(|queue| queue.is_empty()));
 }

@@ -30,7 +30,9 @@ fn lone_runs<const N: usize>(
 
     *servers.1.lock().unwrap() = Arc::new(gate);
     std::array::from_fn(|_| {
-        tally.change_timetable(&tally.session(), |it| *it = Timetable::new(now() - 7 * DAY, false)).unwrap();
+        tally
+            .change_timetable(&tally.session().unwrap(), |it| *it = Timetable::new(now() - 7 * DAY, false))
+            .unwrap();
         let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
         tally
             .do_due_tasks(Run { issuer: Some(&*servers), always_update_model: false, spare }, &mut work)

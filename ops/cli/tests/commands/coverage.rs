@@ -240,9 +240,7 @@ async fn rates_and_days_are_right_however_phones_upload() {
         ];
         println!("{fleet:?}: by upload, per phone-day, first rate, total, total of actions: {found:+.1?}");
         let expected = match fleet {
-            // Two weekly phones check in before 03:00. Their Saturday waits for actions, and is then eight days old.
-            Fleet::ThroughOnlyOnSundays => [0.0, 0.0, 0.0, -2.0],
-            Fleet::AlsoWarnedThrice => [45.0, -11.0, 0.0, -6.0 / 1.12],
+            Fleet::AlsoWarnedThrice => [45.0, -11.0, 0.0, 0.0],
             Fleet::TenthLost => [0.0, 0.0, -10.0, -10.0],
             _ => [0.0; 4],
         };

@@ -1,0 +1,13 @@
+# KD3, JN6: an action over three hours after its warning was never counted
+
+**Found by.** An independent test of `0a02a54c`, with the Python SDK against a running deployment.
+
+**How it showed.** A report four hours after its warning, just after a check-in, was in no upload on three phones of three. A simulation had put such actions at 1.0%.
+
+**Cause.** Jobs that read actions count a warning once, after three hours, and nothing could follow.
+
+**Fix.** A row remembers what it was counted with. An action of a new kind makes it due again, and each counter then gets only what it has gained. Warnings are kept for a week for this, and make way first when the store is full. Our first design split the row in three at each late action. Two snapshots in one row do the same, and stay exact when an upload is carried.
+
+**Test.** `kd3_` in `phone`.
+
+**Cost, and what is left.** Warnings stay on the phone for a week, where it was about two days. No upload can take a count back. So a count of `none` stays too high, and `GROUP BY action` leaves the warning in its first cohort, since to add it to the second would count it twice. An action after a week is dropped with no error.
