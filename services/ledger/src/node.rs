@@ -1,9 +1,10 @@
 //! Starting a proposer, and what its tasks share.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::{
-        Arc, Mutex, RwLock,
+        Arc, Mutex, OnceLock, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -11,6 +12,7 @@ use std::{
 
 use anyhow::Result;
 use platform::{Clock, SteadyClock};
+use protocol::GroupId;
 use tokio::{
     sync::{mpsc, watch},
     task::spawn_blocking,
@@ -52,6 +54,8 @@ pub(crate) struct Node {
     /// This proposer's file.
     pub config: Config,
     pub config_key: Arc<configuration::Key>,
+    /// Set once the keepers have shown it a configuration that does not open with that key.
+    pub shut_out: OnceLock<configuration::Unreadable>,
     pub peers: Vec<Peer>,
     /// The keepers of the ledger's registers.
     pub seats: Vec<witness_client::Seat>,
@@ -59,6 +63,12 @@ pub(crate) struct Node {
     pub changing: Arc<tokio::sync::Mutex<()>>,
     /// While this proposer leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
+    /// While it leads: why each group that has just given no key has not.
+    pub key_failures: watch::Sender<BTreeMap<GroupId, String>>,
+    /// And which keepers do not take its entries, if any.
+    pub keeper_problems: watch::Sender<String>,
+    /// The slot and the log's size for which its planner last found nothing to do.
+    pub planned: watch::Sender<Option<(protocol::Slot, u64)>>,
     /// They answer nobody's questions, so the leader says how they are.
     pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
@@ -67,7 +77,9 @@ pub(crate) struct Node {
     pub queue: watch::Sender<Option<mpsc::Sender<Proposal>>>,
     pub disk: watch::Sender<Disk>,
     pub shelves: Shelves,
-    /// Whether it has had all its peers' blobs since it started.
+    /// Whether it has had the blobs of most proposers since it started, and so may serve.
+    pub has_peers_blobs: AtomicBool,
+    /// Whether it has had those of all, so that another disk may be lost.
     pub has_all_blobs: AtomicBool,
     /// Why it cannot copy them now, in words.
     pub blob_problem: watch::Sender<Option<String>>,
@@ -129,6 +141,7 @@ async fn serve(config: Config) -> Result<()> {
         never = following::follow_all(&node) => match never {},
         never = node.keep_electing() => match never {},
         never = Box::pin(leading.run(&node, lead)) => match never {},
+        never = crate::fitness::stand_aside_while_unfit(&node) => match never {},
         never = blobs::keep_repairing(&node) => match never {},
         never = crate::segments::run(&node) => match never {},
         never = probing::keep_probing(&node) => match never {},
@@ -162,15 +175,20 @@ impl Node {
             clock,
             config: config.clone(),
             config_key,
+            shut_out: OnceLock::new(),
             peers: Peer::all(config),
             seats: config.seats()?,
             changing: Arc::default(),
+            key_failures: watch::Sender::default(),
+            keeper_problems: watch::Sender::default(),
+            planned: watch::Sender::default(),
             stalled: watch::Sender::default(),
             stock_witnesses: leading.cosigning.stock_witnesses(),
             requests: AtomicU64::new(0),
             queue: watch::Sender::default(),
             disk: watch::Sender::default(),
             shelves,
+            has_peers_blobs: AtomicBool::new(false),
             has_all_blobs: AtomicBool::new(false),
             blob_problem: watch::Sender::default(),
             imported,
@@ -181,6 +199,8 @@ impl Node {
             has_been_in_touch: AtomicBool::new(false),
             version: watch::Sender::default(),
         };
+        // Its disk may already have revocations.
+        node.change_copy(|_| ());
         Ok((Arc::new(node), cache))
     }
 
@@ -213,7 +233,10 @@ impl Node {
 
     /// Only for what is known to be committed.
     pub fn change_copy<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let result = change(&mut self.copy.write().expect("no writer panics"));
+        let mut copy = self.copy.write().expect("no writer panics");
+        let result = change(&mut copy);
+        self.config.callers.revoke(|hash| copy.config.current().revoked.contains(&hash));
+        drop(copy);
         self.version.send_modify(|version| *version += 1);
         result
     }
