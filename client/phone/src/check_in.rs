@@ -123,6 +123,7 @@ impl<S: Storage> Phone<S> {
             return Err(Refusal::OptedOut);
         }
         let began = Began { now, wall_time: self.config.clock().map(Clock::wall_time) };
+        self.take_kept_receipt()?;
         if self.state.pending.as_ref().is_some_and(|pending| pending.has_missed_its_slot(now)) {
             self.give_up_upload()?;
         }
@@ -136,8 +137,10 @@ impl<S: Storage> Phone<S> {
         };
         // An upload found at a restart may come from a write that never finished, which a power cut could yet
         // undo, freeing the day. So it is written again before it leaves.
-        if is_first_to_leave || !self.is_pending_durable {
+        if is_first_to_leave {
             self.note_may_have_left(true)?;
+        } else if !self.is_pending_durable {
+            self.secure_pending()?;
         }
         Ok(self.send(wrapped, Attempt { began, is_left_over: true, retries: 0, is_first_to_leave }))
     }

@@ -19,6 +19,8 @@ pub const MAX_DAYS_AGO: u32 = 7;
 pub const HOURS_COVERED: &str = "hours_covered";
 /// It holds the longest gap of a phone that checks in on one day of each week.
 pub const MAX_HOURS_COVERED: u32 = 24 * (MAX_DAYS_AGO + 1);
+/// Hours that do not fit in an upload go in later ones, for as long as a phone can have to wait for a token.
+const MAX_DAYS_OWED: u32 = 128;
 /// The column of a check-in that holds the [size](crate::Schema::size) of its app's schema.
 pub const SCHEMA_SIZE: &str = "schema_size";
 
@@ -55,6 +57,10 @@ pub(crate) struct Coverage {
     settled_until: Option<Day>,
     /// The same, if the pending upload counts.
     sealed_settled_until: Option<Day>,
+    /// The hour, by the clock that dates the events, up to which [`HOURS_COVERED`] may have counted, if that is known.
+    timed_until: Option<Slot>,
+    /// The same, if the pending upload counts.
+    sealed_timed_until: Option<Slot>,
 }
 
 /// As format 2 kept it.
@@ -120,12 +126,17 @@ impl Coverage {
 
     pub fn note_attempt(&mut self, now: Slot) {
         if !self.has_attempt(now) {
-            self.attempts.retain(|it| it.day().0.abs_diff(now.day().0) <= MAX_HOURS_COVERED / 24);
+            let owed_from = self.timed_until().map(Slot::day);
+            let days_kept = |day| if owed_from <= Some(day) { MAX_DAYS_OWED } else { MAX_HOURS_COVERED / 24 };
+            self.attempts.retain(|it| it.day().0.abs_diff(now.day().0) <= days_kept(it.day()));
             self.attempts.insert(now);
         }
     }
 
-    pub fn seal(&mut self, moment: Moment) {
+    /// For an upload of a phone that holds events of these `hours`.
+    pub fn seal(&mut self, moment: Moment, hours: impl Iterator<Item = Slot>) {
+        let first_left_over = self.at(moment, hours).owed_hours().nth(MAX_HOURS_COVERED as usize);
+        self.sealed_timed_until = moment.takes_rows.then(|| first_left_over.unwrap_or(moment.now));
         self.note_attempt(moment.now);
         self.sealed_until = moment.takes_rows.then(|| moment.hour());
         self.sealed_settled_until = moment.takes_rows.then(|| moment.first_open_day(true));
@@ -133,12 +144,15 @@ impl Coverage {
 
     /// The pending upload has counted, or may have.
     pub fn erase_sealed(&mut self) {
+        let timed_until = self.timed_until();
         self.counted_until = self.counted_until.max(self.sealed_until.take());
         self.settled_until = self.settled_until.max(self.sealed_settled_until.take());
+        self.timed_until = timed_until.max(self.sealed_timed_until.take().or(self.counted_until));
     }
 
     /// The rows of the upload in `slot` are erased, though it did not count.
     pub fn abandon(&mut self, slot: Slot) {
+        self.timed_until = self.timed_until().max(Some(slot));
         self.counted_until = self.counted_until.max(Some(slot));
         self.last_broken_day = self.last_broken_day.max(Some(slot.day()));
     }
@@ -151,17 +165,26 @@ impl Coverage {
 
     /// For an upload of a phone that holds events of these `hours`.
     pub fn at(&self, moment: Moment, hours: impl Iterator<Item = Slot>) -> Covered<'_> {
-        let signs = hours.chain(self.attempts.iter().copied()).chain([moment.hour()]).collect();
+        let signs = hours.chain(self.attempts.iter().copied()).chain([moment.hour(), moment.now]).collect();
         Covered { coverage: self, moment, signs }
+    }
+
+    fn timed_until(&self) -> Option<Slot> {
+        self.timed_until.or(self.counted_until)
     }
 }
 
 impl Covered<'_> {
     pub fn hours(&self) -> u32 {
-        let end = self.moment.hour().0;
-        let start = self.coverage.counted_until.or(self.signs.first().copied()).map_or(end, |it| it.0);
-        let hours = start.max(end.saturating_sub(MAX_HOURS_COVERED))..end;
-        hours.filter(|hour| has_day(&self.signs, Slot(*hour).day())).count() as u32
+        self.owed_hours().take(MAX_HOURS_COVERED as usize).count() as u32
+    }
+
+    /// They end where the events do, at the phone's own hour, though witnessed time may have stood still.
+    fn owed_hours(&self) -> impl Iterator<Item = Slot> {
+        let end = self.moment.now.0;
+        let start = self.coverage.timed_until().or(self.signs.first().copied()).map_or(end, |it| it.0);
+        let hours = (start.max(end.saturating_sub(24 * MAX_DAYS_OWED))..end).map(Slot);
+        hours.filter(|hour| has_day(&self.signs, hour.day()))
     }
 
     pub fn carries(&self, days_ago: u32, awaits_actions: bool) -> bool {

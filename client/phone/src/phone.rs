@@ -7,13 +7,13 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Day, Slot};
+use protocol::{Day, Receipt, Slot};
 use tlog::Checkpoint;
 
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
     Storage, StorageError, Warning, WarningId,
-    change_log::FreeBlocks,
+    change_log::{BLOCK_BYTES, FreeBlocks},
     check_in::Waiting,
     evidence,
     head::Head,
@@ -335,8 +335,11 @@ impl<S: Storage> Phone<S> {
             // This saves the first fetch of tokens a write.
             state.recovery.get_or_insert_with(Recovery::new);
         };
-        // A phone that has opted out has no rows whose time to hide.
-        if self.state.opted_out { self.commit_at_once(change) } else { self.commit(change) }
+        if !self.state.opted_out {
+            return self.commit(change);
+        }
+        // A phone that has opted out has no rows whose time to hide. If it has no state, the mark alone would opt it in.
+        self.commit_at_once(change).inspect_err(|_| drop(File::OptOut.write(&mut self.storage, Bytes::new())))
     }
 
     /// For tests: has the phone answer jobs that began before it was installed, or before its files were copied. **A phone
@@ -422,6 +425,27 @@ impl<S: Storage> Phone<S> {
         written
     }
 
+    /// Makes the pending upload durable as it is. A full disk can do that too, if it is known to hold this very state.
+    pub(crate) fn secure_pending(&mut self) -> Result<(), StorageError> {
+        match self.commit(|_| ()) {
+            Err(why) if why.is_for_lack_of_room() && self.free_blocks.end() > 0 => {
+                self.storage.finish_writing_state().map_err(|_| why)
+            }
+            written => written,
+        }
+    }
+
+    /// Keeps the pending upload's `receipt` in the block that is reserved for it, for when the state cannot be written.
+    pub(crate) fn keep_receipt(&mut self, receipt: Receipt) -> Result<(), StorageError> {
+        self.state.receipt = Some(receipt);
+        match self.free_blocks.end() {
+            end if end > 0 && self.state.has_tail => {
+                File::State.overwrite(&mut self.storage, end + BLOCK_BYTES, Bytes::from_owner(receipt))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Writes a change, in a time that may show what the phone holds.
     fn commit_at_once(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
         let (state, padded) = self.changed(change);
@@ -452,6 +476,7 @@ impl<S: Storage> Phone<S> {
     fn changed(&self, change: impl FnOnce(&mut State)) -> (State, Bytes) {
         let mut state = self.state.clone();
         change(&mut state);
+        state.has_tail = true;
         let padded = state.padded(&self.config);
         (state, padded)
     }

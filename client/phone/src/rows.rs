@@ -269,7 +269,7 @@ impl Rows {
 
     /// Moves the cursors, for an upload that is sealed at `moment`.
     pub fn seal(&mut self, moment @ Moment { slot, .. }: Moment) {
-        self.coverage.seal(moment);
+        self.coverage.seal(moment, self.rows.iter().filter_map(|row| row.event.hour));
         let is_recent = |hour: Slot| hour.day().0.abs_diff(moment.now.day().0) <= MAX_DAYS_AGO;
         self.rows.retain(|row| !row.is_idle() || row.event.hour.is_some_and(is_recent));
         for row in &mut self.rows {

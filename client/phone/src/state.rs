@@ -4,7 +4,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use protocol::{Day, Slot, Verdict};
+use protocol::{Day, Receipt, Slot, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -27,6 +27,8 @@ use crate::{
 /// The room in a real phone's file for all but the pending upload, whose size is public.
 const ROOM: usize = 2 * MAX_WARNINGS_BYTES;
 
+/// What follows the change log: a block for the frame's parity, and one for a receipt.
+const TAIL_BYTES: usize = 2 * BLOCK_BYTES;
 /// The rows of a week come from no more schemas than this.
 const MAX_OUTLINES: usize = 4;
 
@@ -41,6 +43,12 @@ pub(crate) struct State {
     /// The operator chooses its size, so it is encoded apart from the rest, outside the fixed time.
     #[serde(skip)]
     pub pending: Option<Pending>,
+    /// What may be that upload's receipt, if it came while the disk was full.
+    #[serde(skip)]
+    pub receipt: Option<Receipt>,
+    /// Whether the file has a place for that. Earlier formats end with the change log.
+    #[serde(skip)]
+    pub has_tail: bool,
     pub columns: Columns,
     pub rows: Rows,
     /// Whether the app has turned on the naming of domains.
@@ -78,7 +86,7 @@ impl State {
     pub fn from_file(file: &[u8], config: &Config) -> Result<(Self, FreeBlocks), StorageError> {
         let mut file = Zeroizing::new(file.to_vec());
         if open_frame(&file).is_err()
-            && let Some(length) = file.len().checked_sub(LOG_BYTES + BLOCK_BYTES)
+            && let Some(length) = file.len().checked_sub(LOG_BYTES + TAIL_BYTES)
         {
             let (start, rest) = file.split_at_mut(length);
             parity::repair(start, &rest[LOG_BYTES..], |start| open_frame(start).is_ok());
@@ -89,6 +97,8 @@ impl State {
             state.apply(changes, config);
             // They were counted when they were first dropped.
             state.rows.dropped = 0;
+            state.receipt = file.get(free.end() + BLOCK_BYTES..).and_then(<[u8]>::first_chunk).copied();
+            state.has_tail = state.receipt.is_some();
             free
         };
         Self::decode::<Self, Pending>(body, config, log)
@@ -120,7 +130,7 @@ impl State {
         pad(self, config.clock().map_or(0, |_| ROOM))
     }
 
-    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log and the frame's parity.
+    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log and a tail.
     /// `padded` is what
     /// [`padded`](Self::padded) gave, so nothing here depends on the events.
     pub fn to_file(&self, padded: Bytes, config: &Config) -> (Bytes, FreeBlocks) {
@@ -128,12 +138,13 @@ impl State {
         let length = (frame.len() as u32).to_le_bytes();
         let used = length.len() + frame.len();
         let free = config.clock().map_or_else(FreeBlocks::default, |_| FreeBlocks::after(used));
-        let mut file = Zeroizing::new(vec![0; if free.end() > 0 { free.end() + BLOCK_BYTES } else { used }]);
+        let mut file = Zeroizing::new(vec![0; if free.end() > 0 { free.end() + TAIL_BYTES } else { used }]);
         file[..length.len()].copy_from_slice(&length);
         file[length.len()..used].copy_from_slice(&frame);
         if free.end() > 0 {
             let parity = parity::of(&file[..used]);
-            file[free.end()..].copy_from_slice(&*parity);
+            let tail = Zeroizing::new([&parity[..], &self.receipt.unwrap_or_default()].concat());
+            file[free.end()..][..tail.len()].copy_from_slice(&tail);
         }
         (Bytes::from_owner(file), free)
     }
@@ -179,7 +190,7 @@ impl State {
 
     /// Destroys the pending upload, and erases its rows or keeps them for the next.
     pub fn end_upload(&mut self, fate: Fate) {
-        self.pending = None;
+        (self.pending, self.receipt) = (None, None);
         // An upload of format 1 is not listed, since it has no rows to carry.
         let held = self.rows.uploads().len().max(1);
         if fate.carries() {

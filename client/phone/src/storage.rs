@@ -21,6 +21,11 @@ pub trait Storage {
     /// cut as it can now be read. After an error or a crash, those bytes may hold anything, but the others are unharmed.
     fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()>;
 
+    /// Finishes the last write of [`File::State`], which may have been killed once its bytes could be read. It must need no room.
+    fn finish_writing_state(&mut self) -> io::Result<()> {
+        self.overwrite(File::State, 0, Bytes::new())
+    }
+
     /// Whether [`File::State`] is a copy of what was written, as after a restore from a backup. Its meter may then lack
     /// later charges. **Any storage that outlasts the process must implement this**, by something that no copy keeps (P2).
     fn holds_a_copy(&mut self) -> io::Result<bool> {

@@ -180,11 +180,25 @@ impl<S: Storage> Phone<S> {
     pub(crate) fn take_receipt(&mut self, response: Response) -> Result<(Slot, Verdict), Refusal> {
         let pending = self.state.pending.as_ref().ok_or(Refusal::OutOfStep)?;
         let receipt = response.ok_or(Refusal::Unanswered)?;
-        let known: Option<&Receipt> = receipt.first_chunk();
-        let verdict = known.and_then(|it| pending.receipt_key.check(it)).ok_or(Refusal::ForgedReceipt)?;
+        let receipt: Receipt = *receipt.first_chunk().ok_or(Refusal::ForgedReceipt)?;
+        let verdict = pending.receipt_key.check(&receipt).ok_or(Refusal::ForgedReceipt)?;
         let slot = pending.slot;
-        self.end_upload(slot, Fate::Answered(verdict))?;
+        self.end_upload(slot, Fate::Answered(verdict)).inspect_err(|why| {
+            // No verdict may be left to ask for by the time there is room.
+            if why.is_for_lack_of_room() {
+                self.keep_receipt(receipt).ok();
+            }
+        })?;
         Ok((slot, verdict))
+    }
+
+    /// Ends the pending upload if its receipt has been kept.
+    pub(crate) fn take_kept_receipt(&mut self) -> Result<(), StorageError> {
+        let Some((pending, receipt)) = self.state.pending.as_ref().zip(self.state.receipt) else {
+            return Ok(());
+        };
+        let (slot, verdict) = (pending.slot, pending.receipt_key.check(&receipt));
+        verdict.map_or(Ok(()), |verdict| self.end_upload(slot, Fate::Answered(verdict)))
     }
 
     /// Gives up the pending upload if no verdict can come any more.

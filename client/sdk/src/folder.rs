@@ -283,6 +283,11 @@ impl phone::Storage for Folder {
         self.destroy_stamps_but(stamp).map_err(io::Error::other)
     }
 
+    fn finish_writing_state(&mut self) -> io::Result<()> {
+        self.sync()?;
+        self.destroy_stamps_but(self.read_identity()?.ok_or(ErrorKind::NotFound)?.stamp)
+    }
+
     fn holds_a_copy(&mut self) -> io::Result<bool> {
         // A file without an identity is damaged, which the phone sees for itself.
         let Some(Identity { inode, stamp, mark }) = self.read_identity()? else { return Ok(false) };

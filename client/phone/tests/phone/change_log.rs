@@ -22,6 +22,8 @@ impl phone::Clock for Stopped {
 struct Flash {
     files: MemoryStorage,
     bytes_written: usize,
+    /// The largest file that fits.
+    most_bytes: Option<usize>,
     /// Why there is no room for a new file, if there is none.
     lacks_room: Option<io::ErrorKind>,
 }
@@ -32,7 +34,8 @@ impl Storage for Flash {
     }
 
     fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
-        if let Some(why) = self.lacks_room {
+        let is_too_large = self.most_bytes.is_some_and(|most| bytes.len() > most);
+        if let Some(why) = self.lacks_room.or(is_too_large.then_some(io::ErrorKind::StorageFull)) {
             return Err(why.into());
         }
         self.bytes_written += bytes.len();
@@ -123,7 +126,7 @@ fn jo4_no_flipped_bit_in_the_state_loses_a_warning() {
     (0..2).for_each(|n| _ = phone.record(warning(n)).unwrap());
     let mut storage = phone.into_storage();
     let whole = storage.read(File::State).unwrap().unwrap();
-    let log = whole.len() - 65 * 4096;
+    let log = whole.len() - 66 * 4096;
     for place in [0, 2, 9, 30, 300_000, log - 4090, log, log + 40, log + 3000, whole.len() - 1] {
         let mut file = whole.to_vec();
         file[place] ^= 4;
@@ -141,4 +144,33 @@ fn known_issue_k20e_a_full_disk_has_room_for_a_hundred_small_writes() {
     let full = Flash { lacks_room: Some(io::ErrorKind::StorageFull), ..phone.into_storage() };
     let mut phone = Phone::open(config, full).unwrap();
     assert!((0..100).all(|_| phone.record(warning(1)).is_ok()), "the change log is full");
+}
+
+#[test]
+fn ap13_a_pending_upload_gets_its_verdict_on_a_full_disk_and_keeps_it() {
+    for (verdict, carried) in [(phone::Verdict::Saved, 0), (phone::Verdict::Refused, 1)] {
+        let mut world = World::new([job("a")]);
+        let config = real(&world);
+        let reopen = |phone: Phone<Flash>, lacks_room| {
+            Phone::open(config.clone(), Flash { lacks_room, ..phone.into_storage() }).unwrap()
+        };
+        let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
+        phone.record(warning(1)).unwrap();
+        world.check_in_via(&mut phone, crate::world::drop_receipts).unwrap_err();
+        (phone, world.verdict) = (reopen(phone, Some(io::ErrorKind::StorageFull)), verdict);
+        assert_eq!((world.check_in(&mut phone).unwrap_err().code(), world.posts().len()), ("storage", 2));
+        world.pass(72);
+        (phone, world.verdict) = (reopen(phone, None), phone::Verdict::Saved);
+        assert_eq!(world.collect(&mut phone)[0].len(), carried);
+        assert_eq!((world.posts().len(), phone.take_losses().unwrap()), (3, 0));
+    }
+}
+
+#[test]
+fn ap14_an_opt_in_that_failed_does_not_take_effect_at_the_next_launch() {
+    let config = crate::metering::real_config(&World::new([]));
+    let mut phone =
+        Phone::open(config.clone(), Flash { most_bytes: Some(1000), ..Flash::default() }).unwrap();
+    phone.opt_in().unwrap_err();
+    assert!(Phone::open(config, phone.into_storage()).unwrap().is_opted_out());
 }

@@ -6,6 +6,7 @@ mod carrying;
 mod change_log;
 mod chips;
 mod counting;
+mod coverage;
 mod crashes;
 mod endorsements;
 mod events;

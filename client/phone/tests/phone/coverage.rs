@@ -1,0 +1,45 @@
+//! The hours that uploads cover add up to those that the app lived.
+
+use phone::{CHECK_INS, Columns, Expr, MemoryStorage, Phone, Question, coverage::HOURS_COVERED};
+
+use crate::world::{HOUR, World, job_with};
+
+/// A phone that has just made its first upload.
+fn start() -> (World, Phone<MemoryStorage>) {
+    let question = Question::of(CHECK_INS).selecting("warnings", Expr::column(HOURS_COVERED)).text();
+    let mut world =
+        World::new([job_with("hours", |job| (job.question, job.counters[0].cap) = (question, 200))]);
+    let mut phone = world.phone();
+    phone.describe(Columns::default().integer("n", 1)).unwrap();
+    world.collect(&mut phone);
+    (world, phone)
+}
+
+/// Of an upload for which witnessed time is so many hours `behind`.
+fn hours(world: &mut World, phone: &mut Phone<MemoryStorage>, behind: u64) -> u64 {
+    phone.check_in_with(world.time + behind * HOUR, |request| world.serve(request)).unwrap();
+    world.read(world.posts().last().unwrap())[0][0].1[0]
+}
+
+#[test]
+fn ph14_the_days_that_do_not_fit_in_one_upload_go_in_the_next() {
+    let (mut world, mut phone) = start();
+    for _ in 0..19 {
+        world.pass(24);
+        phone.note_failed_check_in(world.time).unwrap();
+    }
+    let covered = [(); 4].map(|()| {
+        world.pass(24);
+        hours(&mut world, &mut phone, 0)
+    });
+    assert_eq!(covered, [192, 192, 22 * 24 - 2 * 192, 24]);
+}
+
+#[test]
+fn ph15_an_upload_covers_the_hours_in_which_witnessed_time_stood_still() {
+    let (mut world, mut phone) = start();
+    world.pass(16);
+    assert_eq!(hours(&mut world, &mut phone, 8), 24);
+    world.pass(32);
+    assert_eq!(hours(&mut world, &mut phone, 0), 24);
+}
