@@ -89,7 +89,9 @@ impl<'a> Agenda<'a> {
             items.push(Item { job, question });
         }
         // Jobs on check-ins come first, since they are the denominators of rates.
-        answered.sort_by_key(|it| it.question.from != CHECK_INS);
+        let (mut answered, on_events): (Vec<_>, _) =
+            answered.into_iter().partition(|it| it.question.from == CHECK_INS);
+        answered.extend(on_events);
         Self { items, answered, time: counting_time(allowance.work()) }
     }
 

@@ -92,7 +92,8 @@ impl Disclosure {
                 compilers: Vec::new(),
             })
             .collect();
-        readers.sort_by_key(|build| build.measurement != key.build());
+        let others: Vec<_> = readers.extract_if(.., |build| build.measurement != key.build()).collect();
+        readers.extend(others);
         let unfilled = |Item { job, question, .. }: &Item<'_>| Answer {
             job: job.id(),
             name: cut(&job.name),

@@ -107,3 +107,10 @@ fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
     aws_lc_rs::rand::fill(&mut *bytes).expect("the system has randomness");
     bytes
 }
+
+/// As `collect`, which would add a sort of 4 KB to every app for each place that calls it.
+fn map_of<K: Ord, V>(entries: impl Iterator<Item = (K, V)>) -> std::collections::BTreeMap<K, V> {
+    let mut map = std::collections::BTreeMap::new();
+    map.extend(entries);
+    map
+}

@@ -19,7 +19,7 @@ use crate::{
     Config, File, Refusal, Request, Response, attachments, endorsements,
     head::Head,
     known::{Known, Sources, check_job, lists_of},
-    random,
+    map_of, random,
     upload::keys_that_lost,
 };
 
@@ -257,7 +257,7 @@ impl Reading {
         if named.iter().eq(old.entries.keys()) && attached.keys().eq(old.attached.keys()) {
             return Ok(self.known.clone());
         }
-        let indexes = named.iter().filter_map(|id| Some((*id, self.index_of(id)?))).collect();
+        let indexes = map_of(named.iter().filter_map(|id| Some((*id, self.index_of(id)?))));
         let entries = gather(named, |id| self.entry(id));
         let lists = gather(self.lists(config)?, |blob| self.list(blob));
         // Chips are not counted, since phones hold different ones and an offer must pass on all or on none.
@@ -316,5 +316,5 @@ impl Reading {
 }
 
 fn gather<'a>(hashes: BTreeSet<Hash>, find: impl Fn(&Hash) -> Option<&'a Bytes>) -> BTreeMap<Hash, Bytes> {
-    hashes.into_iter().filter_map(|hash| Some((hash, find(&hash)?.clone()))).collect()
+    map_of(hashes.into_iter().filter_map(|hash| Some((hash, find(&hash)?.clone()))))
 }

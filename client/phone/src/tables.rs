@@ -9,6 +9,7 @@ use crate::{
     Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
     coverage::{Covered, EVENT_DATE, HOURS_COVERED, MAX_DAYS_AGO, Moment, SCHEMA_SIZE, day_column},
     event::Actions,
+    map_of,
     rows::{self, Cursor},
     state::State,
 };
@@ -68,10 +69,9 @@ impl<'a> Tables<'a> {
                 continue;
             }
             let coverage = coverage_columns(&covered, config);
-            let seen = seen
-                .into_iter()
-                .map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64))))
-                .collect();
+            let seen = map_of(
+                seen.into_iter().map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64)))),
+            );
             tables
                 .insert((cursor, CHECK_INS), vec![Row::CheckIn { columns: &state.columns, seen, coverage }]);
         }
@@ -88,12 +88,13 @@ impl<'a> Tables<'a> {
 
 fn coverage_columns(covered: &Covered<'_>, config: &Config) -> BTreeMap<String, Value> {
     let days = (1..=MAX_DAYS_AGO).flat_map(|days| [(days, false), (days, true)]);
-    days.map(|(days, awaits)| (day_column(days, awaits), covered.carries(days, awaits).into()))
+    let columns = days
+        .map(|(days, awaits)| (day_column(days, awaits), covered.carries(days, awaits).into()))
         .chain([(HOURS_COVERED.into(), covered.hours().into())])
         .chain(config.schema().map(|schema| (SCHEMA_SIZE.into(), schema.size())))
         .filter(|(name, _)| config.fills_in(name))
-        .map(|(name, number)| (name, Value::Integer(number)))
-        .collect()
+        .map(|(name, number)| (name, Value::Integer(number)));
+    map_of(columns)
 }
 
 impl question::Row for &Row<'_> {
