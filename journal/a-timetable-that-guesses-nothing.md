@@ -30,3 +30,6 @@ Fetching earlier puts the fleet's fetches on 7 days of a run, and not 13. By ari
 ## The test
 `client/sdk/src/lives` drives the SDK's own calls against servers in memory. One seeded test draws the times of runs. Another also draws lost requests, kills, clock errors, missing files and changes of consent to domains.
 Our first version of it took 274 s, because shared runs slept through their real spare seconds.
+
+Reading the first version again, we found three faults that its seeds had missed. A run just after midnight did nothing, if its tokens had just become low and the last check-in still barred the fetch.
+A loss was taken as reported before the download, in which the app can be killed. And a model that could not be stored was downloaded eight times a day.

@@ -162,13 +162,14 @@ impl<S: Storage> Phone<S> {
         &self.fates
     }
 
-    /// How many uploads have ended in a [loss](Fate::is_loss) since this last succeeded, in or outside a check-in.
-    pub fn take_losses(&mut self) -> Result<u32, StorageError> {
-        let losses = self.state.lost_uploads;
-        if losses > 0 {
-            self.commit(|state| state.lost_uploads = 0)?;
-        }
-        Ok(losses)
+    /// How many uploads have ended in a [loss](Fate::is_loss) that has not been reported, in or outside a check-in.
+    pub fn losses(&self) -> u32 {
+        self.state.lost_uploads
+    }
+
+    /// Says that so many of those have been reported.
+    pub fn forget_losses(&mut self, reported: u32) -> Result<(), StorageError> {
+        self.commit(|state| state.lost_uploads = state.lost_uploads.saturating_sub(reported))
     }
 
     /// The uploads whose events the phone still holds, oldest first: those that did not count, and then any that is pending.

@@ -55,7 +55,9 @@ impl Tally {
         let Some(session) = self.session_for_upload() else {
             return CheckIn::busy(BUSY);
         };
-        self.upload(&session, |_| false)
+        let check_in = self.upload(&session, |_| false);
+        self.note_reported(&check_in);
+        check_in
     }
 
     /// Fetches the anonymous token that pays for the next run of days, if it is due. Call it every day, at a time that
@@ -95,15 +97,14 @@ impl Tally {
         while result.as_ref().is_err_and(&mut tries_again) {
             result = self.exchange(session, None, Phone::check_in);
         }
-        let mut phone = self.phone_in_fixed_time();
+        let phone = self.phone_in_fixed_time();
         let done_through = match &result {
             // The ledger's day may be behind the phone's, whose upload is then still to come.
             Ok(_) | Err(Refusal::DayUsed) => phone.last_day().map(|last| day.min(last.0.into())),
             Err(Refusal::OptedOut) => None,
             Err(why) => (why.advice() != Advice::Retry).then_some(day),
         };
-        // If this write fails, a later check-in reports them.
-        let days_lost = phone.take_losses().unwrap_or(0);
+        let days_lost = phone.losses();
         self.store.with_queue(|queue| queue.dropped = phone.dropped_events());
         drop(phone);
         self.change_timetable(session, |it| {
@@ -112,6 +113,13 @@ impl Tally {
         })
         .ok();
         CheckIn::of(result, days_lost, session)
+    }
+
+    /// This comes last in a task, so that no kill can keep a loss from the app. If it fails, the loss is reported again.
+    pub(crate) fn note_reported(&self, check_in: &CheckIn) {
+        if check_in.days_lost > 0 {
+            self.phone_in_fixed_time().forget_losses(check_in.days_lost).ok();
+        }
     }
 
     /// Writes what has been recorded, once in a session. The fixed time of a step would not hide a write that is under way.

@@ -75,6 +75,7 @@ impl Tally {
                 LONGEST_RETRY
             }
         };
+        work.check_in.iter().for_each(|it| self.note_reported(it));
         work
     }
 
@@ -197,7 +198,13 @@ impl Tally {
             Err(why) => {
                 work.problem = is_news.then(|| why.to_string());
                 // Its retries follow on from a check-in, so none may bring a fetch.
-                self.change_timetable(session, |it| it.fetch.bar(now()))?;
+                self.change_timetable(session, |it| {
+                    it.fetch.bar(now());
+                    // Another try would only download again what it cannot store.
+                    if matches!(why, TallyError::Storage(_)) {
+                        it.download.use_up(now());
+                    }
+                })?;
             }
         }
         Ok(())

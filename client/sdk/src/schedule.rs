@@ -1,6 +1,6 @@
 //! When to wake up. Neither answer depends on what the phone recorded: the operator sees who uploads when.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 pub(crate) const DAY: u64 = 24 * 3600;
 const FIRST_RETRY: u64 = 30;
@@ -28,12 +28,15 @@ pub fn seconds_until_retry(failures: u32) -> u64 {
 }
 
 /// The phone's clock, in Unix seconds.
+#[cfg(not(test))]
 pub(crate) fn now() -> u64 {
-    #[cfg(test)]
-    if let Some(time) = CLOCK.get() {
-        return time;
-    }
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}
+
+/// It stands at a noon unless it is [set](set_clock), so that no test meets a midnight by chance.
+#[cfg(test)]
+pub(crate) fn now() -> u64 {
+    CLOCK.get().unwrap_or(20_800 * DAY + DAY / 2)
 }
 
 /// Returns what waits for `time`, on whichever thread calls it.

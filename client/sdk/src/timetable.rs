@@ -195,7 +195,8 @@ impl Timetable {
         let has_its_turn = if standing.stock.days == 0 && !standing.is_pending {
             self.put_off_since.is_none_or(|day| day.abs_diff(now / DAY) < DAYS_WITHOUT_READING)
         } else {
-            let may_wait = check_ins == 0 && !standing.is_pending || check_ins >= TRIES_BEFORE_YIELDING;
+            let is_free = check_ins == 0 && !standing.is_pending && !self.fetch.is_barred(now);
+            let may_wait = is_free || check_ins >= TRIES_BEFORE_YIELDING;
             fetches == 0 && self.put_off_since.is_none() && may_wait
         };
         self.is_fetch_urgent(standing, now) && has_its_turn

@@ -162,7 +162,7 @@ fn ap13_a_pending_upload_gets_its_verdict_on_a_full_disk_and_keeps_it() {
         world.pass(72);
         (phone, world.verdict) = (reopen(phone, None), phone::Verdict::Saved);
         assert_eq!(world.collect(&mut phone)[0].len(), carried);
-        assert_eq!((world.posts().len(), phone.take_losses().unwrap()), (3, 0));
+        assert_eq!((world.posts().len(), phone.losses()), (3, 0));
     }
 }
 

@@ -143,7 +143,11 @@ fn h15_turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_the_
     let mut life = withdraws_domains(false, LostRequest);
     assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 3));
     let mut life = withdraws_domains(true, LostRequest);
-    assert_eq!([2, 3].map(|day| code(life.run_at(at(day, 8)))), ["earlier-lost", "saved"]);
+    publish_model(&life, 1);
+    life.befall("/v1/blobs", Some(KilledBefore));
+    assert!(life.run_at(at(2, 8)).is_none());
+    life.befall("/", None);
+    assert_eq!([3, 4].map(|day| code(life.run_at(at(day, 8)))), ["earlier-lost", "saved"]);
     assert_eq!(life.days_lost, 1);
 }
 

@@ -155,3 +155,10 @@ fn ph7_a_check_in_that_comes_before_the_ledgers_midnight_is_made_again() {
     assert!(early.seconds_until_next_run <= LONGEST_RETRY && early.check_in.unwrap().code == "day-used");
     assert_eq!(life.run_at(at(2, 1)).unwrap().check_in.unwrap().code, "saved");
 }
+
+#[test]
+fn a_run_just_after_midnight_checks_in_if_the_last_check_in_still_bars_the_fetch() {
+    for first in [1, 2] {
+        live((first..15).step_by(2).flat_map(|day| [at(day + 1, 0) - 60, at(day + 1, 0) + 60]));
+    }
+}
