@@ -13,6 +13,13 @@ fn with_action(action: &str) -> Job {
     counting(action, Expr::column("action").is_one_of(&[action]))
 }
 
+fn by_action() -> Job {
+    let domain = protocol::Domain::Names(vec!["none".into(), "reported".into()]);
+    job_with("by action", |job| {
+        job.dimensions = vec![protocol::Dimension { column: "action".into(), domain }]
+    })
+}
+
 /// How many warnings each job was told of.
 fn counts(world: &mut World, phone: &mut Phone<MemoryStorage>) -> Vec<u64> {
     world.collect(phone).iter().map(|cells| cells.iter().map(|(_, counts)| counts[0]).sum()).collect()
@@ -143,13 +150,9 @@ fn kd3_a_late_action_counts_once_and_its_warning_is_not_counted_again() {
     let count_if =
         job_with("if", |job| job.question = Question::of(WARNINGS).selecting(WARNINGS, is_reported).text());
     let any = counting("any", Expr::column("action").is_one_of(&["none", "reported"]));
-    let grouped = job_with("grouped", |job| {
-        let domain = protocol::Domain::Names(vec!["none".into(), "reported".into()]);
-        job.dimensions = vec![protocol::Dimension { column: "action".into(), domain }];
-    });
     for (days, loses_receipt) in [(0, false), (0, true), (1, false), (6, false)] {
         let mut world =
-            World::new([job("all"), any.clone(), grouped.clone(), with_action("reported"), count_if.clone()]);
+            World::new([job("all"), any.clone(), by_action(), with_action("reported"), count_if.clone()]);
         let mut phone = world.phone();
         let warning = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
         if loses_receipt {
@@ -195,4 +198,16 @@ fn jn18_a_weekly_phone_that_runs_just_after_midnight_sends_every_day_once() {
     }
     world.pass(24);
     assert_eq!(counts(&mut world, &mut phone), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "the report is in no cohort")]
+fn known_issue_kd3_a_job_that_groups_by_the_action_hears_of_a_late_one() {
+    let mut world = World::new([by_action()]);
+    let mut phone = world.phone();
+    let warning = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+    world.collect(&mut phone);
+    phone.record_action(warning, Action::Reported).unwrap();
+    world.pass(24);
+    assert_eq!(world.collect(&mut phone), [[(1, vec![1])]], "the report is in no cohort");
 }

@@ -332,3 +332,26 @@ fn a_vault_of_format_1_gives_a_reinstalled_app_its_token_and_the_day_on_which_th
     world.pass(24);
     world.collect(&mut app);
 }
+
+#[test]
+#[should_panic(expected = "the two accounts are linked")]
+fn known_issue_ph8_an_issuer_that_answers_409_is_not_sent_another_accounts_request() {
+    let (mut first, vault) = (with_long_runs([]), Vault::default());
+    let (mut second, mut apps) = (first.clone(), [(); 2].map(|()| install(&first, &vault)));
+    fetch(&mut first, &mut apps[0]).unwrap();
+    _ = second.fetch_tokens_via(&mut apps[1], |request, response| {
+        assert!(request.body.is_none() || !first.requests.contains(request), "the two accounts are linked");
+        if request.body.is_some() { Some(phone::ALREADY_ISSUED) } else { response }
+    });
+}
+
+#[test]
+fn ap15_a_vault_that_seemed_empty_once_still_gives_a_reinstalled_app_its_token() {
+    let (mut world, vault) = (with_long_runs([]), Vault::default());
+    let mut apps = [(); 2].map(|()| install(&world, &vault));
+    fetch(&mut world, &mut apps[0]).unwrap();
+    let kept = vault.take();
+    assert_eq!(fetch(&mut world, &mut apps[1]), Err("unissued"));
+    vault.replace(kept);
+    fetch(&mut world, &mut apps[1]).unwrap();
+}
