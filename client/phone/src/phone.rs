@@ -7,13 +7,13 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Day, Slot};
+use protocol::{Day, Receipt, Slot};
 use tlog::Checkpoint;
 
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
     Storage, StorageError, Warning, WarningId,
-    change_log::FreeBlocks,
+    change_log::{BLOCK_BYTES, FreeBlocks},
     check_in::Waiting,
     evidence,
     head::Head,
@@ -55,7 +55,11 @@ impl<S: Storage> Phone<S> {
         let (mut state, free_blocks) = state.unwrap_or_else(|| {
             // Without a state, only the mark shows that the user has agreed. So no recovery turns collection on.
             let has_agreed = config.is_first_installation() || mark == Some(UNMARKED);
-            (State { opted_out: !has_agreed, ..State::after_loss(head.as_deref()) }, FreeBlocks::default())
+            let lost_uploads = (has_agreed && head.is_some()).into();
+            (
+                State { opted_out: !has_agreed, lost_uploads, ..State::after_loss(head.as_deref()) },
+                FreeBlocks::default(),
+            )
         });
         // The file stays a copy until it is replaced, and what replaces it holds this.
         if storage.holds_a_copy().map_err(|why| StorageError::Failed(File::State, why))? {
@@ -82,12 +86,17 @@ impl<S: Storage> Phone<S> {
             waiting: None,
             fates: Vec::new(),
         };
+        let is_updated = phone.state.adopt_schema(&phone.config);
         phone.agree_with(mark);
         if phone.state.names_domains
             && File::NoDomains.read(&mut phone.storage)?.is_some_and(|file| file.is_empty())
         {
             // It takes effect even if it cannot be written.
             phone.name_domains(false).ok();
+        }
+        if is_updated {
+            // The change log's rows are taken to be of the schema in its file. If this fails, they pass for older.
+            phone.commit(|_| ()).ok();
         }
         let our_log = phone.config.trust().ledger.log.name();
         if phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.origin != our_log) {
@@ -254,8 +263,8 @@ impl<S: Storage> Phone<S> {
         self.state.names_domains
     }
 
-    /// Adds to what the user did about a warning. Returns false if that is too late, because the warning has been sealed with
-    /// its earlier action, or dropped. A warning that has a time is not sealed so until [`HOURS_TO_ACT`](crate::HOURS_TO_ACT) have passed.
+    /// Adds to what the user did about a warning. Returns whether a later upload will count that. A warning that has a time
+    /// waits for [`HOURS_TO_ACT`](crate::HOURS_TO_ACT), and for a week a later action still adds to the counts that it raises.
     pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
         self.apply(vec![Change::Act(warning, action)])?;
         Ok(self.state.rows.awaits_action(warning))
@@ -319,13 +328,18 @@ impl<S: Storage> Phone<S> {
     /// Says that the user has agreed to take part. Until then a new phone records and uploads nothing.
     pub fn opt_in(&mut self) -> Result<(), StorageError> {
         File::OptOut.write(&mut self.storage, UNMARKED)?;
+        let config = self.config.clone();
         let change = |state: &mut State| {
             state.opted_out = false;
+            state.adopt_schema(&config);
             // This saves the first fetch of tokens a write.
             state.recovery.get_or_insert_with(Recovery::new);
         };
-        // A phone that has opted out has no rows whose time to hide.
-        if self.state.opted_out { self.commit_at_once(change) } else { self.commit(change) }
+        if !self.state.opted_out {
+            return self.commit(change);
+        }
+        // A phone that has opted out has no rows whose time to hide. If it has no state, the mark alone would opt it in.
+        self.commit_at_once(change).inspect_err(|_| drop(File::OptOut.write(&mut self.storage, Bytes::new())))
     }
 
     /// For tests: has the phone answer jobs that began before it was installed, or before its files were copied. **A phone
@@ -416,6 +430,27 @@ impl<S: Storage> Phone<S> {
         written
     }
 
+    /// Makes the pending upload durable as it is. A full disk can do that too, if it is known to hold this very state.
+    pub(crate) fn secure_pending(&mut self) -> Result<(), StorageError> {
+        match self.commit(|_| ()) {
+            Err(why) if why.is_for_lack_of_room() && self.free_blocks.end() > 0 => {
+                self.storage.finish_writing_state().map_err(|_| why)
+            }
+            written => written,
+        }
+    }
+
+    /// Keeps the pending upload's `receipt` in the block that is reserved for it, for when the state cannot be written.
+    pub(crate) fn keep_receipt(&mut self, receipt: Receipt) -> Result<(), StorageError> {
+        self.state.receipt = Some(receipt);
+        match self.free_blocks.end() {
+            end if end > 0 && self.state.has_tail => {
+                File::State.overwrite(&mut self.storage, end + BLOCK_BYTES, Bytes::from_owner(receipt))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Writes a change, in a time that may show what the phone holds.
     fn commit_at_once(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
         let (state, padded) = self.changed(change);
@@ -446,6 +481,7 @@ impl<S: Storage> Phone<S> {
     fn changed(&self, change: impl FnOnce(&mut State)) -> (State, Bytes) {
         let mut state = self.state.clone();
         change(&mut state);
+        state.has_tail = true;
         let padded = state.padded(&self.config);
         (state, padded)
     }

@@ -11,7 +11,7 @@ use phone::{Advice, Phone, Refusal};
 use crate::{
     CheckIn, Https, Outcome, Tally, TallyError,
     schedule::{DAY, LONGEST_RETRY, now, pause_for},
-    session::Session,
+    session::{BUSY, Session},
     timetable::{Standing, Task, Timetable, Tries},
 };
 
@@ -75,12 +75,13 @@ impl Tally {
                 LONGEST_RETRY
             }
         };
+        work.check_in.iter().for_each(|it| self.note_reported(it));
         work
     }
 
     /// For the app's tests: has the next `do_daily_work` check in, instead of waiting for its random moment.
     pub fn test_make_check_in_due(&self) -> Result<(), TallyError> {
-        let session = self.session();
+        let session = self.session().ok_or(TallyError::InUse)?;
         Ok(self.change_timetable(&session, |it| it.make_check_in_due(now()))?)
     }
 }
@@ -88,7 +89,10 @@ impl Tally {
 impl Tally {
     /// Returns when to run again. Each task is written down before it begins, since the app may be killed during it.
     pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<u64> {
-        let session = &self.session();
+        let Some(session) = &self.session() else {
+            work.problem = Some(BUSY.into());
+            return Ok(now() + LONGEST_RETRY);
+        };
         self.flush_for(session);
         // A pending upload can leave even from a full disk.
         self.change_timetable(session, |it| it.begin_run(now())).ok();
@@ -164,7 +168,7 @@ impl Tally {
                 why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
             let tries_again = may_pass && Instant::now() + pause < until;
             if tries_again {
-                pause_for(pause);
+                session.waiting(|| pause_for(pause));
                 pause *= 2;
             }
             tries_again
@@ -194,7 +198,13 @@ impl Tally {
             Err(why) => {
                 work.problem = is_news.then(|| why.to_string());
                 // Its retries follow on from a check-in, so none may bring a fetch.
-                self.change_timetable(session, |it| it.fetch.bar(now()))?;
+                self.change_timetable(session, |it| {
+                    it.fetch.bar(now());
+                    // Another try would only download again what it cannot store.
+                    if matches!(why, TallyError::Storage(_)) {
+                        it.download.use_up(now());
+                    }
+                })?;
             }
         }
         Ok(())
