@@ -2,14 +2,23 @@
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// UTF-8, or what its byte order mark says.
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let bytes = read(path)?;
+    let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(
+        !is_malformed,
+        "cannot read {}: it is not valid {}; save it as UTF-8",
+        path.display(),
+        encoding.name()
+    );
+    Ok(text.into())
 }
 
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {

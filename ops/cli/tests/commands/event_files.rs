@@ -340,3 +340,71 @@ fn damage_over_which_the_parquet_library_panics_is_an_error() {
     let said = String::from_utf8_lossy(&stderr);
     assert!(status.code() == Some(1) && said.contains("is damaged") && !said.contains("panicked"), "{said}");
 }
+
+#[test]
+fn a_stray_byte_changes_no_other_cell() {
+    let site = site_with("", "link_domain, COUNT(*) AS warnings FROM warnings GROUP BY link_domain");
+    let expected = json!({ "xn--mnchen-3ya.example": [1] });
+    let link = "https://münchen.example/,\n";
+    // The encoding is guessed from the file's start, which may have no other letter than the broken one.
+    for (stray, filler) in [(0xc3, 1), (0xe9, 1), (0xe9, 70_000)] {
+        let start = [b"link_domain,note\n,caf", &[stray][..], b"\n,", &b"a".repeat(filler), b"\n"].concat();
+        assert_eq!(truth(&tried_on(&site, [&start, link.as_bytes()].concat(), "")), expected);
+    }
+    let windows: Vec<_> = format!("link_domain,note\n{link}").chars().map(|it| it as u8).collect();
+    assert_eq!(truth(&tried_on(&site, windows, "")), expected);
+}
+
+#[test]
+fn a_time_with_two_readings_is_refused() {
+    let site = by_sender();
+    let hours = with_times(|day, time| format!("203001{day}{}", &time[..2]));
+    refuses(&site, &hours, "could be a date and an hour, or Unix seconds");
+    assert_clean(&tried_on(&site, &hours, "--time-format %Y%m%d%H"), "with a format");
+    assert_eq!(tried_on(&site, &hours, "--time-format %s")["source"]["rows_in_release"], 7);
+    assert_eq!(
+        tried_on(&site, hours.replace("2030010408", "2030010499"), "")["source"]["rows_in_release"],
+        7
+    );
+    for zone in ["JST", "CST", "cet"] {
+        refuses(&site, with_times(|day, time| format!("{day} Jan 2030 {time} {zone}")), "several zones");
+    }
+}
+
+#[test]
+fn well_formed_files_are_not_taken_for_broken_ones() {
+    let site = by_sender();
+    for text in [
+        with_column("note", |_| "\"Hello\nit froze, and froze, and, and, and, and, and, and closed\""),
+        with_column("extra", |_| r#""{\"a\":1,\"b\":\"c\"}""#),
+        with_column("folder,note", |_| r#""C:\","a ""b"", \""c""#),
+        with_times(|day, time| format!("2030-01-{day} 9:{}\u{202f}PM", &time[3..])),
+    ] {
+        assert_clean(&tried_on(&site, &text, ""), &text);
+    }
+    // A skippable frame of Zstandard, and then a frame with one raw block.
+    let block = (CLEAN.len() << 3 | 1).to_le_bytes();
+    let frames = [b"\x50\x2a\x4d\x18\0\0\0\0\x28\xb5\x2f\xfd\0\0", &block[..3], CLEAN.as_bytes()].concat();
+    assert_clean(&tried_on(&site, frames, ""), "pzstd");
+    let wordy = "phone,action,device,period,layout\nann,none,phone,day,table\n";
+    assert_eq!(truth(&tried_on(&site_with("", BY_ACTION), wordy, "")), json!({ "none": [1] }));
+}
+
+#[test]
+fn different_ids_are_never_one_phone() {
+    install();
+    let site = site_with("", BY_ACTION);
+    let make = "
+import pyarrow as pa, pyarrow.parquet as pq
+ids = [(letter << shift).to_bytes(8, 'big') for letter in range(1, 101) for shift in (0, 8, 16)]
+doubles = [float(2**60 + at) for at in range(300)]
+for name, phones in dict(bytes=ids, fixed=pa.array(ids, pa.binary(8)), doubles=doubles).items():
+    pq.write_table(pa.table(dict(phone=phones, action=['none'] * 300)), name)
+";
+    run(python_program(&site, "python").args(["-c", make]));
+    for name in ["bytes", "fixed"] {
+        assert_eq!(tried(&site, name)["source"]["phones"], 300, "{name}");
+    }
+    site.fails("job try job.sql --events doubles", "has rounded them");
+    refuses(&site, "phone,action\n1.23456789012346e+18,none\n", "has rounded");
+}

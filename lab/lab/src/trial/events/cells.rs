@@ -155,7 +155,7 @@ pub fn phone(cell: &[u8]) -> Result<u64> {
     );
     ensure!(
         !(name.as_bytes().contains(&b'+')
-            && name.contains("E+")
+            && name.to_uppercase().contains("E+")
             && name.replace(',', ".").parse::<f64>().is_ok()),
         "phone is {name}, which a spreadsheet has rounded; save that column as text"
     );

@@ -55,12 +55,17 @@ impl Table for Columnar {
         let group = self.file.metadata().row_groups().iter().position(|it| it.num_rows() > 0);
         let cell = |place| {
             let (mut reader, about) = self.column(group?, place).ok()?;
-            Some(String::from_utf8_lossy(cells(&mut reader, about, 1).ok()?.as_slice()).into())
+            Some(String::from_utf8_lossy(cells(&mut reader, about, 1, false).ok()?.as_slice()).into())
         };
         (0..self.heading.len()).map(|place| cell(place).unwrap_or_default()).collect()
     }
 
-    fn read(self: Box<Self>, places: &[usize], take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<u64> {
+    fn read(
+        self: Box<Self>,
+        places: &[usize],
+        phone: Option<usize>,
+        take: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<u64> {
         let mut done = 0;
         for (group, about) in self.file.metadata().row_groups().iter().enumerate() {
             let end = done + u64::try_from(about.num_rows()).context(DAMAGED)?;
@@ -68,8 +73,8 @@ impl Table for Columnar {
             while done < end {
                 let rows = (end - done).min(BATCH_ROWS as u64);
                 // The readers share the file's position, so they must take turns.
-                let columns = readers.iter_mut().map(|(reader, about)| {
-                    cells(reader, about, rows as usize)
+                let columns = readers.iter_mut().zip(places).map(|((reader, about), at)| {
+                    cells(reader, about, rows as usize, phone == Some(*at))
                         .with_context(|| format!("in the column {}", about.name()))
                 });
                 take(Batch {
@@ -114,8 +119,13 @@ fn guarded<T>(call: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The next `rows` cells of a column, as a CSV file would have them.
-fn cells(reader: &mut ColumnReader, about: &ColumnDescriptor, rows: usize) -> Result<ByteRecord> {
+/// The next `rows` cells of a column, as a CSV file would have them. Cells that `are_ids` stay as different as they were.
+fn cells(
+    reader: &mut ColumnReader,
+    about: &ColumnDescriptor,
+    rows: usize,
+    are_ids: bool,
+) -> Result<ByteRecord> {
     ensure!(about.max_rep_level() == 0, "it holds lists");
     let integer = |number: i64, unsigned: u64, out: &mut Vec<u8>| match (
         about.converted_type(),
@@ -144,17 +154,27 @@ fn cells(reader: &mut ColumnReader, about: &ColumnDescriptor, rows: usize) -> Re
         (ConvertedType::INTERVAL, _) => bail!("it holds intervals"),
         (ConvertedType::UTF8, _) => Ok(out.write_all(bytes)?),
         (_, Some(LogicalType::Float16)) => show(half::f16::from_le_bytes(bytes.try_into()?), out),
-        // Such as a UUID, or a hash that names a phone.
-        (_, kind) if kind == Some(&LogicalType::Uuid) || str::from_utf8(bytes).is_err() => {
+        (_, kind) if are_ids || kind == Some(&LogicalType::Uuid) || str::from_utf8(bytes).is_err() => {
             show(hex::encode(bytes), out)
         }
         _ => Ok(out.write_all(bytes)?),
     };
+    let check_exact = |number: f64, digits: u32| {
+        ensure!(
+            !are_ids || number.abs() < f64::from(digits).exp2(),
+            "it holds ids as floating-point numbers, which has rounded them; save it as integers or text"
+        );
+        Ok(())
+    };
     let level = about.max_def_level();
     match reader {
         ColumnReader::BoolColumnReader(it) => each(it, rows, level, show),
-        ColumnReader::FloatColumnReader(it) => each(it, rows, level, show),
-        ColumnReader::DoubleColumnReader(it) => each(it, rows, level, show),
+        ColumnReader::FloatColumnReader(it) => {
+            each(it, rows, level, |it, out| check_exact(it.into(), f32::MANTISSA_DIGITS).and(show(it, out)))
+        }
+        ColumnReader::DoubleColumnReader(it) => {
+            each(it, rows, level, |it, out| check_exact(it, f64::MANTISSA_DIGITS).and(show(it, out)))
+        }
         ColumnReader::Int32ColumnReader(it) => {
             each(it, rows, level, |it, out| integer(it.into(), it.cast_unsigned().into(), out))
         }

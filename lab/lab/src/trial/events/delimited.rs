@@ -1,14 +1,9 @@
-//! CSV and its relatives. `csv_nose` tells the encoding and the delimiter, `encoding_rs` decodes, and `csv` parses.
+//! CSV and its relatives. `csv_nose` guesses the encoding and the delimiter, `encoding_rs` decodes, and `csv` parses.
 
-use std::{
-    cmp::Reverse,
-    collections::VecDeque,
-    io::{Read, Take},
-    mem::replace,
-};
+use std::{cmp::Reverse, collections::VecDeque, mem::replace};
 
 use anyhow::{Context, Result, ensure};
-use csv::{ByteRecord, Reader, ReaderBuilder};
+use csv::ByteRecord;
 use csv_nose::{Quote, Sniffer};
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -16,17 +11,17 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use super::{
     Options,
     file::{BATCH_ROWS, Batch, Bytes, Table, plain_name},
+    layout::KnownNames,
+    rows::Rows,
 };
 
-const MAX_ROW_BYTES: u64 = 4 << 20;
 /// The heading is one of so many rows at the top.
 const TOP_ROWS: usize = 50;
-/// Follows the text, as a row of its own. `csv` lets a quotation run to the end, which shows by its swallowing this.
-const END: &[u8] = b"\n\0the end\0";
-const OPEN_QUOTE: &str = "a quotation mark is not closed";
 
 pub struct Delimited {
     rows: Rows,
+    /// A guess, for the cells that are not UTF-8. One stray byte can mislead it, so it is applied to no others.
+    legacy: Option<&'static Encoding>,
     heading: Vec<String>,
     /// How many rows were above it.
     titles: u64,
@@ -36,27 +31,22 @@ pub struct Delimited {
     top: VecDeque<Result<ByteRecord>>,
 }
 
-struct Rows {
-    reader: Reader<Take<Bytes>>,
-    delimiter: u8,
-}
-
 impl Delimited {
     /// `None` if it has nothing but empty rows. `head` is the start of `bytes`.
-    pub fn open(head: &[u8], bytes: Bytes, options: &Options, known: &[String]) -> Result<Option<Self>> {
+    pub fn open(head: &[u8], bytes: Bytes, options: &Options, known: &KnownNames) -> Result<Option<Self>> {
         let sniffed = Sniffer::new().quote(Quote::Some(b'"')).sniff_bytes(head).ok();
-        let encoding = sniffed.as_ref().and_then(|it| Encoding::for_label(it.encoding.name.as_bytes()));
+        let guess = sniffed.as_ref().and_then(|it| Encoding::for_label(it.encoding.name.as_bytes()));
+        let is_known =
+            options.encoding.is_some() || Encoding::for_bom(head).is_some() || is_mostly_utf8(head);
+        let legacy = guess.filter(|_| !is_known);
         // UTF-8 is passed on unchecked, so that a stray byte matters only in a cell that the job reads.
-        let encoding = options.encoding.or(encoding).filter(|it| *it != UTF_8);
+        let encoding = options.encoding.filter(|it| *it != UTF_8);
         let mut decoder = DecodeReaderBytesBuilder::new();
         let text = decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).build(bytes);
         // In a file of one column, the sniffer settles for the spaces of a time or the slashes of a link.
         let delimiter = sniffed.map(|it| it.dialect.delimiter).filter(|it| b";\t|".contains(it));
         let delimiter = options.delimiter.or(delimiter).unwrap_or(b',');
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).buffer_capacity(1 << 16);
-        let reader = builder.from_reader((Box::new(text.chain(END)) as Bytes).take(0));
-        let mut rows = Rows { reader, delimiter };
+        let mut rows = Rows::new(text, delimiter);
 
         let mut top = VecDeque::new();
         while top.len() < TOP_ROWS && top.back().is_none_or(Result::is_ok) {
@@ -67,18 +57,25 @@ impl Delimited {
         if top.iter().all(|row| row.as_ref().is_ok_and(is_empty)) {
             return Ok(None);
         }
-        let names_known = |row: &ByteRecord| names(row).iter().filter(|it| known.contains(it)).count();
+        let names_known = |row: &ByteRecord| known.among(&names(row));
         let readable = top.iter().flatten().enumerate();
         let (titles, _) = readable.min_by_key(|(_, row)| Reverse(names_known(row))).unzip();
         let titles = titles.unwrap_or(0);
         let heading =
             top.drain(..=titles).next_back().context("it has no heading")?.context("in the heading")?;
         ensure!(
-            names_known(&heading) > 0,
+            names_known(&heading) > [0; 3],
             "it is neither Parquet nor CSV with a heading that names one of the table's columns; it begins {:.60}",
             format!("{:?}", names(&heading).join(","))
         );
-        Ok(Some(Self { rows, heading: names(&heading), titles: titles as u64, line: line(&heading), top }))
+        Ok(Some(Self {
+            rows,
+            legacy,
+            heading: names(&heading),
+            titles: titles as u64,
+            line: line(&heading),
+            top,
+        }))
     }
 
     fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
@@ -96,13 +93,6 @@ impl Delimited {
     }
 
     fn check(&mut self, row: &ByteRecord, width: usize) -> Result<()> {
-        if memchr::memchr2(b'\n', b'\r', row.as_slice()).is_some() {
-            // Some later quotation mark closed it, if each of the lines between would be a whole row.
-            let text = row.iter().collect::<Vec<_>>().join(&self.rows.delimiter);
-            let mut lines = text.split(|it| b"\r\n".contains(it)).filter(|line| !line.is_empty());
-            let is_row = |line: &[u8]| line.split(|it| *it == self.rows.delimiter).count() >= width;
-            ensure!(lines.clone().count() < 2 || !lines.all(is_row), "{OPEN_QUOTE} until a later row");
-        }
         // `csv` passes over blank lines, and they are how DuckDB writes NULL if it has no other column.
         let has_gap = line(row) > replace(&mut self.line, line(row)) + 1;
         ensure!(
@@ -129,7 +119,12 @@ impl Table for Delimited {
         row.into_iter().flatten().map(|cell| String::from_utf8_lossy(cell).into()).collect()
     }
 
-    fn read(mut self: Box<Self>, places: &[usize], take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<u64> {
+    fn read(
+        mut self: Box<Self>,
+        places: &[usize],
+        _: Option<usize>,
+        take: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<u64> {
         let width = self.heading.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         let (mut row, mut batch, mut passed_over) =
             (ByteRecord::new(), Batch::new(places.len()), self.titles);
@@ -145,7 +140,12 @@ impl Table for Delimited {
             }
             self.check(&row, width).with_context(place)?;
             batch.numbers.push(number);
-            batch.columns.iter_mut().zip(places).for_each(|(column, at)| column.push_field(&row[*at]));
+            for (column, cell) in batch.columns.iter_mut().zip(places.iter().map(|at| &row[*at])) {
+                match self.legacy.filter(|_| str::from_utf8(cell).is_err()) {
+                    Some(legacy) => column.push_field(legacy.decode_without_bom_handling(cell).0.as_bytes()),
+                    None => column.push_field(cell),
+                }
+            }
             if batch.numbers.len() == BATCH_ROWS {
                 take(replace(&mut batch, Batch::new(places.len())))?;
             }
@@ -155,20 +155,10 @@ impl Table for Delimited {
     }
 }
 
-impl Rows {
-    /// Whether there was another.
-    fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
-        self.reader.get_mut().set_limit(MAX_ROW_BYTES);
-        let has_row = self.reader.read_byte_record(row).context("the file is damaged or cut short")?;
-        ensure!(
-            self.reader.get_ref().limit() > 0,
-            "it is longer than the limit of {} MiB, or {OPEN_QUOTE}",
-            MAX_ROW_BYTES >> 20
-        );
-        ensure!(!row.as_slice().ends_with(END), OPEN_QUOTE);
-        row.set_position(Some(self.reader.position().clone()));
-        Ok(has_row && *row.as_slice() != END[1..])
-    }
+/// Whether at least as many of its letters beyond ASCII are whole as are broken.
+fn is_mostly_utf8(head: &[u8]) -> bool {
+    let whole = head.utf8_chunks().flat_map(|it| it.valid().chars()).filter(|it| !it.is_ascii());
+    whole.count() >= head.utf8_chunks().filter(|it| !it.invalid().is_empty()).count()
 }
 
 fn names(row: &ByteRecord) -> Vec<String> {

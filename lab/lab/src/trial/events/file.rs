@@ -14,7 +14,7 @@ use liblzma::read::XzDecoder;
 use niffler::Format;
 use walkdir::{DirEntry, WalkDir};
 
-use super::{Options, columnar::Columnar, delimited::Delimited};
+use super::{Options, columnar::Columnar, delimited::Delimited, layout::KnownNames};
 
 pub const BATCH_ROWS: usize = 8192;
 /// How much of a file its format, encoding and delimiter are told from.
@@ -44,7 +44,13 @@ pub trait Table: Send {
     fn first_row(&self) -> Vec<String>;
 
     /// Hands over the columns at `places`, and returns how many rows were passed over for holding no event.
-    fn read(self: Box<Self>, places: &[usize], take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<u64>;
+    /// One of them may be that of the `phone`.
+    fn read(
+        self: Box<Self>,
+        places: &[usize],
+        phone: Option<usize>,
+        take: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<u64>;
 }
 
 impl Batch {
@@ -90,7 +96,7 @@ impl Shard {
     pub fn open(
         &self,
         options: &Options,
-        known: &[String],
+        known: &KnownNames,
         bar: &ProgressBar,
     ) -> Result<Option<Box<dyn Table>>> {
         let file = match self.path.to_str() {
@@ -129,6 +135,8 @@ fn peek(mut bytes: Bytes) -> io::Result<(Vec<u8>, Bytes)> {
 
 fn decompress(head: &[u8], bytes: Bytes) -> Result<Bytes> {
     Ok(match niffler::sniff(Box::new(head)).map(|(_, format)| format) {
+        // A skippable frame of Zstandard, which niffler does not know.
+        _ if matches!(head, [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..]) => Box::new(zstd::Decoder::new(bytes)?),
         Ok(Format::No) | Err(_) => bytes,
         // niffler would stop after the first of several streams.
         Ok(Format::Lzma) => Box::new(XzDecoder::new_multi_decoder(bytes)),

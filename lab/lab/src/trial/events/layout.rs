@@ -35,11 +35,24 @@ pub struct Layout {
     pub columns: Vec<(String, Option<Action>)>,
 }
 
-/// The names by which a heading is recognised. `table` is the columns of the job's table.
-pub fn known_names(options: &Options, table: &[&Column]) -> Vec<String> {
-    let given = [&options.phone_column, &options.time_column].into_iter().flatten();
-    let declared = given.chain(table.iter().map(|it| &it.name)).map(String::as_str);
-    declared.chain(["phone", "time", "table"]).chain(TIME_NAMES.iter().copied()).map(plain_name).collect()
+/// The names by which a heading is recognised: those that it must have, the table's others, and common words.
+pub struct KnownNames([Vec<String>; 3]);
+
+impl KnownNames {
+    /// For a job that `reads` some columns of a `table`.
+    pub fn new(options: &Options, table: &[&Column], reads: &[&Column]) -> Self {
+        let given = [&options.phone_column, &options.time_column].into_iter().flatten();
+        Self([
+            given.chain(reads.iter().map(|it| &it.name)).map(|it| plain_name(it)).collect(),
+            table.iter().map(|it| plain_name(&it.name)).collect(),
+            ["phone", "time", "table"].iter().chain(TIME_NAMES).map(|it| plain_name(it)).collect(),
+        ])
+    }
+
+    /// How many of each kind a row has. A common word may well be a value, so the greatest of these is the heading's.
+    pub fn among(&self, row: &[String]) -> [usize; 3] {
+        self.0.each_ref().map(|kind| kind.iter().filter(|it| row.contains(it)).count())
+    }
 }
 
 impl Layout {

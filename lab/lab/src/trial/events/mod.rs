@@ -9,6 +9,7 @@ mod columnar;
 mod delimited;
 mod file;
 mod layout;
+mod rows;
 mod times;
 
 use std::{path::Path, sync::mpsc::sync_channel, thread};
@@ -26,7 +27,7 @@ pub use self::account::Account;
 use self::{
     cells::Cells,
     file::{Batch, Shard, Table, plain_name},
-    layout::Layout,
+    layout::{KnownNames, Layout},
     times::Times,
 };
 use super::phones::TrialJob;
@@ -124,7 +125,7 @@ impl Columns<'_> {
 
 impl<'a> Reading<'a, '_> {
     fn all(mut self, path: &Path, bar: &ProgressBar) -> Result<Events<'a>> {
-        let (shards, known) = (Shard::all(path)?, layout::known_names(self.options, &self.table));
+        let (shards, known) = (Shard::all(path)?, KnownNames::new(self.options, &self.table, &self.reads));
         bar.set_length(shards.iter().map(|shard| shard.bytes).sum());
         for shard in &shards {
             let table = shard.open(self.options, &known, bar);
@@ -175,10 +176,12 @@ impl<'a> Reading<'a, '_> {
         let has = [&layout.phone, &layout.time, &layout.table].map(Option::is_some);
         self.adopt(layout)?;
 
+        let phone = has[0].then(|| places[0]);
         let (sender, batches) = sync_channel(4);
         let in_file: Vec<_> = places.iter().copied().filter(|at| *at < width).collect();
         let passed_over = thread::scope(|scope| {
-            let reader = scope.spawn(move || table.read(&in_file, &mut |batch| Ok(sender.send(batch)?)));
+            let reader =
+                scope.spawn(move || table.read(&in_file, phone, &mut |batch| Ok(sender.send(batch)?)));
             for mut batch in batches {
                 for (column, place) in places.iter().enumerate().filter(|(_, at)| **at >= width) {
                     batch

@@ -1,5 +1,7 @@
 //! The hour of each event. `jiff` does the parsing, and this says which spellings it is to try.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexSet;
 use jiff::{
@@ -31,6 +33,9 @@ const MONTH_FIRST: &[&str] = &["%m/%d/%Y", "%m/%d/%y", "%m-%d-%Y"];
 const DAY_FIRST: &[&str] = &["%d/%m/%Y", "%d/%m/%y", "%d-%m-%Y"];
 const TIMES: &[&str] = &["%H:%M:%S%.f", "%H:%M"];
 const TIMES_WITH_AM_OR_PM: &[&str] = &["%I:%M:%S%.f %p", "%I:%M %p"];
+const NO_BREAK_SPACES: [char; 2] = ['\u{a0}', '\u{202f}'];
+/// Names such as `IST` and `CST` stand for several zones each, so only UTC may be named.
+const UTC: [&str; 4] = ["Z", "UT", "UTC", "GMT"];
 /// Marks a place in [`Times::undecided`], where there would be an hour.
 const UNDECIDED: u32 = 1 << 31;
 
@@ -44,6 +49,10 @@ pub struct Times {
     first_undecided: Option<String>,
     /// For each reading, the first time that has no other.
     proofs: [Option<String>; 2],
+    /// The first Unix time that could also be a date and an hour, as `2030010109` could.
+    first_compact: Option<String>,
+    /// Whether any could not.
+    is_surely_unix: AtomicBool,
 }
 
 impl Times {
@@ -55,7 +64,15 @@ impl Times {
     pub fn plain(&self, text: &str) -> Option<Slot> {
         match &self.format {
             Some(format) => BrokenDownTime::parse(format, text).ok().and_then(in_its_zone),
-            None => unix(text).or_else(|| standard(text)),
+            None if is_compact(text) => None,
+            None => unix(text).inspect(|_| self.note_unix()).or_else(|| standard(text)),
+        }
+    }
+
+    /// It writes only once, since every core comes here for every row.
+    fn note_unix(&self) {
+        if !self.is_surely_unix.load(Relaxed) {
+            self.is_surely_unix.store(true, Relaxed);
         }
     }
 
@@ -64,15 +81,27 @@ impl Times {
         if let Some(hour) = self.plain(text) {
             return Ok(hour);
         }
+        if text.contains(NO_BREAK_SPACES) {
+            return self.read(&text.replace(NO_BREAK_SPACES, " "), place);
+        }
         if let Some(format) = &self.format {
             bail!("time is {text:?}, which is no date in the form {format}");
         }
         let example = || format!("{text:?} {}", place());
+        if let Some(hour) = unix(text) {
+            self.first_compact.get_or_insert_with(example);
+            return Ok(hour);
+        }
         match [MONTH_FIRST, DAY_FIRST].map(|dates| written(text, dates)) {
             [Some(one), Some(other)] if one == other => Ok(one),
             [Some(one), Some(other)] => {
                 self.first_undecided.get_or_insert_with(example);
                 Ok(Slot(UNDECIDED | self.undecided.insert_full([one, other]).0 as u32))
+            }
+            [None, None] if let Some(zone) = named_zone(text) => {
+                bail!(
+                    "time is {text:.80?}, and a name such as {zone} can stand for several zones; give an offset, or UTC"
+                )
             }
             [None, None] => bail!(
                 "time is {text:.80?}; write it as 2030-01-31T09:30:00Z or in Unix seconds, or give --time-format"
@@ -88,6 +117,12 @@ impl Times {
     pub fn finish(self) -> Result<impl Fn(Slot) -> Slot> {
         if let [Some(month), Some(day)] = &self.proofs {
             bail!("the time {month} has the month first, and {day} has the day first");
+        }
+        if let Some(example) = self.first_compact.filter(|_| !self.is_surely_unix.load(Relaxed)) {
+            bail!(
+                "the time {example} could be a date and an hour, or Unix seconds; say which with --time-format \
+                 '%Y%m%d%H' or '%s'"
+            );
         }
         if let Some(example) = self.first_undecided {
             ensure!(
@@ -118,6 +153,14 @@ fn unix(text: &str) -> Option<Slot> {
     (number >= 1e9).then(|| Slot::at(number as u64))
 }
 
+/// Whether this number spells an hour of this century.
+fn is_compact(text: &str) -> bool {
+    let digits = text.strip_suffix(".0").unwrap_or(text);
+    digits.len() == 10
+        && digits.starts_with("20")
+        && BrokenDownTime::parse("%Y%m%d%H", digits).is_ok_and(|it| it.to_datetime().is_ok())
+}
+
 /// A time that has only one reading.
 fn standard(text: &str) -> Option<Slot> {
     // The commonest form has a parser of its own, which is quicker than a format. It would pass over an offset.
@@ -135,7 +178,11 @@ fn standard(text: &str) -> Option<Slot> {
     } else {
         written(text, DATES).or_else(stamp)
     }
-    .or_else(|| hour(rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?))
+    // That parser takes any zone that it does not know for UTC.
+    .or_else(|| {
+        hour(rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?)
+            .filter(|_| named_zone(text).is_none())
+    })
 }
 
 /// One of these `dates`, then perhaps a time of day, and then perhaps a zone.
@@ -162,9 +209,16 @@ fn time_of_day(text: &str) -> Option<(Time, &str)> {
     with(TIMES).filter(|it| !has_half(it)).or_else(|| with(TIMES_WITH_AM_OR_PM))
 }
 
-/// Names such as `IST` and `CST` stand for several zones each, so only UTC may be named.
+/// The name of a zone, other than UTC, that follows the time of day.
+fn named_zone(text: &str) -> Option<&str> {
+    let is_any = |word: &str, names: &[&str]| names.iter().any(|it| it.eq_ignore_ascii_case(word));
+    let mut after = text.split([' ', '\t', '(']).skip_while(|word| !word.contains(':')).skip(1);
+    let word = after.find(|word| !is_any(word, &["", "AM", "PM"]))?;
+    (word.starts_with(char::is_alphabetic) && !is_any(word, &UTC)).then_some(word)
+}
+
 fn offset(zone: &str) -> Option<Offset> {
-    if matches!(zone, "" | "Z" | "UTC" | "GMT") {
+    if zone.is_empty() || UTC.contains(&zone) {
         return Some(Offset::UTC);
     }
     let zone = zone.strip_suffix(" UTC").unwrap_or(zone);
@@ -177,6 +231,9 @@ fn prefix<'a>(format: &str, text: &'a str) -> Option<(BrokenDownTime, &'a str)> 
 }
 
 fn in_its_zone(mut time: BrokenDownTime) -> Option<Slot> {
+    if time.offset().is_none() && time.iana_time_zone().is_some() {
+        return hour(time.to_zoned().ok()?.timestamp());
+    }
     time.set_offset(time.offset().or(Some(Offset::UTC)));
     hour(time.to_timestamp().ok()?)
 }
