@@ -54,5 +54,7 @@ async fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args).await,
         Command::Load(args) => load::run(args).await,
     };
-    outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
+    outcome
+        .and_then(|()| output::check_written())
+        .map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
 }

@@ -170,7 +170,9 @@ async fn main() -> ExitCode {
         Command::Completions(args) => completions::run(&args),
         Command::Run(args) => run::run(args).await,
     };
-    outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
+    outcome
+        .and_then(|()| output::check_written())
+        .map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! How commands talk to people.
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode, sync::OnceLock};
 
 use comfy_table::{Table, presets::NOTHING};
 use front::api;
@@ -20,10 +20,25 @@ macro_rules! say {
 macro_rules! say_styled {
     ($($text:tt)*) => {{
         use std::io::Write as _;
-        writeln!(std::io::stdout(), $($text)*).ok();
+        $crate::output::note(writeln!(std::io::stdout(), $($text)*));
     }};
 }
 pub use crate::{say, say_styled};
+
+/// Why some output was lost. The command carries on, since it may be running servers or be halfway through a change.
+static UNWRITTEN: OnceLock<io::Error> = OnceLock::new();
+
+/// Remembers a failure to write, for [`check_written`].
+pub fn note(written: io::Result<()>) {
+    if let Some(error) = written.err().filter(|it| it.kind() != io::ErrorKind::BrokenPipe) {
+        UNWRITTEN.get_or_init(|| error);
+    }
+}
+
+/// Fails if any output was lost, other than to a reader who had gone.
+pub fn check_written() -> anyhow::Result<()> {
+    UNWRITTEN.get().map_or(Ok(()), |error| Err(anyhow::anyhow!("cannot write the output: {error}")))
+}
 
 /// Names and reasons come from servers and from the log. This spells out each character that could redraw a terminal
 /// or reorder a line, as JSON would. So JSON keeps its meaning. Line feeds stay.

@@ -107,7 +107,9 @@ enum Verdict {
 
 pub async fn run(args: Args) -> ExitCode {
     let printer = Printer::new(args.json);
-    ExitCode::from(carry_out(&args, &printer).await.unwrap_or_else(|error| printer.error(&error)) as u8)
+    let outcome =
+        carry_out(&args, &printer).await.and_then(|verdict| crate::output::check_written().map(|()| verdict));
+    ExitCode::from(outcome.unwrap_or_else(|error| printer.error(&error)) as u8)
 }
 
 async fn carry_out(args: &Args, printer: &Printer) -> Result<Verdict> {

@@ -30,6 +30,7 @@ mod newcomers;
 mod operating;
 mod outages;
 mod outsiders;
+mod plumbing;
 #[path = "../private_folder/mod.rs"]
 mod private_folder;
 mod prometheus;
