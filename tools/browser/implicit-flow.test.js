@@ -9,7 +9,7 @@ import { browse, origin, see } from "./browser.js";
 import { newKey, signInAs, startProvider } from "./provider.js";
 
 const [issuer, key] = [process.env.ISSUER, newKey("rsa")];
-const provider = await startProvider(issuer, origin, [key], { demandsSecret: true });
+const provider = await startProvider(issuer, origin, [key], { demandsSecret: true, maxVersion: "TLSv1.2" });
 after(provider.stop);
 
 const withProvider = (name, steps) => browse(name, steps, issuer);

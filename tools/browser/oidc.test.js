@@ -178,6 +178,19 @@ test("a new key works at once, and a withdrawn one stops working", async () => {
   assert.equal(await outcome(await sign({}, ec)), "ok");
 });
 
+test("so does a new key under an old id, even if its modulus has a leading zero", async () => {
+  const key = { ...newKey("rsa"), kid: ec.kid };
+  const n = Buffer.concat([Buffer.of(0), Buffer.from(key.n, "base64url")]).toString("base64url");
+  provider.useKeys([next, { ...key, n }]);
+  assert.equal(await outcome(await sign({}, key)), "ok");
+});
+
+test("so does each of two keys with one id", async () => {
+  const twins = [newKey("rsa"), newKey("ec"), newKey("rsa")].map((key) => ({ ...key, kid: "twin" }));
+  provider.useKeys([next, ...twins]);
+  for (const key of twins) assert.equal(await outcome(await sign({}, key)), "ok");
+});
+
 test("while the provider is down, known keys and API tokens still work", async () => {
   provider.stop();
   assert.equal(await outcome(await sign({}, newKey("ec"))), "provider_unavailable");

@@ -18,13 +18,13 @@ export function newKey(type) {
 }
 
 /** Serves `issuer` with the company's certificate. `useKeys` replaces its signing keys. */
-export async function startProvider(issuer, consoleOrigin, keys, { demandsSecret = false } = {}) {
+export async function startProvider(issuer, consoleOrigin, keys, { demandsSecret = false, maxVersion } = {}) {
   let [handle, keySetsServed, tokenRequests] = [null, 0, 0];
   const useKeys = (keys) =>
     (handle = new Provider(issuer, configuration(consoleOrigin, keys, demandsSecret)).callback());
   useKeys(keys);
   const tls = { cert: readFileSync(process.env.PROVIDER_CHAIN), key: readFileSync(process.env.PROVIDER_KEY) };
-  const server = createServer(tls, (request, response) => {
+  const server = createServer({ ...tls, maxVersion }, (request, response) => {
     keySetsServed += request.url === "/jwks";
     tokenRequests += request.method === "POST" && request.url === "/token";
     handle(request, response);

@@ -1,11 +1,10 @@
 //! Checking a token from the provider: a JSON Web Token (RFC 7519). No I/O.
 
-use std::collections::BTreeMap;
-
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use jsonwebtoken::{
     AlgorithmFamily, DecodingKey, Validation,
     errors::ErrorKind,
-    jwk::{Jwk, PublicKeyUse},
+    jwk::{AlgorithmParameters, Jwk, PublicKeyUse},
 };
 use serde_json::Value;
 use transport::{Problem, StatusCode};
@@ -24,14 +23,19 @@ pub struct Person {
     pub role: Role,
 }
 
-/// The provider's public keys, by their ids. A provider that has only one need not name it.
-pub(super) struct Keys(BTreeMap<Option<String>, DecodingKey>);
+/// The provider's public keys, with their ids. An id may be missing, and several keys may share one.
+pub(super) struct Keys(Vec<(Option<String>, DecodingKey)>);
 
 impl Keys {
     /// Those of a key set (RFC 7517) that can check signatures. Keys of kinds that we do not know are left out.
     pub fn of(key_set: Vec<Value>) -> Self {
         let signing_key = |jwk: Value| {
-            let jwk: Jwk = serde_json::from_value(jwk).ok()?;
+            let mut jwk: Jwk = serde_json::from_value(jwk).ok()?;
+            // Java writes a modulus with a leading zero, which the verifier refuses.
+            if let AlgorithmParameters::RSA(rsa) = &mut jwk.algorithm {
+                let modulus = URL_SAFE_NO_PAD.decode(rsa.n.trim_end_matches('=')).ok()?;
+                rsa.n = URL_SAFE_NO_PAD.encode(&modulus[modulus.iter().position(|it| *it != 0)?..]);
+            }
             let is_for_signing =
                 jwk.common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);
             // With a shared secret, anyone who can read the key set could sign.
@@ -41,21 +45,34 @@ impl Keys {
         Self(key_set.into_iter().filter_map(signing_key).collect())
     }
 
-    /// The key that a token's header names.
-    pub fn get(&self, id: &Option<String>) -> Option<&DecodingKey> {
-        self.0.get(id).or_else(|| self.0.values().next().filter(|_| id.is_none() && self.0.len() == 1))
+    /// Whose `token` is. `None` unless it is signed by a key with the `id` that its header gives, or by any if it gives none.
+    pub fn verify(
+        &self,
+        id: &Option<String>,
+        token: &str,
+        config: &OidcConfig,
+    ) -> Option<Result<Person, Problem>> {
+        self.0
+            .iter()
+            .filter(|(own, _)| id.is_none() || own == id)
+            .find_map(|(_, key)| verify(token, key, config))
     }
 }
 
-/// Checks the signature, issuer, audience and lifetime of `token`, and then reads whose it is.
-pub(super) fn verify(token: &str, key: &DecodingKey, config: &OidcConfig) -> Result<Person, Problem> {
+/// Checks the signature, issuer, audience and lifetime of `token`, and then reads whose it is. `None` if `key` did not sign it.
+fn verify(token: &str, key: &DecodingKey, config: &OidcConfig) -> Option<Result<Person, Problem>> {
     // The key decides which algorithms are allowed. The token's own header is not yet to be believed.
     let mut rules = Validation::new_for_family(key.family());
     rules.set_required_spec_claims(&["iss", "aud", "exp", "sub"]);
     rules.set_issuer(&[&config.issuer]);
     rules.set_audience(&Vec::from_iter([&config.client_id].into_iter().chain(&config.api_audience)));
     (rules.validate_nbf, rules.leeway) = (true, CLOCK_SKEW_SECONDS);
-    let token = jsonwebtoken::decode::<Value>(token, key, &rules).map_err(|error| match error.kind() {
+    let error = match jsonwebtoken::decode::<Value>(token, key, &rules) {
+        Ok(token) => return Some(person(&token.claims, config)),
+        Err(error) => error,
+    };
+    Some(Err(match error.kind() {
+        ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => return None,
         ErrorKind::ExpiredSignature => {
             unauthorized("expired_token", "your sign-in has expired; sign in again")
         }
@@ -64,8 +81,7 @@ pub(super) fn verify(token: &str, key: &DecodingKey, config: &OidcConfig) -> Res
         }
         ErrorKind::InvalidIssuer => unauthorized("wrong_token", "that token is from another provider"),
         _ => unauthorized("wrong_token", format!("that is not a valid token of the provider's: {error}")),
-    })?;
-    person(&token.claims, config)
+    }))
 }
 
 fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {

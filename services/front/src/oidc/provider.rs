@@ -19,7 +19,7 @@ use transport::{Client, Problem};
 
 use super::{
     OidcConfig, Person,
-    claims::{Keys, unauthorized, verify},
+    claims::{Keys, unauthorized},
 };
 
 /// So a key that the provider withdraws stops working within this time.
@@ -85,13 +85,14 @@ impl Provider {
     pub async fn identify(&self, token: &str) -> Result<Person, Problem> {
         let header = jsonwebtoken::decode_header(token)
             .map_err(|error| unauthorized("wrong_token", format!("that is not a signed token: {error}")))?;
-        let published = match self.current().filter(|published| published.keys.get(&header.kid).is_some()) {
-            Some(published) => published,
+        let verify = |published: Arc<Published>| published.keys.verify(&header.kid, token, &self.config);
+        let outcome = match self.current().and_then(verify) {
             // The provider may have rotated its keys a moment ago.
-            None => self.refreshed().await?,
+            None => verify(self.refreshed().await?),
+            known => known,
         };
-        let unknown_key = || unauthorized("wrong_token", "the provider has no such key as signed that token");
-        verify(token, published.keys.get(&header.kid).ok_or_else(unknown_key)?, &self.config)
+        outcome
+            .ok_or_else(|| unauthorized("wrong_token", "the provider has no such key as signed that token"))?
     }
 
     pub(super) async fn published(&self) -> Result<Arc<Published>, Problem> {
