@@ -2,12 +2,17 @@
 
 use std::fmt;
 
-use phone::{HOURS_AGO, MAX_WARNINGS};
+use phone::HOURS_AGO;
 use protocol::{CheckedJob, Counter, Job, Slots};
-use question::{CHECK_INS, Expr, Notes, Question, WARNINGS};
+use question::{CHECK_INS, Notes, Question, Term, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, noise::can_run_out, unlisted::lacks_values};
+use crate::{
+    Schema,
+    amounts::{clamps_values, counts_every_row, ends},
+    noise::can_run_out,
+    unlisted::lacks_values,
+};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
@@ -21,12 +26,31 @@ const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 pub enum Caveat {
     /// The job's bounds cut off an amount that nothing measures.
     Bounded,
+    /// The job's arithmetic is on `uploads`, which lacks the phones that add to none of its counts.
+    PartialUploads,
     /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
     OlderSdks,
+    /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
+    DomainsOff,
+    /// The job is over 28 days old, and it is not known that 99% of phones have kept their meters since it began.
+    WipedMeters,
+    /// The release that measures its coverage is still to come, so it has no counts for each 1,000 yet.
+    CoveragePending,
+    /// A sum lacks cohorts that were withheld from the releases.
+    WithheldCohorts,
+    /// A sum lacks releases that are not out.
+    MissingReleases {
+        /// Why, as in a list of releases.
+        standing: String,
+        /// That they cover.
+        hours: u32,
+    },
     /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
+    /// Uploads were missing or late on the day before, so each holds more or less time than usual.
+    AfterOutage,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -56,14 +80,24 @@ impl Caveat {
         if crate::coverage::is_measured_by(job) {
             return Vec::new();
         }
-        let loses_rows = job.question.parse().is_ok_and(|question| loses_rows_of_old_apps(job, &question));
-        let is_bounded = match &Self::bounded_columns(job)[..] {
+        let (notes, columns) = (Notes::of(job), Self::bounded_columns(job));
+        let question = job.question.parse::<Question>().ok();
+        let loses_rows = question.as_ref().is_some_and(|it| loses_rows_of_old_apps(job, it));
+        let is_bounded = match &columns[..] {
             [uploads] => *uploads,
-            columns => columns[1..].contains(&true) && Notes::of(job).pairs.is_empty(),
+            columns => {
+                let is_clamped = |it: &Question| it.from == CHECK_INS && clamps_values(job, it, &notes);
+                columns[1..].contains(&true) && notes.pairs.is_empty()
+                    || question.as_ref().is_some_and(is_clamped)
+            }
         };
+        let mut operands = notes.derived.iter().flat_map(|(_, term)| term.nodes());
+        let has_partial_uploads = operands.any(|it| *it == Term::Count(0))
+            && question.is_some_and(|it| !counts_every_row(job, &it, &notes));
         is_bounded
             .then_some(Self::Bounded)
             .into_iter()
+            .chain(has_partial_uploads.then_some(Self::PartialUploads))
             .chain(can_run_out(job).then_some(Self::MayHoldBack))
             .chain(loses_rows.then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
@@ -79,14 +113,15 @@ impl Caveat {
         }
         let (notes, is_of_events) = (Notes::of(job), question.from != CHECK_INS);
         // A phone is left out of the cohorts that it does not name.
-        let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort;
+        let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort
+            || !counts_every_row(job, &question, &notes);
         let is_cut = |(column, counter): (usize, &Counter)| match is_of_events {
             true => {
                 notes.pairs.iter().all(|pair| pair.wide != column)
                     && question.sample.as_ref().is_none_or(|sample| !sample.is_cut(counter))
             }
             false => {
-                question.select.get(&counter.name).is_some_and(|it| most(it, &notes) > counter.cap.into())
+                question.select.get(&counter.name).is_some_and(|it| ends(it, &notes).1 > counter.cap.into())
             }
         };
         [uploads].into_iter().chain((1..).zip(&job.counters).map(is_cut)).collect()
@@ -104,9 +139,26 @@ impl Caveat {
             .then_some(Self::SharedLimit)
     }
 
-    /// Whether some schema would have [outgrown](Self::outgrown) `job`.
+    /// Whether what a phone sends for `job` depends on how long ago it last uploaded.
+    pub fn depends_on_backlog(job: &Job) -> bool {
+        job.question.parse().is_ok_and(|it: Question| {
+            it.from != CHECK_INS || it.columns(job).iter().any(|column| column.ends_with("_seen"))
+        })
+    }
+
+    /// Whether some schema would add to the caveats of `job`.
     pub fn depends_on_schema(job: &Job) -> bool {
-        Self::can_be_outgrown(job) || !job.dimensions.is_empty()
+        job.question.parse().is_ok_and(|it: Question| !it.columns(job).is_empty())
+    }
+
+    /// If `job` reads domains. Only the `schema` shows that of a column which it tests.
+    pub fn domains_off(job: &Job, schema: Option<&Schema>) -> Option<Self> {
+        let reads = |schema: &Schema| {
+            job.question
+                .parse()
+                .is_ok_and(|it: Question| it.columns(job).iter().any(|it| schema.holds_domains(it)))
+        };
+        (job.is_opaque() || schema.is_some_and(reads)).then_some(Self::DomainsOff)
     }
 
     /// Whether any schema could outgrow the bounds of `job`.
@@ -126,8 +178,8 @@ impl Caveat {
         });
         let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, schema));
         outgrown
-            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .take(MAX_OUTGROWN)
+            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .collect()
     }
 
@@ -137,15 +189,38 @@ impl Caveat {
             Self::Bounded => "Bounded: what a phone saw beyond this job's bounds is left out, and nothing measures how \
                               much. So its counts are lower bounds, and its other numbers are of what phones sent."
                 .into(),
+            Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
+                                     so its arithmetic on uploads is not about all phones. Create the job again."
+                .into(),
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
                                 phones can answer. So its counts are lower bounds."
                 .into(),
+            Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
+                                 all of it, and nothing measures how many do. So its counts are lower bounds."
+                .into(),
+            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored skips this job for good, and it is not \
+                                  known that under 1% have. So its counts are lower bounds. A job that renews itself gets them back."
+                .into(),
+            Self::CoveragePending => "Coverage pending: the release that measures what this one is from is not at hand. Until it \
+                                      is, there are no counts per 1,000, and the marks may change."
+                .into(),
+            Self::WithheldCohorts => "Withheld cohorts: some rows of this sum lack cohorts that were too small to be \
+                                      released. Their counts are lower bounds."
+                .into(),
+            Self::MissingReleases { standing, hours } => format!(
+                "Missing releases: this sum lacks {hours} hours whose releases are {}. See `tally release list`.",
+                standing.replace('_', " ")
+            ),
             Self::MayHoldBack => "May be too low: this job asked for less noise than the worst case needs, so phones \
                                   that have used up its budget hold their answers back. In a wave that can be a third \
                                   of them or more, and no interval covers it."
                 .into(),
             Self::SharedLimit => "May be too low: other jobs could have brought the phones \
                                   with most events to their limit for all jobs together. Those hold back from this job too."
+                .into(),
+            Self::AfterOutage => "After an outage: uploads were missing or late the day before, so each check-in holds more or \
+                                  less time than usual. Do not compare its counts and shares with other days'. There is no \
+                                  estimate for the hours before midnight."
                 .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
@@ -176,19 +251,6 @@ impl Caveat {
     }
 }
 
-/// The most that a check-in would add to a counter of `adds`, if the job had no bounds.
-fn most(adds: &Expr, notes: &Notes) -> i64 {
-    match adds {
-        // The columns that have no range in the notes count a table's rows.
-        Expr::Column(name) => notes.ranges.get(name).map_or(MAX_WARNINGS as i64, |(_, most)| *most),
-        Expr::Value(question::Value::Integer(value)) => *value,
-        Expr::Clamp(inner, low, _) => most(inner, notes).saturating_sub(*low),
-        Expr::First(_, inner) => most(inner, notes),
-        Expr::Case(cases) => cases.iter().map(|(_, result)| most(result, notes)).fold(0, i64::max),
-        Expr::Value(_) | Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) => 1,
-    }
-}
-
 /// A job does not say how old its table, columns and values are, so any that a schema declares may be new. That holds for
 /// those that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
@@ -200,9 +262,16 @@ impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Bounded => f.write_str("bounded"),
+            Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
+            Self::DomainsOff => f.write_str("domains_off"),
+            Self::WipedMeters => f.write_str("wiped_meters"),
+            Self::CoveragePending => f.write_str("coverage_pending"),
+            Self::WithheldCohorts => f.write_str("withheld_cohorts"),
+            Self::MissingReleases { standing, .. } => write!(f, "missing_releases:{standing}"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
+            Self::AfterOutage => f.write_str("after_outage"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::MayBeMiscompiled => f.write_str("may_be_miscompiled"),

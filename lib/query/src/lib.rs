@@ -17,6 +17,8 @@
 //! ```
 
 mod aggregate;
+mod amounts;
+pub mod backlog;
 mod budget;
 mod caveats;
 mod chances;
@@ -41,6 +43,7 @@ mod noise;
 mod nulls;
 mod numbers;
 mod options;
+mod paired;
 mod parse;
 mod plan;
 mod revision;
@@ -67,7 +70,7 @@ pub use estimate::{Interval, Total, Z_95, estimate};
 pub use estimator::{Estimated, Estimator};
 pub use forecast::{Fleet, FleetError};
 pub use held_back::{HeldBack, Turnout};
-pub use hourly::phones_behind;
+pub use hourly::{phones_behind, rests_on_backlog};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};
 pub use weighted::{chances, mean_sent};

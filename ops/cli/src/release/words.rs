@@ -1,12 +1,12 @@
 //! A release as a table for people.
 
-use std::str::FromStr;
+use std::{collections::BTreeSet, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Coverage, Estimate, LabelledRow, Rate, ReleaseReport};
+use front::api::{Coverage, Difference, Estimate, LabelledRow, Lack, Rate, ReleaseReport};
 use protocol::Job;
 use query::Interval;
-use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term};
+use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term, Value};
 
 use crate::output::{self, at_least, table};
 
@@ -19,19 +19,17 @@ pub struct Comparison {
 }
 
 pub fn as_table(report: &ReleaseReport) -> String {
-    let count =
-        |it: &Estimate| format!("{}{} ± {}", at_least(it.at_least), it.value, it.high.abs_diff(it.value));
+    let count = |it: &Estimate| {
+        at_least(it.at_least).to_owned() + &output::with_margin(it.interval(), 1.0, |it| it.to_string())
+    };
     let is_any_beyond = is_any_beyond(report);
     let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
     let line = |row: &LabelledRow| {
-        let labels =
-            (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
+        let labels = labels(&row.labels, report.dimensions.len());
         let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
-            format!(
-                "{}{}",
-                at_least(found.is_some() && row.is_lower_bound(&it.formula)),
-                measure(&it.formula, *found, "")
-            )
+            let is_low = found.is_some() && row.is_lower_bound(&it.formula);
+            let star = star(found.is_some() && !is_low && is_partial(&row.lacks));
+            format!("{}{}{star}", at_least(is_low), measure(&it.formula, *found, ""))
         });
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
         let rates = (0..rates.len()).map(|at| row.per_1000.get(at).map_or("unknown".into(), rate));
@@ -57,35 +55,27 @@ impl Comparison {
     /// A row for each pair of released cohorts that differ only in this dimension.
     pub fn table(&self, report: &ReleaseReport) -> Result<String> {
         let Self { column, first, second } = self;
-        let at = report.dimensions.iter().position(|name| name == column);
-        let at =
-            at.with_context(|| format!("the job groups by {}, not {column}", report.dimensions.join(", ")))?;
-        let with = |value: &String| {
-            let split = |row: &'_ LabelledRow| {
-                let mut labels: Vec<_> = row.labels.iter().map(output::value).collect();
-                labels.resize(report.dimensions.len(), "(all)".into());
-                (labels.remove(at) == *value).then_some(labels)
+        let differences = report.compared(column, first, second);
+        let differences = differences
+            .with_context(|| format!("the job groups by {}, not {column}", report.dimensions.join(", ")))?;
+        let (is_any_beyond, is_shown) = (is_any_beyond(report), |at: &usize| !report.columns[*at].is_part);
+        let is_of_lower_bounds = differences.iter().flat_map(|it| &it.of_lower_bounds).any(is_shown);
+        let line = |row: &Difference| {
+            let count = |at: usize| {
+                let Interval { value, low, high } = row.estimates[at];
+                let whole = Interval { value, low: low.floor(), high: high.ceil() + 0.0 };
+                output::with_margin(whole, 2.0, |it| format!("{it:+}"))
             };
-            report.every_row().filter_map(|row| Some((split(row)?, row))).collect::<Vec<_>>()
+            let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
+                measure(&it.formula, *found, "+") + star(found.is_some() && is_partial(&row.lacks))
+            });
+            labels(&row.labels, report.dimensions.len() - 1)
+                .chain((0..report.columns.len()).filter(is_shown).map(count))
+                .chain(measures)
+                .chain(is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds)))
+                .collect()
         };
-        let before: std::collections::HashMap<_, _> = with(first).into_iter().collect();
-        let (is_any_beyond, mut is_of_lower_bounds) = (is_any_beyond(report), false);
-        let line = |(mut cells, after): (Vec<String>, &LabelledRow)| {
-            let before = *before.get(&cells)?;
-            for (old, new) in selected(report, before).zip(selected(report, after)) {
-                is_of_lower_bounds |= old.at_least || new.at_least;
-                let margin = (old.high.abs_diff(old.value) as f64).hypot(new.high.abs_diff(new.value) as f64);
-                cells.push(format!("{:+} ± {}", new.value.saturating_sub(old.value), margin.ceil()));
-            }
-            for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
-                cells.push(measure(&it.formula, new.zip(*old).map(|(new, old)| new.minus(old)), "+"));
-            }
-            let beyond =
-                before.beyond_bounds.into_iter().chain(after.beyond_bounds).reduce(u64::saturating_add);
-            cells.extend(is_any_beyond.then(|| output::beyond_bounds(beyond)));
-            Some(cells)
-        };
-        let lines: Vec<_> = with(second).into_iter().filter_map(line).collect();
+        let lines: Vec<Vec<_>> = differences.iter().map(line).collect();
         ensure!(!lines.is_empty(), "no cohort was released for both {column} {first} and {column} {second}");
         let names = report.dimensions.iter().filter(|name| *name != column).chain(numbers(report));
         let heading: Vec<_> =
@@ -127,13 +117,26 @@ fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<I
         .map(|(estimate, _)| estimate)
 }
 
+fn labels(labels: &[Value], dimensions: usize) -> impl Iterator<Item = String> {
+    (0..dimensions).map(|at| labels.get(at).map_or("(all)".into(), output::value))
+}
+
+/// Whether a row `lacks` something that other rows of its table may have.
+fn is_partial(lacks: &BTreeSet<Lack>) -> bool {
+    [Lack::Cohorts, Lack::Values, Lack::Instalments].iter().any(|it| lacks.contains(it))
+}
+
+fn star(is_partial: bool) -> &'static str {
+    if is_partial { "*" } else { "" }
+}
+
 fn is_any_beyond(report: &ReleaseReport) -> bool {
     report.rows.iter().chain(&report.totals).any(|row| row.beyond_bounds.is_some())
 }
 
-fn rate(&Rate { interval: Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
-    let number = |it| output::measured(it, false, (high - low).max(value.abs() / 100.0));
-    format!("{}{} ± {}", at_least(is_low), number(value), number((high - value).max(value - low)))
+fn rate(&Rate { interval: interval @ Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
+    let width = (2.0 * (high - value).min(value - low)).max((high - low) / 100.0).max(value.abs() / 100.0);
+    at_least(is_low).to_owned() + &output::with_margin(interval, 0.0, |it| output::measured(it, false, width))
 }
 
 /// A rate is in percent. `plus` goes before positive numbers.
@@ -146,11 +149,11 @@ fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String 
 }
 
 fn footer(report: &ReleaseReport) -> String {
-    let ranges = "A range in brackets is a 95% interval for the noise and for chance together.";
+    let ranges = "That of a rate, an average or a percentile is for the noise and for chance together.";
     let has = |is_arithmetic| {
         report.measures.iter().any(|it| matches!(it.formula, Formula::Arithmetic(_)) == is_arithmetic)
     };
-    let lines = ["± is a 95% interval.".to_owned()].into_iter();
+    let lines = ["±, or a range in brackets, is a 95% interval.".to_owned()].into_iter();
     let usual =
         lines
             .chain(has(false).then(|| ranges.into()))
@@ -183,6 +186,7 @@ fn coverage(ReleaseReport { coverage, slots, caveats, .. }: &ReleaseReport) -> S
             it.value,
             it.high - it.value
         ),
+        None if caveats.contains(&query::Caveat::CoveragePending) => ".".into(),
         None => "; rates are per 1,000 check-ins.".into(),
     };
     if let Some(share) = has_schema.filter(|_| caveats.contains(&query::Caveat::OlderApps)) {
@@ -218,8 +222,12 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
+    let starred = (!report.measures.is_empty() && report.every_row().any(|row| is_partial(&row.lacks))).then(|| {
+        "* is of the part that was released, and lacks some cohorts, values or instalments. The truth may be larger or smaller.".into()
+    });
     left_out
         .into_iter()
+        .chain(starred)
         .chain((missed > 0).then_some(partial))
         .chain(beyond)
         .chain(off_either_way(report))
@@ -364,6 +372,25 @@ mod tests {
         let (whole, cut) = (compared(0), compared(2000));
         assert!(!whole.contains("lower bounds") && !whole.contains("beyond_bounds"), "{whole}");
         assert!(cut.contains("of lower bounds") && cut.contains("  2000 uploads\n"), "{cut}");
+    }
+
+    #[test]
+    fn a_lopsided_interval_is_given_by_its_ends_and_so_is_a_difference_of_two() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, COUNT(*) AS n FROM warnings GROUP BY 1";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        let rows = [0, 1].map(|cohort: u64| Row { cohort: cohort.into(), values: vec![0; 4] }).into();
+        let release =
+            Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
+        let mut report =
+            front::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
+        for (row, [value, low, high]) in report.rows.iter_mut().zip([[220, 125, 317], [582, 400, 1911]]) {
+            row.estimates[1] = front::api::Estimate { value, low, high, at_least: false };
+        }
+        let table = super::as_table(&report);
+        assert!(table.contains(" 220 ± 97 ") && table.contains(" 582 (400 to 1911) "), "{table}");
+        let compared = "platform=android,ios".parse::<super::Comparison>().unwrap().table(&report).unwrap();
+        assert!(compared.contains("+362 (+155 to +1695)"), "{compared}");
     }
 
     #[test]

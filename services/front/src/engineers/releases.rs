@@ -42,12 +42,11 @@ pub(super) async fn list(
     let reader = shared.clone();
     let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summarise = |Listed { job, slots, share, hours_missed, standing }| async move {
-        let standing = match charged(standing) {
+    let summarise = |release: Listed| async move {
+        Ok(release.summary(match charged(release.standing.clone()) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
-        };
-        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed })
+        }))
     };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
@@ -93,9 +92,9 @@ pub(super) fn report(
 
 impl Shared {
     pub(super) async fn context(&self, Listed { job, slots, .. }: &Listed) -> Result<Context, Problem> {
-        let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await.ok());
+        let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await?);
         let logged =
-            compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, schema.as_ref()))))
+            compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, Some(&schema)))))
                 .await?;
         let mut releases = Vec::new();
         for entry in logged.wanted() {
