@@ -245,6 +245,7 @@ paths:
           in: query
           description: Dimensions, with commas between. The cohorts are added up over all the others, and estimated once
           schema: { type: string }
+        - { name: compare, in: query, description: "A dimension and two of its values, as `model_version=3,4`. It adds `differences`", schema: { type: string } }
       responses:
         "200":
           description: The same numbers, whenever and wherever they are asked for
@@ -319,6 +320,7 @@ paths:
         - { name: from, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
         - { name: to, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
         - { name: by, in: query, description: "The dimensions to keep, with commas between", schema: { type: string } }
+        - { name: compare, in: query, description: "A dimension and two of its values, as `model_version=3,4`. It adds `differences`", schema: { type: string } }
       responses:
         "200":
           description: The sum
@@ -697,6 +699,7 @@ components:
         state: { type: string, enum: [scheduled, running, ended, retired] }
         releases_scheduled: { $ref: "#/components/schemas/U64" }
         releases_charged: { $ref: "#/components/schemas/U64" }
+        next_release: { type: [integer, "null"], description: "When the next one falls due, in Unix seconds" }
         spending:
           type: [object, "null"]
           description: Null for a job without noise
@@ -734,6 +737,14 @@ components:
       type: object
       required: [job, slots, hours_missed, coverage, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
+        explanations: { type: array, items: { type: string }, description: "What each of the caveats means, for people" }
+        differences:
+          description: >-
+            With `compare`, each row of the second value less its like of the first: `labels` in the other dimensions, and
+            intervals in `estimates`, `measures` and `per_1000`. If either row lacks withheld cohorts, `shared` has the mean
+            difference in `measures` over the `cohorts` that both have.
+          type: array
+          items: { type: object, required: [labels, estimates, measures, per_1000, lacks] }
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }

@@ -1,6 +1,8 @@
 // Sixteen days of eight regions, whose warnings double on 9 January. `ops/cli/tests/commands/coverage.rs` plays them.
 
-import { browse, inspect, link, origin, see } from "./browser.js";
+import assert from "node:assert/strict";
+
+import { api, browse, inspect, link, origin, see } from "./browser.js";
 
 browse("a job by event_date is shown by the day of the event, and others for each 1,000 phone-days", async (page) => {
   await page.goto(link);
@@ -11,5 +13,10 @@ browse("a job by event_date is shown by the day of the event, and others for eac
   await see(page.getByRole("row", { name: /^8 Jan/ }), /400 ± \d+, or 4000 /);
   await see(page.getByRole("row", { name: /^9 Jan/ }), /800 ± \d+, or 8000 /);
   await see(page.getByRole("row", { name: /^10 Jan/ }), /at least 400 ± \d+, or 4000 /);
+  // An export has the numbers of this sum, which is of all days at once.
+  for (const { labels, estimates } of (await api("jobs/drawn/sum")).rows.filter(({ labels }) => labels[1].name === "IN")) {
+    const text = await page.getByRole("row", { name: new RegExp(`^${new Date(labels[0].name).toUTCString().slice(5, 11).replace(/^0/, "")}`) }).getByRole("cell").innerText();
+    assert.equal(text.match(/\d+/)[0], String(estimates[1].value), text);
+  }
   await inspect(page, "by-day");
 });

@@ -10,6 +10,11 @@ const day = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}`);
 const warnings = (region, version) =>
   day.rows.find(({ labels }) => labels[0].name === region && labels[1].integer === version).estimates[1];
 const grouped = (number) => number.toLocaleString("en").replace("-", "−");
+function inWords({ value, low, high }, mark = "") {
+  const [below, above] = [value - low, high - value].map(Math.round);
+  const ends = `(${grouped(Math.round(low))}\u00a0to\u00a0${grouped(Math.round(high))})`;
+  return `${grouped(value)}${mark} ${Math.abs(above - below) <= 1 ? `± ${grouped(Math.max(below, above))}` : ends}`;
+}
 const rowOf = (page, name) => page.getByRole("row").filter({ has: page.getByRole("rowheader", { name }) });
 const settled = (page) => page.locator('[aria-busy="false"]').waitFor();
 
@@ -64,18 +69,16 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   await rowOf(page, /^IN$/).waitFor();
 
   const [old, young] = [warnings("IN", 3), warnings("IN", 4)];
-  const margins = [old, young].map(({ value, high }) => high - value);
   const [first, second, change] = await rowOf(page, /^IN$/).getByRole("cell").allInnerTexts();
-  assert.deepEqual(
-    [first.trim(), second.trim()],
-    [old, young].map(({ value }, at) => `${grouped(value)} ± ${grouped(margins[at])}`),
-  );
-  assert.ok(change.includes(`${grouped(young.value - old.value)} ± ${grouped(Math.ceil(Math.hypot(...margins)))}`), change);
+  assert.deepEqual([first.trim(), second.trim()], [inWords(old), inWords(young)]);
+  const value = young.value - old.value;
+  const [below, above] = [Math.hypot(young.value - young.low, old.high - old.value), Math.hypot(young.high - young.value, old.value - old.low)];
+  assert.ok(change.includes(inWords({ value, low: value - below, high: value + above })), change);
 
   await page.getByText("As a table").click();
   const byModel = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}?by=model_version`);
-  const { value: sum, high } = byModel.rows.find(({ labels }) => labels[0].integer === 4).estimates[1];
-  await see(page, `${grouped(sum)}+ ± ${grouped(high - sum)}`);
+  const sum = byModel.rows.find(({ labels }) => labels[0].integer === 4).estimates[1];
+  await see(page, `at least ${inWords(sum, "*")}`);
   await see(page, /of phones \(.*\) can answer this job/);
 
   const csv = await download(page);

@@ -25,13 +25,15 @@ const releases = Array.from({ length: HOURS / 6 }, (_, n) => ({
   standing: { 90: "lost", 100: "not_collected", 111: "pending" }[n] ?? "released",
 }));
 
+const around = (value, margin) => ({ value, low: value - margin, high: value + margin });
+
 /** Site 0 counts zero, and the noise has taken site 1 below that. */
 function report(start) {
   const row = (version, site) => ({
     labels: [{ integer: version }, { name: `${site}.example` }, { name: "ios" }],
     estimates: [
-      { value: 500 },
-      { value: [0, -40][site] ?? Math.round(100 * site * version * (2 + Math.sin(start / 4))) },
+      around(500, 40),
+      around([0, -40][site] ?? Math.round(100 * site * version * (2 + Math.sin(start / 4))), 98),
     ],
   });
   const rows = [9, 10].flatMap((version) => Array.from({ length: 400 }, (_, site) => row(version, site)));
@@ -44,18 +46,30 @@ function report(start) {
   };
 }
 
+/** What a front adds to a report. In place of a sum it has the first of its cohorts, and every difference is the same. */
+function presented(job, report, query) {
+  const all = job.dimensions.map(({ column }) => column);
+  const dimensions = all.filter((name) => query.get("by")?.split(",").includes(name) ?? true);
+  const by = (names) => {
+    const rows = report.rows.map((row) => ({ per_1000: [], ...row, labels: row.labels.filter((_, at) => names.includes(all[at])) }));
+    return [...new Map(rows.toReversed().map((row) => [JSON.stringify(row.labels), row])).values()].toReversed();
+  };
+  const difference = ({ labels }) => ({ labels, estimates: [around(0, 57), around(-4000, 139)], measures: [], per_1000: [], lacks: [], ...report.difference });
+  const differences = query.has("compare") ? by(dimensions.filter((name) => name !== "model_version")).map(difference) : undefined;
+  return { caveats: [], ...report, dimensions, rows: by(dimensions), differences };
+}
+
 /** Has the API answer with the made-up `job`, and with its `report` for each release. */
-async function serve(page, job, report, columns = []) {
-  await page.route("**/api/schema", (route) => route.fulfill({ json: { columns } }));
-  const summary = { id: "large", name: "large" };
+async function serve(page, job, report, summary = { id: "large", name: "large" }) {
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
-  await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job } }));
+  await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job, running_cost: summary.cost } }));
   await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json: releases }));
   const earlier = { ...job, slots: { start: START, end: START + 6 * 80 } };
   await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier } }));
-  await page.route("**/api/jobs/*/releases/*/*", (route) =>
-    route.fulfill({ json: report(route.request().url().split("/").at(-2)) }),
-  );
+  await page.route("**/api/jobs/*/releases/*/*", (route) => {
+    const { pathname, searchParams } = new URL(route.request().url());
+    return route.fulfill({ json: presented(job, report(pathname.split("/").at(-2)), searchParams) });
+  });
 }
 
 browse("a month of releases, with a million sites", async (page) => {
@@ -109,28 +123,23 @@ browse("the share held back is shown beside a release, and is a warning when it 
   }
 });
 
-browse("an hourly estimate is added up over cohorts, and averaged over hours", async (page) => {
-  const measures = [{ name: "warnings_per_hour", hourly: { column: 1, hours_ago: [1, 2], dimension: 1 } }];
-  const dimensions = [job.dimensions[2], { column: "hours_ago", domain: { range: { first: 1, count: 2 } } }];
-  const row = (name, integer, value) => ({
-    labels: [{ name }, { integer }],
-    estimates: [{ value: 500 }, { value: 600 }],
-    measures: [{ value, low: value - 40 - value / 19, high: value + 40 + value / 19 }],
-  });
-  const rows = [row("android", 1, 3000), row("android", 2, 1000), row("ios", 1, 700), row("ios", 2, 300)];
+browse("an hourly estimate is the front's, for one cohort", async (page) => {
+  const measures = [{ name: "warnings_per_hour", hourly: { column: 1, hours_ago: [1, 2], dimension: 0 } }];
+  const dimensions = [{ column: "hours_ago", domain: { range: { first: 1, count: 2 } } }];
+  const row = (integer, value) => ({ labels: [{ integer }], estimates: [around(500, 9), around(600, 9)], measures: [around(value, 134)] });
   const hourly = { ...job, dimensions, notes: JSON.stringify({ measures }) };
-  await serve(page, hourly, (start) => ({ ...report(start), measures: [{ ...measures[0], name: "warnings_per_hour_per_1000" }], rows, withheld: 0 }));
+  const name = "warnings_per_hour_per_1000";
+  await serve(page, hourly, (start) => ({ ...report(start), measures: [{ ...measures[0], name }], rows: [row(1, 3000), row(2, 1000)], withheld: 0 }));
   await page.goto(link);
+  await page.getByLabel("Show").selectOption(name);
   await see(page, "what 1,000 phones saw in an hour");
-  await see(page.getByRole("row", { name: /android/ }), /2000 \(1866\sto\s2134\)/);
-  await page.getByLabel("By", { exact: true }).selectOption("hours_ago");
-  await see(page.getByRole("row", { name: /^1 / }), /3700 \(3449\sto\s3951\)/);
+  await see(page.getByRole("row", { name: /^1 / }), /3000 \(2866\sto\s3134\)/);
 });
 
 browse("an outage shows as missing check-ins, and counts are charted for each 1,000", async (page) => {
   const covered = (start) => {
     const [check_ins, plain] = [Number(start) >= START + 6 * 109 ? 400_000 : 1_000_000, report(start)];
-    const rows = plain.rows.map((row) => ({ ...row, base: { value: check_ins } }));
+    const rows = plain.rows.map((row) => ({ ...row, base: { value: check_ins }, per_1000: [around(5, 1)] }));
     return { ...plain, rows, coverage: { check_ins, check_ins_before: 1_000_000, phone_days: null, denominator: "check_ins" } };
   };
   await serve(page, job, covered);
@@ -154,85 +163,25 @@ browse("a partial release is marked, and one that missed every hour was not coll
   await see(page, "This release is not collected");
 });
 
-browse("a sum of cohorts is marked once the schema has values that the job lacks", async (page) => {
-  const platform = (names, optional = false) => ({ name: "platform", values: { names }, optional });
-  const filtered = { ...job, question: '{"from":"warnings","where":{"not":{"in":[{"column":"platform"},[{"name":"web"}]]}}}' };
-  const isMarked = async (job, column, address = "") => {
-    await serve(page, job, report, [column]);
-    await page.goto("about:blank");
-    await page.goto(link);
-    await page.locator(".chart svg").waitFor();
-    if (address) await page.getByLabel("platform", { exact: true }).selectOption(address);
-    await page.locator("[aria-busy=true]").waitFor({ state: "detached" });
-    return (await page.locator(".legend").textContent()).includes("outgrown");
-  };
-  assert.equal(await isMarked(job, platform(["android", "ios"])), false);
-  assert.equal(await isMarked(filtered, platform(["android", "ios", "web"], true)), false);
-  assert.equal(await isMarked(job, platform(["android", "ios", "web"]), "ios"), false);
-  assert.equal(await isMarked(job, platform(["android", "ios"], true)), true);
-  assert.equal(await isMarked(filtered, platform(["android", "ios", "web", "watch"])), true);
+browse("what the front says that a row lacks is marked, on whichever model it is", async (page) => {
+  const lacking = (row) => (row.labels[0].integer === 10 ? { ...row, lacks: ["values", "events"], beyond_bounds: 77 } : row);
+  await serve(page, job, (start) => ({ ...report(start), rows: report(start).rows.map(lacking) }));
+  await page.goto(link);
+  await page.getByText("As a table").click();
+  for (const mark of ["outgrown", "beyond bounds"]) await see(page.locator("details table"), mark);
+  await page.locator(".chart svg").waitFor();
+  assert.equal(await page.locator(".chart .marked rect").count(), 48 - 3);
   await inspect(page, "outgrown");
 });
 
-browse("a sum over a list that is too long for the job's entry is marked once the schema has more names", async (page) => {
-  const isMarked = async (names, question) => {
-    const dimensions = job.dimensions.with(2, { column: "platform", domain: { listed: { count: 2 } } });
-    const listed = { ...job, dimensions, question: JSON.stringify({ from: "warnings", ...question }) };
-    await serve(page, listed, report, [{ name: "os", values: { names } }, { name: "platform", values: { names } }]);
-    await page.goto("about:blank");
-    await page.goto(link);
-    await page.locator(".chart svg").waitFor();
-    return (await page.locator(".legend").textContent()).includes("outgrown");
-  };
-  const where = { not: { in: [{ column: "platform" }, [{ name: "web" }]] } };
-  const isLow = { between: [{ column: "score" }, null, 8] };
-  const select = { platform: { case: [[isLow, { column: "os" }], [{ value: { integer: 1 } }, { value: { name: "ios" } }]] } };
-  assert.equal(await isMarked(["android", "ios"]), false);
-  assert.equal(await isMarked(["android", "ios", "web"]), true);
-  assert.equal(await isMarked(["android", "ios", "web"], { where }), false);
-  assert.equal(await isMarked(["android", "ios", "web", "watch"], { where }), true);
-  assert.equal(await isMarked(["android"], { select }), false);
-  assert.equal(await isMarked(["android", "web"], { select }), true);
-});
-
-browse("a sum over a CASE or a test is marked once the schema lets it come out as something that the job lacks", async (page) => {
-  const [platform, score, always] = [{ column: "platform" }, { column: "score" }, { value: { integer: 1 } }];
-  const named = (...names) => ({ name: "platform", values: { names } });
-  const upTo = (to, optional = false) => ({ name: "score", values: { range: { from: 5, to } }, optional });
-  const isMarked = async (bucket, domain, columns, where) => {
-    const question = JSON.stringify({ from: "warnings", where, select: { bucket } });
-    await serve(page, { ...job, question, dimensions: job.dimensions.with(2, { column: "bucket", domain }) }, report, columns);
-    await page.goto("about:blank");
-    await page.goto(link);
-    await page.locator(".chart svg").waitFor();
-    return (await page.locator(".legend").textContent()).includes("outgrown");
-  };
-  const choice = (test, result, otherwise) => ({ case: [[test, result], [always, otherwise]] });
-  const [isHigh, other] = [{ between: [score, 8, null] }, { value: { name: "other" } }];
-  const [names, numbers] = [{ names: ["android", "ios", "other"] }, { range: { first: 0, count: 10 } }];
-  const wider = [named("android", "ios", "web"), upTo(20)];
-  assert.equal(await isMarked(choice(isHigh, platform, other), names, [named("android", "ios"), upTo(20, true)]), false);
-  assert.equal(await isMarked(choice(isHigh, platform, other), names, wider), true);
-  assert.equal(await isMarked(choice(isHigh, other, choice(always, platform, other)), names, wider), true);
-  assert.equal(await isMarked(choice({ in: [platform, [{ name: "ios" }]] }, platform, other), names, wider), false);
-  assert.equal(await isMarked(choice(isHigh, always, score), numbers, wider), false);
-  assert.equal(await isMarked(choice(isHigh, always, score), numbers, [upTo(9, true)]), true);
-  assert.equal(await isMarked(isHigh, numbers, wider), false);
-  assert.equal(await isMarked(isHigh, numbers, [upTo(9, true)]), true);
-  // Neither end of the new values passes this filter, but some between them do.
-  assert.equal(await isMarked(score, numbers, wider, { or: [{ not: isHigh }, { between: [score, 12, 13] }] }), true);
-});
-
-browse("each of a release's caveats is shown", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+browse("each of a release's caveats is shown, in the front's words", async (page) => {
+  const caveats = [...["may_hold_back", "older_apps", "may_be_outgrown", "of_a_later_version"].map((kind) => ({ kind })), { kind: "outgrown", column: "score" }];
+  const explanations = caveats.map(({ kind }) => `This explains ${kind}.`);
+  await serve(page, job, (start) => ({ ...report(start), caveats, explanations }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
-  await see(page, "made when score ran from 5 to 9");
-  await see(page, "phones whose app lacks them are left out");
-  await see(page, "cuts the newer values");
-  await see(page, "may be too low This job asked for less noise");
-  await see(page, "may be too low Other jobs");
+  for (const words of explanations) await see(page, words);
   await inspect(page, "widened");
 });
 
@@ -255,33 +204,6 @@ browse("a term's last week is marked if it is short", async (page) => {
   await inspect(page, "short");
 });
 
-browse("equal models are not shown as different because one has more cohorts, or another mix of them", async (page) => {
-  const measures = [{ name: "overruled", ratio: { numerator: 2, denominator: 1, most_per_row: 1, offset: 0 } }];
-  const dimensions = [job.dimensions[0], job.dimensions[2], { column: "region", domain: { names: ["IN", "BR", "ID"] } }];
-  const counters = ["warnings", "trusted"].map((name) => ({ name, cap: 1 }));
-  const row = (integer, platform, name, warnings, share) => ({
-    labels: [{ integer }, { name: platform }, { name }],
-    estimates: [warnings, warnings, warnings * share].map((value) => ({ value })),
-  });
-  // On Android the models are alike in each region. On iOS the newer one is overruled 5 points more often in each.
-  const rows = Object.entries({ android: 0, ios: 0.05 }).flatMap(([platform, more]) => [
-    row(3, platform, "IN", 80_000, 0.1),
-    row(3, platform, "BR", 20_000, 0.4),
-    row(3, platform, "ID", 50_000, 0.8),
-    row(4, platform, "IN", 4000, 0.1 + more),
-    row(4, platform, "BR", 8000, 0.4 + more),
-  ]);
-  const columns = Array(3).fill({ standard_deviation: 10 });
-  const rated = { ...job, dimensions, counters, max_cohorts: 1, notes: JSON.stringify({ measures }) };
-  await serve(page, rated, (start) => ({ ...report(start), columns, measures, rows }));
-  await page.goto(link);
-  const [android, ios] = [/android/, /ios/].map((name) => page.getByRole("row", { name }));
-  await see(android, /^[+−]?0\.0% .*over the 2 cohorts that both have, within noise/);
-  await see(android, "30.0%*");
-  await see(ios.locator("strong"), "+5.0%");
-  await inspect(page, "rates");
-});
-
 browse("an earlier job's numbers are not shown under a later job's question", async (page) => {
   await serve(page, job, report);
   const earlier = { ...job, question: '{"from":"warnings"}', slots: { start: START, end: START + 6 * 80 } };
@@ -298,7 +220,7 @@ browse("an earlier job's numbers are not shown under a later job's question", as
 browse("a difference of counts that are only lower bounds says so", async (page) => {
   const row = (integer, value, atLeast) => ({
     labels: [{ integer }, { name: "ios" }],
-    estimates: [{ value: 500 }, { value, at_least: atLeast }],
+    estimates: [around(500, 40), { ...around(value, 98), at_least: atLeast }],
   });
   const rows = [row(3, 9000, false), row(4, 5000, true)];
   const dimensions = [job.dimensions[0], job.dimensions[2]];
@@ -337,7 +259,7 @@ browse("a rounded number keeps its decimals, though its interval has no width", 
   const [rows, measures] = [[row(3, 0.6), row(4, 0.9)], [{ name: "rounded", arithmetic }]];
   const columns = ["uploads", "warnings"].map((name) => ({ name, standard_deviation: 50 }));
   const rounded = { ...job, dimensions: [job.dimensions[0]], notes: JSON.stringify({ derived: [["rounded", arithmetic]] }) };
-  await serve(page, rounded, (start) => ({ ...report(start), dimensions: ["model_version"], columns, rows, measures }));
+  await serve(page, rounded, (start) => ({ ...report(start), columns, rows, measures, difference: { measures: [around(0.9 - 0.6, 0)] } }));
   await page.goto(link);
   await page.getByText("As a table").click();
   for (const table of [".result", ".breakdown", "details table"]) {
@@ -350,7 +272,7 @@ browse("rates with different denominators never share a chart", async (page) => 
   const covered = (start) => {
     const [denominator, value] = Number(start) >= START + 6 * 109 ? ["check_ins", 1_000_000] : ["phone_days", 100_000];
     const plain = report(start);
-    return { ...plain, rows: plain.rows.map((row) => ({ ...row, base: { value } })), coverage: { check_ins: 1_000_000, denominator } };
+    return { ...plain, rows: plain.rows.map((row) => ({ ...row, base: { value }, per_1000: [around(1e8 / value, 10)] })), coverage: { check_ins: 1_000_000, denominator } };
   };
   const drawn = async (unit) => {
     await see(page.getByRole("heading", { name: /in each release/ }), unit);
@@ -363,4 +285,100 @@ browse("rates with different denominators never share a chart", async (page) => 
   await see(page.locator(".legend"), "other denominator");
   await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 108));
   assert.equal(await drawn("phone-days"), 2 * (48 - 3 - 2));
+});
+
+browse("a lopsided interval is given by its two ends, and so is a difference of two", async (page) => {
+  const row = (integer, value, low, high) => ({ labels: [{ integer }], estimates: [around(500, 40), { value, low, high }] });
+  const [rows, difference] = [[row(3, 220, 123, 317), row(4, 582, 400, 1911)], { estimates: [null, { value: 362, low: 155.8, high: 1694.5 }] }];
+  await serve(page, { ...job, dimensions: [job.dimensions[0]] }, (start) => ({ ...report(start), rows, difference }));
+  await page.goto(link);
+  assert.match(await page.locator(".breakdown").innerText(), /220 ± 97\s+582 \(400\sto\s1,911\)\s+\+362 \(156\sto\s1,695\)\s*$/);
+});
+
+browse("a link keeps its release, however many have come since", async (page) => {
+  await serve(page, job, report);
+  await page.goto(link);
+  await page.waitForURL(`${origin}/#/results`);
+  await page.goto(`${origin}/#/results/large?at=${START + 6}`);
+  await page.reload();
+  assert.equal(await page.getByLabel("Release", { exact: true }).inputValue(), String(START + 6));
+});
+
+browse("an open page follows the job's cost, and says when it cannot", async (page) => {
+  const summary = { id: "large", name: "large", cost: { epsilon: 0.004 } };
+  await serve(page, job, report, summary);
+  await page.goto(link);
+  await see(page, "at most ε 0.004.");
+  summary.cost = { epsilon: 6.26 };
+  await see(page, "at most ε 6.26.");
+
+  const refuse = (route) => route.fulfill({ status: 401, json: { detail: "that token was revoked" } });
+  await page.route("**/api/**", refuse);
+  await see(page.getByRole("alert"), "That token was revoked. What follows is out of date.");
+  const platform = page.getByLabel("platform", { exact: true });
+  await platform.selectOption("android");
+  await page.locator('[aria-busy="false"]').waitFor();
+  assert.equal(await platform.inputValue(), "", "the filter is that of the numbers below it");
+  await page.unroute("**/api/**", refuse);
+  await page.getByRole("alert").waitFor({ state: "detached" });
+  assert.equal(await platform.inputValue(), "android");
+});
+
+browse("a retired job's releases end with the last that it collected for", async (page) => {
+  await serve(page, job, report, { id: "large", name: "large", state: "retired" });
+  const json = releases.slice(80, 84).map((it, at) => ({ ...it, ...(at < 2 ? { hours_missed: 0 } : { hours_missed: 6, standing: "open" }) }));
+  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json }));
+  await page.goto(link);
+  await page.locator(".chart svg").waitFor();
+  assert.equal(await page.locator("#at option").count(), 2);
+});
+
+browse("a long job has its years, and one that renews itself has the cost of all its terms", async (page) => {
+  const long = { ...job, k: 100, max_cohorts: 1, slots: { start: START, end: START + 399 * 24 } };
+  const jobs = [{ summary: { id: "large", name: "large", state: "running", renews: true }, job: long, running_cost: { epsilon: 0.39 } }];
+  await page.route("**/api/transparency", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), jobs } }));
+  await page.goto(link);
+  await page.waitForURL(`${origin}/#/results`);
+  for (const name of ["Jobs", "Transparency"]) {
+    await page.getByRole("link", { name, exact: true }).click();
+    await page.getByRole("heading", { name, level: 1 }).waitFor();
+    for (const words of ["4 Oct 2024 to 6 Nov 2025", "renews itself", "at most ε 0.39"]) await see(page, words);
+  }
+});
+
+browse("a job by event_date keeps its clauses, its due time, and its counts where it has no rates", async (page) => {
+  const dimensions = [job.dimensions[2], { column: "event_date", domain: { range: { first: 1, count: 7 } } }];
+  const question = JSON.stringify({ from: "warnings", whole_days: true });
+  const byDay = { ...job, question, dimensions, releases: [{ length: 24 }], notes: '{"limit":1}' };
+  await serve(page, byDay, report);
+  const json = ["released", "open"].map((standing, at) => ({ job: "large", slots: { start: START + 24 * at, end: START + 24 * at + 24 }, standing }));
+  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json: json.map((it) => ({ ...it, job: "earlier" })) }));
+  await page.route("**/api/jobs/large/sum?*", (route) => route.fulfill({ status: 400, json: { detail: "jobs of this name asked different questions" } }));
+  await page.route("**/api/jobs/earlier/sum?*", (route) => {
+    const query = new URL(route.request().url()).searchParams;
+    const rows = ["android", "ios"].map((name) => ({ labels: [{ name }, { name: "2024-10-03" }], estimates: [around(500, 40), around(900, 98)], measures: [] }));
+    const columns = ["uploads", "warnings"].map((name) => ({ name }));
+    const day = presented(byDay, { ...report(0), rows, columns, measures: [], hours_missed: 24, coverage: { denominator: "phone_days" } }, query);
+    // A sum over any dimension has no clauses.
+    return route.fulfill({ json: day.dimensions.length === 2 ? { ...day, rows: [day.rows[0]], left_out: [day.rows[1]] } : day });
+  });
+  await page.goto(link);
+  await see(page, "leaves out 1 more row");
+  assert.deepEqual(await page.locator(".result tbody th").allInnerTexts(), ["android"]);
+  await page.locator(".chart .point circle").waitFor();
+  assert.equal(await page.getByText(/partial, \d+/).count(), 0);
+  await page.getByLabel("Release", { exact: true }).selectOption(String(START));
+  await see(page, "at 6 Oct, 01:00 UTC");
+});
+
+browse("a trial does not call the cohorts that its clauses keep the largest", async (page) => {
+  const rows = [{ labels: [{ name: "group" }], numbers: [{ released: around(0.1, 0), true: 0.1 }] }];
+  const json = { dimensions: ["sender"], columns: [{ name: "rounded", kind: "measure" }], rows, notes: [], cohorts_released: 4, cohorts_withheld: 0, cohorts_left_out: 3 };
+  await page.route("**/api/sql/try", (route) => route.fulfill({ json }));
+  await page.goto(link);
+  await page.waitForURL(`${origin}/#/results`);
+  await page.goto(`${origin}/#/new`);
+  await page.getByRole("button", { name: "Try it" }).click();
+  await see(page.locator(".trial"), /0\.1 \(0\.1\sto\s0\.1\)/);
+  assert.equal(await page.locator(".trial").getByText("largest").count(), 0);
 });

@@ -2,6 +2,9 @@
 
 const TIMEOUT_MS = 30_000;
 
+/** Whether this is `tally console`. Fronts speak only HTTPS. */
+export const isLocalConsole = location.protocol === "http:" && ["127.0.0.1", "localhost"].includes(location.hostname);
+
 /** The token lasts as long as the tab. It is no cookie, so no other site can have it sent. */
 export const session = {
   get token() {

@@ -12,14 +12,6 @@ export const stateBadge = ({ state }) => badge(TONES[state] ?? "plain", state);
 /** When the numbers for these slots should come out, in Unix seconds. */
 export const due = (slots) => slots.end * HOUR + GRACE;
 
-/** When the next release falls due after `now`, if any does. */
-export function nextRelease({ summary, job: { slots, releases } }, now) {
-  const window = releases[0].length;
-  const closed = Math.max(0, Math.floor(((now - GRACE) / HOUR - slots.start) / window));
-  const end = slots.start + (closed + 1) * window;
-  return end <= slots.end && summary.state !== "retired" ? due({ end }) : null;
-}
-
 export function budget({ spending }) {
   if (!spending) return badge("bad", "no noise");
   const { epsilon_spent: spent, epsilon_left: left, budget: whole } = spending;
@@ -32,11 +24,12 @@ export function budget({ spending }) {
 }
 
 /** Whose a job is, what it is for, and what its name has cost, as far as any of that is known. */
-export function about({ owner, description, renews }, runningCost) {
+export function about({ owner, description, renews, state }, runningCost) {
   const sentences = [
     description && description + (/[.?!]$/.test(description) ? "" : "."),
     owner && `Owner: ${owner}.`,
     renews && "It renews itself.",
+    state === "retired" && "It is retired.",
     runningCost?.epsilon > 0 && `So far it has cost a phone at most ε ${number(runningCost.epsilon)}.`,
   ].filter(Boolean);
   return sentences.length > 0 && aside(sentences.join(" "));

@@ -1,6 +1,6 @@
 // Shows the page that the address names. A page is a function from its address to a promise of its contents.
 
-import { Problem, session } from "./api.js";
+import { Problem, isLocalConsole, session } from "./api.js";
 import { h, loading, notice } from "./dom.js";
 import { health } from "./pages/health.js";
 import { jobs } from "./pages/jobs.js";
@@ -22,12 +22,6 @@ const MISSING = {
   render: () => notice("h1", "There is no such page", "", h("a", { href: "#/" }, "Go to the start")),
 };
 
-/**
- * Any site can send the browser to a sign-in link. `tally console` accepts only its own, but at a front such a link
- * would sign the user in as whoever made it. Fronts speak only HTTPS.
- */
-const isLocalConsole = location.protocol === "http:" && ["127.0.0.1", "localhost"].includes(location.hostname);
-
 const main = document.querySelector("main");
 const signOut = document.querySelector("#sign-out");
 let visit = new AbortController();
@@ -36,6 +30,8 @@ async function show() {
   const whyNotSignedIn = await returnFromProvider();
   // A sign-in link has its token after the #, which browsers send to no server.
   if (location.hash.startsWith("#token=")) {
+    // Any site can send the browser to a sign-in link. `tally console` accepts only its own, but at a front such a link
+    // would sign the user in as whoever made it.
     if (isLocalConsole) session.start(location.hash.slice("#token=".length));
     history.replaceState(null, "", "#/results");
   }

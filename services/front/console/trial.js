@@ -4,7 +4,8 @@ import { aside, h, table } from "./dom.js";
 import { beyondBounds, chip, figures, markChip } from "./results/states.js";
 import { label, number, spaced } from "./words.js";
 
-export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld }) {
+export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld, cohorts_left_out: leftOut }) {
+  const [cohorts, whose] = leftOut > 0 ? [released - leftOut, " that the job’s clauses keep"] : [released + withheld, ""];
   const cells = ({ labels, numbers, is_withheld: isWithheld, beyond_bounds: beyond }) => [
     [
       dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
@@ -15,7 +16,7 @@ export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered,
   const headings = columns.flatMap(({ name }) => [spaced(name), `true ${spaced(name)}`]);
   return [
     rows.length > 0 && table([dimensions.map(spaced).join(" · ") || "Cohort", ...headings], rows.map(cells)),
-    rows.length < released + withheld && aside(`These are the ${isOrdered ? "first" : "largest"} ${rows.length} of ${number(released + withheld)} cohorts.`),
+    rows.length < cohorts && aside(`These are the ${isOrdered ? "first" : "largest"} ${rows.length} of ${number(cohorts)} cohorts${whose}.`),
     aside(notes.join(" ")),
   ];
 }
@@ -23,7 +24,7 @@ export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered,
 /** What was released, and the truth to as many decimals. */
 function pair(kind, { released, at_least: atLeast, true: truth }, isWithheld) {
   const { value, low, high } = released ?? { value: truth, low: truth, high: 1.1 * truth };
-  const look = kind === "count" ? { margin: high - value } : { low, high, isRate: kind === "rate" };
+  const look = { low, high, isCount: kind === "count", isRate: kind === "rate" };
   const [[figure, interval], [exact]] = [figures({ ...look, value, atLeast }), figures({ ...look, value: truth })];
   return [
     released

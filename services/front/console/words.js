@@ -2,7 +2,7 @@
 
 export const HOUR = 3600;
 
-const NUMBER = new Intl.NumberFormat("en", { maximumFractionDigits: 2 });
+const NUMBER = new Intl.NumberFormat("en", { maximumFractionDigits: 2, maximumSignificantDigits: 2, roundingPriority: "morePrecision" });
 const MONTHS = "Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec".split(" ");
 
 export const number = (value) => NUMBER.format(value).replace("-", "−");
@@ -52,6 +52,13 @@ export function span({ start, end }) {
   return day(from) === day(to - 1)
     ? `${time(from)}–${clock(to).replace("00:00", "24:00")}`
     : `${time(from)} to ${time(to)}`;
+}
+
+/** A span that may be long, with its years. */
+export function dates(slots) {
+  if (!isDated(slots.start * HOUR) || !isDated(slots.end * HOUR)) return span(slots);
+  const [first, last] = [year(slots.start * HOUR), year(slots.end * HOUR - 1)];
+  return `${first === last ? span(slots) : span(slots).replace(" to ", ` ${first} to `)} ${last}`;
 }
 
 /** A column's value. */

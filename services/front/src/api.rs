@@ -8,6 +8,7 @@ mod comparison;
 mod console;
 mod export;
 mod lists;
+mod presented;
 mod prometheus;
 mod selection;
 mod verified_log;
@@ -39,6 +40,7 @@ pub use configuration::Role;
 pub use console::*;
 pub use export::{Export, Format, Table};
 pub use lists::move_long_lists_out;
+pub use presented::Presented;
 pub(crate) use prometheus::Samples;
 pub use selection::{Selection, SumQuery, summed_by};
 pub use verified_log::VerifiedLog;
@@ -101,6 +103,9 @@ pub struct JobSummary {
     pub releases_scheduled: usize,
     /// How many of them the ledger has charged.
     pub releases_charged: usize,
+    /// When the next one falls due, in Unix seconds. A retired job still has those for which it had begun to collect.
+    #[serde(default)]
+    pub next_release: Option<u64>,
     /// `None` for a job without noise.
     pub spending: Option<Spending>,
 }

@@ -44,8 +44,6 @@ const FILES: &[(&str, &[u8])] = files![
     "pages/transparency.js",
     "results/chart.js",
     "results/days.js",
-    "results/measures.js",
-    "results/outgrown.js",
     "results/result.js",
     "results/states.js",
     "results/style.css",

@@ -28,10 +28,14 @@ pub fn describe(report: &Report) -> String {
     };
     let mut text =
         table(dimensions.iter().cloned().chain(headings).collect::<Vec<_>>(), rows.iter().map(line));
-    let cohorts = cohorts_released + cohorts_withheld;
+    // Withheld cohorts have no numbers by which they could pass a clause.
+    let (cohorts, whose) = match report.cohorts_left_out {
+        0 => (cohorts_released + cohorts_withheld, ""),
+        left_out => (cohorts_released.saturating_sub(left_out), " that the job's clauses keep"),
+    };
     if rows.len() < cohorts {
         let which = if report.is_ordered { "first" } else { "largest" };
-        text += &format!("\n(the {which} {} of {} cohorts)", rows.len(), HumanCount(cohorts as u64));
+        text += &format!("\n(the {which} {} of {} cohorts{whose})", rows.len(), HumanCount(cohorts as u64));
     }
     format!("{text}\n\n{}", report.notes.join("\n"))
 }

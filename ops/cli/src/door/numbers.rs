@@ -12,8 +12,8 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, Query, ReleaseReport, ReleaseSummary, Selection, SumQuery,
-    UnknownShare, VerifiedLog, VerifyingClient, summed_by,
+    Client, Error, Format, JobReport, Presented, Query, ReleaseSummary, Selection, SumQuery, UnknownShare,
+    VerifiedLog, VerifyingClient, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
@@ -52,7 +52,6 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         .with_state(Arc::new(reader)))
 }
 
-/// The pages mark a sum of cohorts if the schema has values that the job lacks.
 async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Problem> {
     reader.client.schema_or(reader.schema.as_ref()).await.map(Json).map_err(as_problem)
 }
@@ -89,7 +88,7 @@ async fn release(
     State(reader): State<Arc<Reader>>,
     Path((series, start, end)): Path<(String, u32, u32)>,
     RawQuery(query): RawQuery,
-) -> Result<Json<ReleaseReport>, Problem> {
+) -> Result<Json<Presented>, Problem> {
     let (client, slots) = (&reader.client, Slots { start: Slot(start), end: Slot(end) });
     let verify = async {
         let id = match series.parse() {
@@ -108,7 +107,7 @@ async fn sum(
     State(reader): State<Arc<Reader>>,
     Path(series): Path<String>,
     RawQuery(query): RawQuery,
-) -> Result<Json<ReleaseReport>, Problem> {
+) -> Result<Json<Presented>, Problem> {
     let query = SumQuery::parse(&query.unwrap_or_default())?;
     let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
     let (reports, not_out) = verify.await.map_err(as_problem)?;

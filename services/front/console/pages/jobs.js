@@ -2,8 +2,9 @@
 
 import { get } from "../api.js";
 import { aside, h, heading, notice, page, table } from "../dom.js";
-import { about, budget, nextRelease, stateBadge } from "../job.js";
-import { number, question, span, time, wait } from "../words.js";
+import { about, budget, stateBadge } from "../job.js";
+import { isComparable } from "../results/totals.js";
+import { dates, number, question, time, wait } from "../words.js";
 
 export async function jobs({ query }) {
   // The public record has every job whole, but would not notice a token that has stopped working.
@@ -41,21 +42,23 @@ export async function jobs({ query }) {
       { class: "card jobs" },
       table(
         ["Job", "State", "Budget", "Next release"],
-        current.toReversed().map((job) => row(job, now)),
+        current.toReversed().map((job) => row(job, jobs, now)),
       ),
     ),
   );
 }
 
-function row(report, now) {
-  const [{ summary, job }, next] = [report, nextRelease(report, now)];
+function row({ summary, job, running_cost: cost }, jobs, now) {
+  const next = summary.next_release;
+  // A name leads to only one of its questions.
+  const isShared = jobs.some((other) => other.job.name === job.name && !isComparable(other.job, job));
   return [
-    [h("a", { href: `#/results/${encodeURIComponent(job.name)}` }, job.name), aside(question(job)), about(summary)],
-    [stateBadge(summary), aside(span(job.slots))],
+    [h("a", { href: `#/results/${isShared ? summary.id : encodeURIComponent(job.name)}` }, job.name), aside(question(job)), about(summary, cost)],
+    [stateBadge(summary), aside(dates(job.slots))],
     budget(summary),
     [
       next ? h("span", { title: `${time(next)} UTC` }, wait(next - now)) : "none",
-      aside(`${number(summary.releases_charged)} of ${number(summary.releases_scheduled)} made`),
+      aside(`${number(summary.releases_charged)} of ${number(summary.releases_scheduled)} charged`),
     ],
   ];
 }

@@ -4,12 +4,11 @@ import { get, getFile } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
-import { isRate } from "../results/measures.js";
 import { hasClauses, result } from "../results/result.js";
-import { TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
+import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
-import { isSampled, size, total } from "../results/totals.js";
-import { load } from "../results/view.js";
+import { difference, isOfOneCohort, isSampled, size, total } from "../results/totals.js";
+import { isProvisional, load } from "../results/view.js";
 import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
 /** How often the page asks whether another release is out. */
@@ -18,6 +17,8 @@ const POLL_MS = 4000;
 const OWN_JOBS = "tally";
 /** If more values than this have nothing released, one line stands for them all. */
 const MAX_WITHHELD_ROWS = 8;
+/** The caveats that healthy jobs have too. */
+const QUIET = ["older_apps", "may_be_outgrown"];
 
 export async function results({ id, query, signal }) {
   const jobs = await get("jobs");
@@ -33,39 +34,61 @@ export async function results({ id, query, signal }) {
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
   const [report, fetched] = [await get(`jobs/${id}`), new Map()];
-  const [body, trouble] = [h("div", { class: "page" }), h("div")];
-  let latest;
+  const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
+  let [latest, drawn, current] = [null, null, report];
 
+  function show(view) {
+    const isTableOpen = Boolean(body.querySelector("details[open]"));
+    redraw(standing, about(current.summary, current.running_cost));
+    redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
+    body.querySelector("details").open = isTableOpen;
+    drawn = view;
+  }
   async function draw() {
-    const mine = (latest = load(id, report, query, fetched));
+    const mine = (latest = load(id, current, query, fetched));
     const view = await mine;
-    if (mine === latest) redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
+    if (mine !== latest) return;
+    show(view);
+    redraw(trouble);
+  }
+  /** The controls go back to what the numbers are of, until the next poll tries again. */
+  function fail(error) {
+    seen = null;
+    show(drawn);
+    redraw(trouble, complaint(`${error.message} What follows is out of date.`));
   }
   async function choose(key, value) {
+    query.delete({ at: "back", back: "at" }[key]);
     query.set(key, value);
     if (!signal.aborted) history.replaceState(null, "", `#/results/${id}?${query}`);
     body.ariaBusy = true;
-    await draw().then(
-      () => redraw(trouble),
-      (error) => redraw(trouble, complaint(`${error.message} What follows is out of date.`)),
-    );
+    await draw().catch(fail);
     body.ariaBusy = false;
   }
   const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
 
-  const releasesMade = (jobs) => d3.sum(jobs, (job) => (job.name === report.job.name ? job.releases_charged : 0));
-  let made = releasesMade(jobs);
-  async function showNewReleases() {
-    // Drawing again would close a list or a table that someone has open.
-    if (document.hidden || body.querySelector("details[open], select:focus")) return;
-    const now = releasesMade(await get("jobs"));
-    if (now !== made) await draw();
-    made = now;
+  const stateIn = (jobs) => JSON.stringify(jobs.filter(({ name }) => name === report.job.name));
+  let [seen, isPolling] = [stateIn(jobs), false];
+  async function showWhatIsNew() {
+    // Drawing again would close a list that someone has open.
+    if (document.hidden || (CSS.supports("selector(:open)") && body.querySelector("select:open"))) return;
+    const state = stateIn(await get("jobs"));
+    if (state === seen && !drawn.releases.some((it) => it.standing === "pending" || isProvisional(it.report))) return;
+    current = await get(`jobs/${id}`);
+    // Another job has taken the name, so the whole page is out of date.
+    if (current.summary.id !== report.summary.id) return signal.aborted || dispatchEvent(new HashChangeEvent("hashchange"));
+    await draw();
+    seen = state;
+  }
+  async function poll() {
+    if (isPolling) return;
+    isPolling = true;
+    await showWhatIsNew().catch(fail);
+    isPolling = false;
   }
 
   await draw();
-  // What is on the page stays true if the front does not answer, so a failure here needs no word.
-  const polling = setInterval(() => showNewReleases().catch(() => {}), POLL_MS);
+  const polling = setInterval(poll, POLL_MS);
   if (signal.aborted) clearInterval(polling);
   signal.addEventListener("abort", () => clearInterval(polling));
   const names = [...new Set(jobs.map(({ name }) => name))];
@@ -84,7 +107,7 @@ export async function results({ id, query, signal }) {
   const title = heading(report.job.name, question(report.job), names.length > 1 && others);
   // A name proves nothing: the operator can log another question under it.
   const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
-  return page(title, about(report.summary, report.running_cost), trouble, body, asked);
+  return page(title, standing, trouble, body, asked);
 }
 
 const measure = ({ metric }) => metric.words ?? spaced(metric.name);
@@ -105,8 +128,11 @@ function controls(view, choose, save) {
     control(
       "Show",
       "count",
-      metrics.map((metric) => [metric.name, measure({ metric })]),
-      view.metric.name,
+      [
+        view.openingRate && ["", `${measure({ metric: metrics[0] })}, charted per 1,000`],
+        ...metrics.map((metric) => [metric.name, measure({ metric })]),
+      ].filter(Boolean),
+      view.rate ? "" : view.metric.name,
     ),
     control(
       "Releases",
@@ -169,14 +195,17 @@ function overTime(view, choose) {
       { class: "legend" },
       totals.some(({ state }) => state === "released") &&
         h("li", {}, h("i", { class: "swatch" }), band(view.job)),
-      totals.some(({ withheld }) => withheld > 0) &&
-        h("li", {}, h("i", { class: "hollow" }), "A hollow point, a + or a * leaves out withheld cohorts, which can differ between models and releases."),
+      totals.some(({ lacksCohorts }) => lacksCohorts) &&
+        h("li", {}, h("i", { class: "hollow" }), "A hollow point or a * leaves out withheld cohorts, which can differ between models and releases."),
+      totals.some(({ isOfFleet }) => isOfFleet) && h("li", {}, ofFleet(view.rate || view.metric)),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
     ),
     h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
   );
 }
+
+const ofFleet = ({ unit }) => `These rates are for each 1,000 ${unit} of the whole fleet, and not of the chosen phones alone.`;
 
 /** Whether the job measures what its caps cut off. */
 const isPaired = (job) => parsed(job.notes).pairs?.length > 0;
@@ -237,13 +266,17 @@ function inOneRelease(view, choose) {
       ),
     ),
     release.report && marksOf(release).map((mark) => h("p", {}, markChip(mark, mark.words), ` ${mark.meaning}`)),
-    Object.entries(TOO_LOW)
-      .filter(([kind]) => release.report && caveats(release, kind).length > 0)
-      .map(([, meaning]) => h("p", {}, markChip({ meaning }, "may be too low"), ` ${meaning}`)),
+    release.report && warnings(release),
     release.report ? cohorts(view) : whyNot(view),
     view.heldBack && heldBack(view.job, view.heldBack),
   );
 }
+
+/** The caveats that no mark of the release gives already. They hold for weeks on end, so the chart has no stripes for them. */
+const warnings = (release) =>
+  caveats(release)
+    .filter(({ kind, meaning }) => !QUIET.includes(kind) && !marksOf(release).some((mark) => mark.meaning === meaning))
+    .map(({ meaning }) => h("p", {}, markChip({ meaning }, "caveat"), ` ${meaning}`));
 
 function heldBack(job, { share, margin, measured_in: measured, is_large: isLarge, whyUnknown }) {
   if (whyUnknown !== undefined) {
@@ -259,26 +292,29 @@ function heldBack(job, { share, margin, measured_in: measured, is_large: isLarge
 }
 
 function cohorts({ job, release, metric, series, filter, by }) {
-  const totals = (value) =>
-    series.map(({ wanted }) => total(job, release, metric, by ? wanted.with(by.at, value) : wanted));
+  const row = (name) => {
+    const sides = series.map(({ wanted }) => (by ? wanted.with(by.at, name) : wanted));
+    const totals = sides.map((wanted) => total(job, release, metric, wanted));
+    return { name, totals, difference: sides.length === 2 && difference(job, release, metric, ...sides) };
+  };
   const values = !by ? ["All phones"] : filter[by.at] === null ? by.values : [filter[by.at]];
-  const all = values.map((name) => ({ name, totals: totals(name) }));
+  const all = values.map(row);
   const someReleased = all.filter(({ totals }) => totals.some(({ state }) => state !== "withheld"));
   const rows = all.length - someReleased.length > MAX_WITHHELD_ROWS ? someReleased : all;
   const unnamed = by && filter[by.at] === null ? size(job, by.at) - rows.length : 0;
   const { withheld, threshold } = release.report;
+  // The job's own result has a row for each cohort, so another table adds something only if it sums, compares, picks or divides them.
+  const addsNothing = hasClauses(job) && job.dimensions.length <= 1 && series[0].wanted.every((it) => it === null) && metric.rate === undefined && (by || job.dimensions.length === 0);
+  const isOfCounts = !metric.measure || /"count":/.test(JSON.stringify(metric.measure.arithmetic ?? ""));
   return [
+    !addsNothing && [
+      breakdown(by ? spaced(by.name) : "Cohort", series, rows),
+      unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
+      rows.some(({ totals }) => totals.some(({ isOfFleet }) => isOfFleet)) && aside(ofFleet(metric)),
+    ],
     hasClauses(job) && result(release.report),
-    // The result has a row for each cohort, so this adds something only if it sums or compares them.
-    (!hasClauses(job) || job.dimensions.length > 1 || series.length > 1) && breakdown(by ? spaced(by.name) : "Cohort", series, rows),
-    unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     !isPaired(job) && aside(whatIsCounted(job, metric)),
-    caveats(release, "older_apps").length > 0 &&
-      aside("If the schema gained tables, columns or values that this job reads, phones whose app lacks them are left out, or count as having none of the new values, until it is updated."),
-    caveats(release, "may_be_outgrown").length > 0 &&
-      aside("If the schema has widened a column that this job sums, averages or takes a percentile of, the job cuts the newer values."),
-    caveats(release, "may_be_miscompiled").length > 0 &&
-      complaint("The compiler that made this job misread BETWEEN with an end that can be NULL, backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. If its SQL has one of those, its numbers may be wrong. Replace the job."),
+    caveats(release).map(({ kind, meaning }) => QUIET.includes(kind) && aside(meaning)),
     job.dimensions.length > 0 &&
       !(release.report.coverage?.has_schema?.value >= 0.99) &&
       aside("A sum of cohorts has only the values that this job lists. It leaves out any that the schema has gained since, and phones whose app lacks a column that the job groups by."),
@@ -289,9 +325,10 @@ function cohorts({ job, release, metric, series, filter, by }) {
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
         "This estimates what 1,000 phones saw in an hour, from those that had uploaded. ",
-      metric.measure
-        ? "An interval covers both the noise and the chance of which phones had anything to report."
-        : series.length > 1 && "These are counts, not rates for each model: one that runs on more phones has more of everything.",
+      isOfOneCohort(metric) && "It is given only for one cohort, so choose a value in each list above. ",
+      isOfCounts
+        ? series.length > 1 && `These are ${metric.measure ? "worked out from counts" : "counts, not rates for each model"}: a model that runs on more phones has more of everything.`
+        : "An interval covers both the noise and the chance of which phones had anything to report.",
     ),
   ];
 }
@@ -318,9 +355,9 @@ function bounds(job, { column, measure }) {
   return (from === "check_ins" || isSampled(job) ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`) + ends;
 }
 
-function whyNot({ release: { job, standing, slots }, now }) {
+function whyNot({ release: { job, standing, slots, instalment = slots }, now }) {
   const { name, meaning } = describe(standing);
-  const when = standing === "open" ? ` Expect it ${wait(due(slots) - now)}, at ${time(due(slots))} UTC.` : "";
+  const when = standing === "open" ? ` Expect it ${wait(due(instalment) - now)}, at ${time(due(instalment))} UTC.` : "";
   const other = standing === "other_job" && h("a", { class: "button", href: `#/results/${job}` }, "See that job");
   return notice("h3", `This release is ${name}`, meaning + when, other);
 }

@@ -1,9 +1,9 @@
 // The public ledger in plain words, for anyone.
 
-import { get } from "../api.js";
+import { get, isLocalConsole } from "../api.js";
 import { aside, badge, card, fact, facts, h, heading, page, table } from "../dom.js";
 import { budget, stateBadge } from "../job.js";
-import { count, HOUR, isDated, number, question, short, span, terms, time, year } from "../words.js";
+import { count, dates, HOUR, number, question, short, terms, time, year } from "../words.js";
 
 export async function transparency() {
   const record = await get("transparency", null);
@@ -150,13 +150,11 @@ const reader = ({ measurement, published, keys, slots }) => [
   [dates(slots), " ", !published && badge("waiting", "not published, so phones refuse")],
 ];
 
-const dates = (slots) => (isDated(slots.end * HOUR) ? `${span(slots)} ${year(slots.end * HOUR - 1)}` : span(slots));
-
 const inUse = ({ offered }) => (offered ? badge("good", "in use") : badge("plain", "not in the current offer"));
 
 const download = (hash, name, words) => h("a", { href: `/v1/blobs/${hash}`, download: name, title: hash }, words);
 
-const job = ({ summary, job }) =>
+const job = ({ summary, job, running_cost: cost }) =>
   h(
     "li",
     {},
@@ -166,6 +164,9 @@ const job = ({ summary, job }) =>
       h("h3", {}, job.name, " ", stateBadge(summary)),
       h("p", {}, question(job)),
       aside(terms(job).join(" ")),
+      (summary.renews || summary.renewal_of) &&
+        aside(`This is one term of a job that ${summary.renews ? "renews" : "renewed"} itself, and each term has that budget afresh.`),
+      cost?.epsilon > 0 && aside(`So far, all jobs of this name together have cost a phone at most ε ${number(cost.epsilon)}.`),
     ),
     h(
       "div",
@@ -202,7 +203,9 @@ const howToAudit = () =>
         "Build ",
         h("code", {}, "tally"),
         " from its source, and run:",
-        h("pre", {}, `tally audit --url ${location.origin} --policy trust.toml`),
+        // `tally console` does not serve the log's tiles.
+        h("pre", {}, `tally audit --url ${isLocalConsole ? '"https://$(head -1 fronts.txt)"' : location.origin} --policy trust.toml`),
+        isLocalConsole && aside("The deployment’s public/ folder has fronts.txt."),
       ),
       h(
         "li",

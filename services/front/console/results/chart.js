@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { HOUR, clock, day, span } from "../words.js";
-import { describe, inWords } from "./states.js";
+import { describe, inWords, marksAt } from "./states.js";
 
 const HEIGHT = 300;
 const TICK_SPACING = 84;
@@ -40,7 +40,7 @@ function draw(title, releases, series, width) {
   const isRate = known.some(({ isRate }) => isRate);
   const [least, most] = d3.extent([0, isRate ? 0.01 : 1, ...known.flatMap(({ low, high }) => [low, high])]);
   const missing = releases.filter(({ standing }) => standing !== "released");
-  const marks = (release) => series[0].totals[releases.indexOf(release)].marks;
+  const marks = (release) => marksAt(series, releases.indexOf(release));
   const marked = releases.filter((release) => marks(release).length > 0);
   const isWide = ({ slots }) => ((slots.end - slots.start) / (last - first)) * width > 70;
   const summary = (release) =>
@@ -90,7 +90,7 @@ function draw(title, releases, series, width) {
       }),
       Plot.text(marked.filter(isWide), {
         x: middle,
-        text: (release) => marks(release).map(({ name }) => name).join("\n"),
+        text: (release) => [...new Set(marks(release).map(({ name }) => name))].join("\n"),
         frameAnchor: "bottom",
         dy: -8,
         className: "mark",
@@ -144,7 +144,7 @@ function marksOf(points, colour, lane, lanes, room) {
       y: "value",
       r: Math.min(3.5, room / 4),
       stroke: colour,
-      fill: ({ withheld }) => (withheld > 0 ? "var(--card)" : colour),
+      fill: ({ lacksCohorts }) => (lacksCohorts ? "var(--card)" : colour),
       className: "point",
     }),
     Plot.dot(withheld, { ...above, symbol: "times", r: 4, stroke: colour, className: "withheld-mark" }),

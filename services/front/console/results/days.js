@@ -8,24 +8,37 @@ import { parsed } from "../words.js";
 /** @type {(job: Job) => boolean} */
 export const isByDay = (job) => Boolean(parsed(job.question).whole_days);
 
-/** @type {(job: Job) => Job} */
-export function withoutDate(job) {
+/** @type {(job: Job) => string | undefined} */
+export function dateColumn(job) {
   const { select = {} } = parsed(job.question);
   const isDate = (/** @type {string} */ name) => (Object.hasOwn(select, name) ? select[name].column : name) === "event_date";
-  return isByDay(job) ? { ...job, dimensions: job.dimensions.filter(({ column }) => !isDate(column)) } : job;
+  return job.dimensions.map(({ column }) => column).find((name) => isByDay(job) && isDate(name));
 }
+
+/** @type {(job: Job) => Job} */
+export const withoutDate = (job) => ({ ...job, dimensions: job.dimensions.filter(({ column }) => column !== dateColumn(job)) });
 
 /**
  * The day whose first instalment a release is.
- * @type {(release: {slots: Slots}) => {slots: Slots}}
+ * @type {(release: {slots: Slots}) => {slots: Slots, instalment: Slots}}
  */
-export const asDay = (release) => ({ ...release, slots: { start: release.slots.start - 24, end: release.slots.start } });
+export const asDay = (release) => ({ ...release, instalment: release.slots, slots: { start: release.slots.start - 24, end: release.slots.start } });
 
 /**
- * Where to read a day. `by` is the query that adds up its cohorts, or is empty.
- * @type {(series: string, job: Job, slots: Slots, by: string) => string}
+ * The report of one day, without the dimension `date`. Its differences already lack the dimension that is `compared`.
+ * @type {(report: Record<string, any>, date: string, compared?: string) => Record<string, any>}
  */
-export function pathOfDay(series, job, { start, end }, by) {
-  const query = by || `?by=${job.dimensions.map(({ column }) => encodeURIComponent(column)).join(",")}`;
-  return `jobs/${series}/sum${query}&from=${start}&to=${end}`;
+export function undated(report, date, compared) {
+  /** @type {(list: string, dimensions: string[]) => object[] | undefined} */
+  const rows = (list, dimensions) =>
+    report[list]?.map((/** @type {{labels: object[]}} */ row) => ({ ...row, labels: row.labels.filter((_, at) => dimensions[at] !== date) }));
+  /** @type {string[]} */
+  const dimensions = report.dimensions;
+  return {
+    ...report,
+    dimensions: dimensions.filter((name) => name !== date),
+    rows: rows("rows", dimensions),
+    left_out: rows("left_out", dimensions),
+    differences: rows("differences", dimensions.filter((name) => name !== compared)),
+  };
 }

@@ -2,8 +2,7 @@
 
 import { aside, h, table } from "../dom.js";
 import { count, label, parsed, spaced } from "../words.js";
-import { beyondBounds, chip, figures, markChip } from "./states.js";
-import { isRate } from "./measures.js";
+import { beyondBounds, chip, figures, isRate, markChip } from "./states.js";
 
 /** @typedef {{ value: number, low: number, high: number, at_least?: boolean }} Interval */
 /** @typedef {{ labels: any[], estimates: Interval[], measures: (Interval | null)[], measures_at_least?: number[], beyond_bounds?: number }} Row */
@@ -53,13 +52,14 @@ export function result({ dimensions, columns, measures, result: rows = [], left_
     ],
     ...estimates
       .filter((_, at) => !columns[at].is_part)
-      .map(({ value, high, at_least: atLeast }) => cell({ value, margin: high - value, atLeast })),
+      .map((it) => cell({ ...it, isCount: true, atLeast: it.at_least })),
     ...found.map((it, at) => (it ? cell({ ...it, isRate: isRate(measures[at]), atLeast: low.includes(at) }) : chip("unknown"))),
   ];
   const names = [...columns.filter((column) => !column.is_part), ...measures].map(({ name }) => spaced(name));
   const shown = table([dimensions.map(spaced).join(" · ") || "Cohort", ...names], rows.slice(0, MAX_ROWS).map(cells));
   shown.className = "result";
   return [
+    h("h3", {}, "The job’s own result, whatever is chosen above"),
     rows.length > 0 && shown,
     rows.length > MAX_ROWS && aside(`These are the first ${MAX_ROWS} of ${count(rows.length, "row")}. The CSV has them all.`),
     leftOut.length > 0 &&

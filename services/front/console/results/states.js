@@ -13,7 +13,7 @@ const STATES = {
   released: ["released", "released", ""],
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
   unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
-  no_estimate: ["withheld", "no estimate", "Nothing shows how many phones these counts are from."],
+  no_estimate: ["withheld", "no estimate", "Nothing shows how many phones or hours these counts are from."],
   other_denominator: [
     "withheld",
     "other denominator",
@@ -36,7 +36,7 @@ const STATES = {
 /** What a number that is shown may lack. Each is given the release, and says in how many hours. */
 const MARKS = {
   partial: [
-    ({ report }) => report.hours_missed,
+    ({ report, instalment }) => !instalment && report.hours_missed,
     "In those hours phones were not offered the job, or declined it. The counts lack them, and are not scaled up.",
   ],
   short: [
@@ -59,22 +59,12 @@ export const beyondBounds = (uploads) => ({
   meaning: "Some phones had more events than even the wide cap holds, so the counts are lower bounds.",
 });
 
-/** Why the counts may be too low, by the kind of caveat. These hold for weeks on end, so the chart has no stripes for them. */
-export const TOO_LOW = {
-  bounded: "What a phone saw beyond this job’s bounds is left out, and nothing measures how much. So its counts are lower bounds.",
-  older_sdks: "Phones with version 0.1 of the SDK skip this job, and it is not known that 99% of phones can answer. So its counts are lower bounds.",
-  may_hold_back:
-    "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
-  shared_limit:
-    "Other jobs could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
+/** The mark of a day of events, some of whose instalments are from releases that missed hours. */
+const CUT_SHORT = {
+  name: "partial",
+  words: "partial",
+  meaning: "Phones were not offered the job in some of the hours in which they would have sent this day. The counts lack what they had not sent by then.",
 };
-
-/** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */
-const widened = ({ column, from, to }) => ({
-  name: `${column} outgrown`,
-  words: `${column} outgrown`,
-  meaning: `This job was made when ${column} ran from ${number(from)} to ${number(to)}, and the schema has since widened it. Its sums, averages and percentiles of ${column} may cut the newer values. Replace the job.`,
-});
 
 /** The marks of a release that is out. Each has a `name`, `words` that add any number of hours, and a `meaning`. */
 export const marksOf = (release) => [
@@ -82,11 +72,18 @@ export const marksOf = (release) => [
     .map(([name, [hours, meaning]]) => ({ name, hours: hours(release), meaning }))
     .filter(({ hours }) => hours > 0)
     .map((mark) => ({ ...mark, words: `${mark.name}, ${mark.hours}\u00a0h` })),
-  ...caveats(release, "outgrown").map(widened),
+  ...(release.instalment && release.report.hours_missed > 0 ? [CUT_SHORT] : []),
+  ...caveats(release)
+    .filter(({ kind }) => kind === "outgrown" || kind === "after_outage")
+    .map(({ column, meaning }) => ({ name: column ? `${column} outgrown` : "after an outage", meaning }))
+    .map((mark) => ({ ...mark, words: mark.name })),
 ];
 
-/** The release's caveats of one kind. */
-export const caveats = ({ report }, kind) => (report.caveats ?? []).filter((it) => it.kind === kind);
+/** The release's caveats, each with its `meaning`. */
+export const caveats = ({ report }) => report.caveats.map((caveat, at) => ({ ...caveat, meaning: report.explanations[at] }));
+
+/** The marks that any of `series` has for its release number `at`. */
+export const marksAt = (series, at) => [...new Map(series.flatMap(({ totals }) => totals[at].marks).map((mark) => [mark.words, mark])).values()];
 
 export const markChip = ({ meaning }, words) => h("span", { class: "chip marked", title: meaning }, words);
 
@@ -100,13 +97,20 @@ export function chip(state) {
   return h("span", { class: `chip ${look}`, title: meaning }, name);
 }
 
-/** A released total's value and its interval, in words. A plus on a count, or a star on another number, says that it leaves out withheld cohorts. */
-export function figures({ value, low, high, margin, withheld, isRate, atLeast }) {
-  if (margin !== undefined) return [`${atLeast ? "at least " : ""}${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
+export const isRate = ({ ratio }) => ratio?.most_per_row === 1 && ratio.offset === 0;
+
+/** A released total's value and its interval, in words. A star says that it leaves out withheld cohorts. */
+export function figures({ value, low, high, isCount, lacksCohorts, isRate, atLeast }) {
+  const [before, after] = [atLeast ? "at least " : "", lacksCohorts ? "*" : ""];
+  if (isCount) {
+    const [whole, below, above] = [value, value - low, high - value].map(Math.round);
+    const interval = Math.abs(above - below) <= 1 ? `± ${number(Math.max(above, below))}` : `(${number(Math.round(low))}\u00a0to\u00a0${number(Math.round(high))})`;
+    return [before + number(whole + 0) + after, interval];
+  }
   const scale = isRate ? 100 : 1;
   const decimals = decimalsFor(scale * value, scale * low, scale * high);
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
-  return [(atLeast ? "at least " : "") + words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})`];
+  return [before + words(value) + after, `(${words(low)}\u00a0to\u00a0${words(high)})`];
 }
 
 /** Enough to give the interval's width two digits. A number that the job has rounded keeps all that it has. */

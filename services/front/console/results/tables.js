@@ -2,21 +2,20 @@
 
 import { aside, h, table } from "../dom.js";
 import { count, number, span } from "../words.js";
-import { beyondBounds, chip, figures, markChip } from "./states.js";
-import { difference } from "./totals.js";
+import { beyondBounds, chip, figures, markChip, marksAt } from "./states.js";
 
 const MAX_ROWS = 30;
 
-/** Each of `rows` has a `name`, and a total for each of `series`. The largest come first. */
+/** Each of `rows` has a `name`, and a total for each of `series`, and any `difference` of two. The largest come first. */
 export function breakdown(dimension, series, rows) {
   const weight = ({ totals }) => d3.max(totals, ({ value }) => value) ?? -Infinity;
   const shown = d3.sort(rows, (row) => -weight(row)).slice(0, MAX_ROWS);
   const scale = d3.max([1e-9, ...shown.flatMap(({ totals }) => totals.map(({ high }) => high))]);
   const isPair = series.length === 2;
-  const cells = ({ name, totals }) => [
+  const cells = ({ name, totals, difference }) => [
     name,
     ...totals.map((total, at) => bar(total, scale, series[at].colour)),
-    ...(isPair ? [change(...totals)] : []),
+    ...(isPair ? [change(difference)] : []),
   ];
   const result = table(
     [dimension, ...series.map(({ name }) => name), ...(isPair ? ["Difference"] : [])],
@@ -33,19 +32,19 @@ export function breakdown(dimension, series, rows) {
 export function byRelease(releases, series) {
   const cell = (total) => (total.state === "released" ? figures(total).join(" ") : chip(total.state));
   const rate = (total) => total.state === "released" && h("span", { class: "aside" }, `, or ${figures(total).join(" ")} per 1,000`);
-  const name = ({ slots }, at) => [span(slots), series[0].totals[at].marks.map((mark) => [" ", markChip(mark, mark.words)])];
+  const name = ({ slots }, at) => [span(slots), marksAt(series, at).map((mark) => [" ", markChip(mark, mark.words)])];
   const row = (release, at) => [name(release, at), ...series.map(({ totals, rates }) => [cell(totals[at]), rates && rate(rates[at])])];
   return table(["Release (UTC)", ...series.map(({ name }) => name)], releases.map(row));
 }
 
 function bar(total, scale, colour) {
   if (total.state !== "released") return chip(total.state);
-  const [{ value, low, high, withheld }, [figure, interval]] = [total, figures(total)];
+  const [{ value, low, high, lacksCohorts }, [figure, interval]] = [total, figures(total)];
   const mark = total.beyondBounds && beyondBounds(total.beyondBounds);
   const at = (number) => (100 * Math.max(0, number)) / scale;
   return h(
     "div",
-    { class: "bar", style: `--colour: ${colour}`, title: withheld > 0 && "Leaves out withheld cohorts" },
+    { class: "bar", style: `--colour: ${colour}`, title: lacksCohorts && "Leaves out withheld cohorts" },
     h("span", {}, h("strong", {}, figure), h("span", { class: "aside" }, ` ${interval}`), mark && [" ", markChip(mark, mark.words)]),
     h(
       "div",
@@ -56,8 +55,7 @@ function bar(total, scale, colour) {
   );
 }
 
-function change(first, second) {
-  const found = difference(first, second);
+function change(found) {
   if (!found) return h("span", { class: "aside" }, "unknown");
   const [figure, interval] = figures(found);
   const words = `${found.value > 0 ? "+" : ""}${figure}`;

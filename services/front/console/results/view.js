@@ -2,67 +2,105 @@
 
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
-import { asDay, isByDay, pathOfDay, withoutDate } from "./days.js";
-import { outgrown } from "./outgrown.js";
+import { asDay, dateColumn, isByDay, undated, withoutDate } from "./days.js";
 import { withEveryRow } from "./result.js";
-import { isComparable, isOfLength, isSampled, metrics, releasedValues, summedBy, total, valuesOf } from "./totals.js";
+import { isComparable, isOfLength, isSampled, keptBy, metrics, releasedValues, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
+const MODEL = "model_version";
 const COLOURS = ["var(--newer)", "var(--older)"];
 
-/** `series` is a name or an id, as in a path. Jobs and releases never change, so `fetched` keeps them. */
+/** `series` is a name or an id, as in a path. `fetched` keeps the answers that will not change. */
 export async function load(series, { summary, job: logged }, query, fetched) {
   const job = withoutDate(logged);
-  const once = async (path) => fetched.get(path) ?? fetched.set(path, await get(path)).get(path);
-  const paths = ["time", `jobs/${series}/releases`, "schema"];
-  const [{ witnessed_time: now }, schedule, schema] = await Promise.all(paths.map((path) => get(path)));
-  const lacks = outgrown(job, schema);
+  const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), get(`jobs/${series}/releases`)]);
   const jobs = new Map([[summary.id, logged]]);
   for (const id of new Set(schedule.map((release) => release.job))) {
-    if (!jobs.has(id)) jobs.set(id, (await once(`jobs/${id}`)).job);
+    if (!jobs.has(id)) jobs.set(id, (await once(fetched, `jobs/${id}`)).job);
   }
   const lengths = job.releases.map(({ length }) => length);
   const length = lengths.find((length) => String(length) === query.get("every")) ?? lengths[0];
-  const begun = schedule
-    .filter((release) => isOfLength(jobs.get(release.job), release, length))
-    .filter(({ slots }, at) => at === 0 || slots.start * HOUR <= now)
-    .map((release) => (isByDay(job) ? asDay(release) : release));
-  const pages = Math.ceil(begun.length / RELEASES_ON_A_PAGE);
-  const back = Math.max(0, Math.min(pages - 1, Number.parseInt(query.get("back")) || 0));
-  const end = begun.length - back * RELEASES_ON_A_PAGE;
-  const out = schedule.filter(({ standing }) => standing === "released").length;
-  // A day changes with each later release, and the fragment keeps its versions apart.
-  const read = ({ job: id, slots }, by = "") =>
-    once(isByDay(job) ? `${pathOfDay(series, job, slots, by)}#${out}` : `jobs/${id}/releases/${slots.start}/${slots.end}${by}`);
+  const ofLength = schedule.filter((release) => isOfLength(jobs.get(release.job), release, length));
+  const { back, pages, shown } = onePage(begun(ofLength, summary, now).map((it) => (isByDay(job) ? asDay(it) : it)), query);
+  const read = reader(series, logged, schedule, fetched);
   const withReport = async (release) => {
     if (release.standing !== "released") return release;
     if (!isComparable(jobs.get(release.job), logged)) return { ...release, standing: "other_job" };
     const { start, end } = release.slots;
-    const report = withEveryRow(await read(release));
+    const report = await read(release);
     // It has no rows because nobody was asked, and not because too few answered.
-    const isEmpty = report.hours_missed >= end - start && report.rows.length + report.totals.length === 0;
-    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length, outgrown: lacks };
+    const isEmpty = (release.instalment ? release : report).hours_missed >= end - start && report.rows.length + report.totals.length === 0;
+    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length, sums: {} };
   };
-  const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
+  const releases = await Promise.all(shown.map(withReport));
   const chosen = choices(job, releases, query);
-  const fetchSums = async (release, wanted) => {
-    const query = summedBy(job, wanted);
-    if (!release.report || !query) return;
-    const sum = await read(release, query);
-    release.sums = { ...release.sums, [query]: sum };
+  const fetchSum = async (release, wanted, versions) => {
+    const kept = keptBy(job, wanted);
+    if (release.report) release.sums[JSON.stringify(kept)] = await read(release, kept, versions);
   };
   // The series differ only in their model, so they are added up by the same dimensions.
   const [{ wanted }] = chosen.series;
-  await Promise.all(releases.map((release) => fetchSums(release, wanted)));
-  if (chosen.by) await fetchSums(chosen.release, wanted.with(chosen.by.at, ""));
-  for (const line of chosen.series) line.totals = releases.map((release) => total(job, release, chosen.metric, line.wanted));
+  await Promise.all(releases.map((release) => fetchSum(release, wanted)));
+  await fetchSum(chosen.release, chosen.by ? wanted.with(chosen.by.at, "") : wanted, chosen.series.map(({ version }) => version));
+  const totals = (line, metric) => releases.map((release) => total(job, release, metric, line.wanted));
   // Over time a count follows the uploads, so its rate is charted unless the count itself is asked for.
-  const rate = !query.has("count") && chosen.metrics.find((it) => it.rate !== undefined && it.column === chosen.metric.column);
-  for (const line of chosen.series) line.rates = rate && releases.map((release) => total(job, release, rate, line.wanted));
+  const [opening] = chosen.metrics;
+  const hasPoints = (metric) => chosen.series.some((line) => totals(line, metric).some(({ state }) => state === "released"));
+  const openingRate = chosen.metrics.find((it) => it.rate !== undefined && it.column === opening.column && hasPoints(it));
+  const rate = !query.get("count") && openingRate;
+  for (const line of chosen.series) [line.totals, line.rates] = [totals(line, chosen.metric), rate && totals(line, rate)];
   // The numbers are worth showing even if this fails, but a front must not hide a warning by making it fail.
   const { job: id, slots, report } = chosen.release;
   const heldBack = report && !isSampled(job) && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
-  return { job, now, length, back, pages, releases, heldBack, rate, ...chosen };
+  return { job, now, length, back, pages, releases, heldBack, rate, openingRate, ...chosen };
+}
+
+/** Whether a report will read otherwise in a moment. */
+export const isProvisional = (report) => Boolean(report?.caveats?.some(({ kind }) => kind === "coverage_pending"));
+
+async function once(fetched, path) {
+  const answer = fetched.get(path) ?? (await get(path));
+  if (!isProvisional(answer)) fetched.set(path, answer);
+  return answer;
+}
+
+/** What reads a release of the `logged` job, with its cohorts added up by the dimensions that are `kept`, and two `versions` compared. */
+function reader(series, logged, schedule, fetched) {
+  const date = dateColumn(logged);
+  const out = schedule.filter(({ standing }) => standing === "released").length;
+  return async ({ job: id, slots: { start, end } }, kept, versions = []) => {
+    const by = kept && [date, ...kept].filter(Boolean);
+    const parameters = [
+      by && by.length < logged.dimensions.length && `by=${by.map(encodeURIComponent)}`,
+      versions.length === 2 && `compare=${MODEL}=${versions.map(encodeURIComponent)}`,
+      date && `from=${start}&to=${end}`,
+    ].filter(Boolean);
+    const query = parameters.length > 0 ? `?${parameters.join("&")}` : "";
+    if (!date) return withEveryRow(await once(fetched, `jobs/${id}/releases/${start}/${end}${query}`));
+    // A day changes with each later release, and the fragment keeps its versions apart.
+    const day = (whose) => once(fetched, `jobs/${whose}/sum${query}#${out}`);
+    // Its later instalments may be the next term's. If that asks another question, only its own job has any.
+    const report = await day(series).catch((error) => (error.status === 400 ? day(id) : Promise.reject(error)));
+    return withEveryRow(undated(report, date, MODEL));
+  };
+}
+
+/** Those that have begun, or else the first. A retired job's end with the last for which phones were asked. */
+function begun(releases, { state }, now) {
+  const hoursBegun = ({ slots }) => Math.min(Math.floor(now / HOUR) + 1, slots.end) - slots.start;
+  const last = releases.findLastIndex((it) => hoursBegun(it) > (state === "retired" ? it.hours_missed : 0));
+  if (last < 0 && state === "retired") return [{ ...releases[0], standing: "not_collected" }];
+  return releases.slice(0, Math.max(1, last + 1));
+}
+
+/** The page that has the chosen release, or else the one that is asked for. */
+function onePage(releases, query) {
+  const pages = Math.ceil(releases.length / RELEASES_ON_A_PAGE);
+  const later = releases.toReversed().findIndex(({ slots }) => String(slots.start) === query.get("at"));
+  const asked = later < 0 ? Number.parseInt(query.get("back")) || 0 : Math.floor(later / RELEASES_ON_A_PAGE);
+  const back = Math.max(0, Math.min(pages - 1, asked));
+  const end = releases.length - back * RELEASES_ON_A_PAGE;
+  return { back, pages, shown: releases.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end) };
 }
 
 function choices(job, releases, query) {
@@ -72,7 +110,7 @@ function choices(job, releases, query) {
   const offered = metrics(job, (release.report ?? newestOut?.report)?.coverage?.denominator);
   const metric = offered.find(({ name }) => name === query.get("count")) ?? offered[0];
   const all = job.dimensions.map(({ column: name }, at) => ({ name, at, values: valuesOf(job, at, releases) }));
-  const model = all.find(({ name }) => name === "model_version");
+  const model = all.find(({ name }) => name === MODEL);
   const dimensions = all.filter((dimension) => dimension !== model);
   const asked = ({ values }, key) => values.find((value) => value === query.get(key)) ?? null;
   const filter = all.map((dimension) => (dimension === model ? null : asked(dimension, `where.${dimension.name}`)));

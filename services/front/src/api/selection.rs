@@ -5,7 +5,7 @@ use protocol::{CheckedJob, Job, Slot, Slots};
 use query::days::{ByDay, MAX_DAYS_AGO};
 use transport::Problem;
 
-use super::{ReleaseReport, ReleaseSummary, sum};
+use super::{Presented, ReleaseReport, ReleaseSummary, presented::Comparison, sum};
 
 /// Releases of one length from each job. They never overlap, so an export's rows can be summed.
 ///
@@ -21,33 +21,36 @@ pub struct Selection {
 }
 
 /// The report that a release's query string asks for: with `by=a,b`, its cohorts are added up by those dimensions.
-pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result<ReleaseReport, Problem> {
-    match SumQuery::parse(query) {
-        _ if query.is_empty() => Ok(report),
-        Ok(query) if query.selection == Selection::default() => query.of([(job, &report)].into_iter(), &[]),
-        _ => Err(Problem::bad_request(
-            "bad_query",
-            "the only parameter is `by`, which lists dimensions with commas between",
-        )),
+pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result<Presented, Problem> {
+    match SumQuery::parse(query)? {
+        query if query.selection != Selection::default() => {
+            Err(Problem::bad_request("bad_query", "the only parameters are `by` and `compare`"))
+        }
+        SumQuery { by: None, compare, .. } => Presented::new(report, compare.as_ref(), None),
+        query => query.of([(job, &report)].into_iter(), &[]),
     }
 }
 
-/// Which releases to add up, and which dimensions to keep.
+/// Which releases to add up, which dimensions to keep, and which of their values to compare.
 pub struct SumQuery {
     /// The releases.
     pub selection: Selection,
     by: Option<Vec<String>>,
+    compare: Option<Comparison>,
 }
 
 impl SumQuery {
-    /// From a query string, which has an export's parameters and `by`.
+    /// From a query string, which has an export's parameters, `by` and `compare`.
     pub fn parse(query: &str) -> Result<Self, Problem> {
         let mut pairs: Vec<_> = query.split('&').collect();
-        let by = pairs.iter().position(|it| it.starts_with("by=")).map(|at| {
-            let names = pairs.remove(at)["by=".len()..].split(',').filter(|name| !name.is_empty());
-            names.map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned()).collect()
-        });
-        Ok(Self { selection: Selection::parse(&pairs.join("&"))?, by })
+        let mut take = |key: &str| {
+            pairs.iter().position(|it| it.starts_with(key)).map(|at| &pairs.remove(at)[key.len()..])
+        };
+        let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        let by =
+            take("by=").map(|names| names.split(',').filter(|name| !name.is_empty()).map(decoded).collect());
+        let compare = take("compare=").map(|text| Comparison::parse(&decoded(text))).transpose()?;
+        Ok(Self { selection: Selection::parse(&pairs.join("&"))?, by, compare })
     }
 
     /// The sum of the selected `releases`, of which the rest are `not_out`.
@@ -55,9 +58,14 @@ impl SumQuery {
         &self,
         releases: impl Iterator<Item = (&'a CheckedJob, &'a ReleaseReport)>,
         not_out: &[ReleaseSummary],
-    ) -> Result<ReleaseReport, Problem> {
-        sum(&releases.collect::<Vec<_>>(), not_out, self.by.as_deref(), self.selection)
-            .map_err(|why| Problem::bad_request("bad_query", why))
+    ) -> Result<Presented, Problem> {
+        let releases: Vec<_> = releases.collect();
+        let by = |names| {
+            sum(&releases, not_out, names, self.selection)
+                .map_err(|why| Problem::bad_request("bad_query", why))
+        };
+        let cohorts = self.compare.as_ref().map(|_| by(None)).transpose()?;
+        Presented::new(by(self.by.as_deref())?, self.compare.as_ref(), cohorts.as_ref())
     }
 }
 

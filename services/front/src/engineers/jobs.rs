@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, State},
 };
 use configuration::Change;
-use protocol::{Catalog, Hash, Job, LoggedJob, Slot};
+use protocol::{Catalog, CheckedJob, GRACE_SECONDS, Hash, Job, LoggedJob, Slot, Slots};
 use question::Notes;
 use transport::{Problem, StatusCode};
 
@@ -148,12 +148,24 @@ impl Shared {
             },
             releases_scheduled: releases_scheduled(job),
             releases_charged: logged.releases.len(),
+            next_release: next_release(catalog, job, self.groups.is_retired(job)),
             spending: admission::spending::spending(
                 job,
                 logged.releases.values().map(|it| (it.slots, it.share)),
             ),
         }
     }
+}
+
+fn next_release(catalog: &Catalog, job: &CheckedJob, is_retired: bool) -> Option<u64> {
+    let open = Slot::first_not_due(catalog.position().time()).max(job.slots.start);
+    let around = |length: u32| {
+        let start = Slot(open.0 - (open.0 - job.slots.start.0) % length);
+        Slots::starting(start, length).within(job.slots)
+    };
+    let was_offered = |slots| catalog.offers_during(slots).any(|it| it.offer().jobs.contains(&job.id()));
+    let coming = job.releases.iter().filter(|_| open < job.slots.end).map(|kind| around(kind.length));
+    coming.filter(|slots| !is_retired || was_offered(*slots)).map(|it| it.end.time() + GRACE_SECONDS).min()
 }
 
 /// The length of the job's schedule, without the cost of making it. Kinds whose last releases coincide share one.

@@ -1,10 +1,12 @@
 //! The public record: what the ledger lists, for anyone who would rather not replay it.
 
 use std::{
+    collections::BTreeMap,
     sync::PoisonError,
     time::{Duration, Instant},
 };
 
+use admission::spending::running_cost;
 use audit::{Endorser, Review};
 use axum::{
     extract::State,
@@ -18,7 +20,7 @@ use transport::Problem;
 
 use super::{Shared, starting};
 use crate::{
-    api::{JobReport, PublicRecord, PublishedBuild, PublishedModel, SignedCheckpoint, Witness},
+    api::{JobReport, JobSummary, PublicRecord, PublishedBuild, PublishedModel, SignedCheckpoint, Witness},
     mirror::Log,
 };
 
@@ -109,6 +111,16 @@ impl Shared {
         let today = Slot::at(witnessed_time).day();
         let endorsed_days =
             |build| endorsing::days_endorsed(catalog, endorsers, Subject::Build(build), today);
+        let jobs = self.summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it));
+        let mut spent = BTreeMap::<_, Vec<_>>::new();
+        jobs.iter().for_each(|job| spent.entry(&job.name).or_default().extend(job.spending));
+        let costs: BTreeMap<_, _> =
+            spent.into_iter().map(|(name, all)| (name, running_cost(all.into_iter()))).collect();
+        let report = |summary: &JobSummary| JobReport {
+            job: Job::clone(&catalog.jobs()[&summary.id].job),
+            summary: summary.clone(),
+            running_cost: costs[&summary.name],
+        };
         PublicRecord {
             endorsers: Endorser::all(catalog, endorsers, today),
             endorsers_needed: endorsers.quorum,
@@ -130,15 +142,7 @@ impl Shared {
                 .in_log_order(catalog.models())
                 .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
                 .collect(),
-            jobs: (self
-                .summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it))
-                .into_iter())
-            .map(|summary| JobReport {
-                job: Job::clone(&catalog.jobs()[&summary.id].job),
-                summary,
-                running_cost: None,
-            })
-            .collect(),
+            jobs: jobs.iter().map(report).collect(),
         }
     }
 }

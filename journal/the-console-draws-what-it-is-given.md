@@ -1,0 +1,19 @@
+# The console draws what it is given
+
+The results page added cohorts up, worked out intervals, differences and due times, and judged whether a schema had outgrown a job. Rust did all of that too. An independent test found twenty faults in the page, and most of the wrong numbers were places where the two differed.
+
+| Option | |
+|---|---|
+| Mend the copy | Intervals had just become lopsided and marks had been redesigned, so it would have been written a third time |
+| One new route that serves a whole chart | Fewer requests, but `tally console` verifies releases one by one, and the page could keep none of them |
+| **Use `by`, which the routes had, and add `compare`** | Chosen. The page finds a row by its labels |
+
+A served report also has its caveats in words, so the page has no list of their kinds, and shows one that it has never heard of. A job's summary has its next release.
+
+**What it cost.**
+
+- A chart of a job with bounds of its own makes two requests for each release, where it made one.
+- A job that groups by `hours_ago` has its estimate for an hour only cohort by cohort, as on the command line. The page had averaged those.
+- Two models that lack different cohorts are compared by the weighted mean of the differences in the cohorts that both have. The page had weighed the counters and divided afterwards. For a rate the two agree but for their weights. For a percentile it is a mean of differences.
+
+`console_results.rs` compares the chart, the tables and the CSV with `tally release`, for every number of four jobs under every set of filters.

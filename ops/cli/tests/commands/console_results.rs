@@ -1,0 +1,77 @@
+//! The console shows the numbers that the command line and the exports give, for every kind of job.
+
+use deployment::Options;
+use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Warning};
+
+use crate::{
+    admission::{START, Stage},
+    console::{in_a_browser, link},
+    questions::create,
+    releases::Phones,
+    running::{to_front, wait_until_offered},
+    site::TALLY,
+};
+
+const JOBS: [(&str, &str); 4] = [
+    (
+        "rates",
+        "model_version, platform, region, COUNT(*) AS n, COUNT(*) / 24 AS hourly, 100 * share AS percent, \
+         COUNTIF(action = 'trusted') / COUNT(*) AS share, ROUND(share, 1) AS rounded, 2 * n AS n_per_1000 \
+         FROM warnings GROUP BY ALL",
+    ),
+    ("rollup", "platform, region, COUNT(*) AS n FROM warnings GROUP BY ROLLUP (platform, region)"),
+    (
+        "scores",
+        "platform, AVG(score) AS mean, PERCENTILE_CONT(score, 0.5) AS median FROM warnings GROUP BY 1",
+    ),
+    ("top", "region, COUNT(*) AS n FROM warnings GROUP BY 1 HAVING n > 5 ORDER BY n DESC LIMIT 1"),
+];
+
+/// A model, a platform and a region; how many phones have them; and how many of those trusted their warning. On Android the
+/// models are alike in each region. On iOS the newer one is trusted 20 points more often in each.
+const CROWDS: [(i64, &str, &str, u32, u32); 11] = [
+    (3, "android", "IN", 20, 4),
+    (3, "android", "BR", 10, 4),
+    (3, "android", "ID", 10, 9),
+    (4, "android", "IN", 10, 2),
+    (4, "android", "BR", 20, 8),
+    (4, "android", "ID", 1, 1),
+    (3, "ios", "IN", 20, 4),
+    (3, "ios", "BR", 10, 4),
+    (3, "ios", "ID", 10, 9),
+    (4, "ios", "IN", 10, 4),
+    (4, "ios", "BR", 10, 6),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_chart_the_tables_the_csv_and_the_command_agree_under_every_filter() {
+    let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
+    let mut ids = Vec::new();
+    for (name, what) in JOBS {
+        ids.push(create(&stage, name, what).await);
+    }
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, *ids.last().unwrap()).await;
+    let ((https, front), deployment) = (to_front(&stage.site), stage.site.deployment());
+    let config =
+        Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
+    let phones = Phones { config: config.clone(), https, front };
+    for (model, platform, region, count, trusting) in CROWDS {
+        for number in 0..count {
+            let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+            let own = Columns::default().name("platform", platform).name("region", region);
+            phone.describe(own.integer("model_version", model)).unwrap();
+            let columns = Columns::default().integer("score", (5 + number % 5).into());
+            let action = if number < trusting { Action::Trusted } else { Action::Blocked };
+            phone.record(Warning { columns, action }).unwrap();
+            phones.upload(phone, START.time()).await;
+        }
+    }
+    stage.advance_to(START.plus(2)).await;
+    for (name, _) in JOBS {
+        stage.site.ok(&format!("release get {name} 1 --wait"));
+    }
+    let (mut door, folder) =
+        (stage.site.start("console"), stage.site.path("tally-local").display().to_string());
+    in_a_browser("results.test.js", &[("LINK", &link(&mut door)), ("TALLY", TALLY), ("TALLY_DIR", &folder)]);
+}
