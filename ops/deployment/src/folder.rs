@@ -161,8 +161,12 @@ impl Deployment {
 
     /// The operator's own way to the ledger, on which nothing checks what is logged.
     pub fn ledger(&self) -> Result<Ledger> {
+        self.ledger_with(&self.operator_token()?)
+    }
+
+    pub(crate) fn ledger_with(&self, token: &RoleToken) -> Result<Ledger> {
         let replicas = self.topology()?.nodes().into_iter().filter(|node| node.role == Role::Ledger);
-        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), &self.operator_token()?))
+        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), token))
     }
 
     /// The folder of the machine `name`.
@@ -176,7 +180,7 @@ impl Deployment {
     }
 
     fn read_addresses(&self, name: &str) -> Result<Vec<String>> {
-        Ok(read(&self.path.join(name))?.split_whitespace().map(str::to_owned).collect())
+        platform::read_addresses(&self.path.join(name))
     }
 
     fn read_seed(&self, name: &str) -> Result<Seed> {

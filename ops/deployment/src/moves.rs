@@ -3,21 +3,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, Permissions},
-    io::ErrorKind,
-    os::unix::fs::PermissionsExt,
+    fs,
+    path::Path,
 };
 
-use anyhow::{Context, Result, ensure};
-use platform::replace_file;
+use anyhow::{Context, Result, bail, ensure};
+use platform::{replace_file, replace_public_file};
 use serde_json::json;
-use transport::{MOVES_FILE, WRITTEN_OFF};
+use transport::{MOVES_FILE, WRITTEN_OFF, Whereabouts};
 
 use crate::{
-    Deployment, Machine, Node, NodeStatus, Role, Service, Topology,
+    Deployment, Machine, Node, NodeStatus, Operator, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
-    files::{PUBLIC, edit},
+    files::edit,
     folder::{CA_KEY, MOVES},
     init::public_addresses,
 };
@@ -45,7 +44,7 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
     }
     moves.write(deployment, &editing.topology)?;
     for (name, text) in public_addresses(&editing.topology)? {
-        write_public(deployment, name, &text)?;
+        replace_public_file(deployment.path().join(name), text.as_bytes())?;
     }
     // Commit point. All the above is done again if it is not reached.
     editing.save()
@@ -96,30 +95,64 @@ pub fn written_off_but_back(
     Ok(&marked - &absent)
 }
 
-/// It is no secret, and a copy that root makes must be readable by the user that the roles run as.
-fn write_public(deployment: &Deployment, name: &str, text: &str) -> Result<()> {
-    let path = deployment.path().join(name);
-    replace_file(&path, text.as_bytes())?;
-    Ok(fs::set_permissions(path, Permissions::from_mode(PUBLIC))?)
+/// Fails if a machine, other than those `named`, has moved and the topology does not know it. To write this folder's moves
+/// would then undo that one. Machines' folders may tell, and so may the ledger's running replicas.
+pub async fn require_known_moves(deployment: &Deployment, named: &[String]) -> Result<()> {
+    let mut nodes = deployment.topology()?.nodes();
+    nodes.retain(|node| !named.contains(&node.machine));
+    let ledgers = Vec::from_iter(nodes.iter().filter(|node| node.role == Role::Ledger).cloned());
+    require_unmoved(deployment, &nodes, &Operator::new(deployment)?.patient_statuses(&ledgers).await)
+}
+
+/// The same for all `nodes`, by the `answers` that they have given.
+pub fn require_unmoved(
+    deployment: &Deployment,
+    nodes: &[Node],
+    answers: &[Result<NodeStatus>],
+) -> Result<()> {
+    let known = Moves::read(deployment)?;
+    nodes.iter().try_for_each(|node| known.require_in_place(deployment, node, answers))
 }
 
 impl Moves {
+    fn require_in_place(
+        &self,
+        deployment: &Deployment,
+        node: &Node,
+        answers: &[Result<NodeStatus>],
+    ) -> Result<()> {
+        let own = Self::at(&deployment.machine(&node.machine).path().join(MOVES_FILE))?;
+        let files = answers.iter().flatten().map(|status| &status.moves).chain([&own.0]);
+        // If it has left that address too, it has moved back, and the other file is the old one.
+        match files
+            .filter_map(|moves| moves.get(&node.address(Service::Main)))
+            .find(|new| !self.0.contains_key(*new))
+        {
+            Some(new) => bail!(
+                "{} has moved to {new}, so `admin/` is an old copy; use the newest, or copy a running machine's {MOVES_FILE} into \
+                 admin/, and correct that address in admin/topology.toml",
+                node.machine
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// The operator's own copy comes last, so that a command which is interrupted writes them all again.
     fn write(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
         let folders = topology.machines.iter().map(|machine| deployment.machine(&machine.name));
         for folder in folders.filter(|folder| folder.path().exists()) {
-            replace_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
+            replace_public_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
         }
-        write_public(deployment, MOVES, &self.text())
+        replace_public_file(deployment.path().join(MOVES), self.text().as_bytes())
     }
 
     pub fn read(deployment: &Deployment) -> Result<Self> {
-        let text = match fs::read_to_string(deployment.path().join(MOVES)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            text => text.with_context(|| format!("cannot read {MOVES}"))?,
-        };
-        let moves = text.lines().filter_map(|line| line.split_once(' '));
-        Ok(Self(moves.map(|(old, new)| (old.to_owned(), new.to_owned())).collect()))
+        Self::at(&deployment.path().join(MOVES))
+    }
+
+    fn at(path: &Path) -> Result<Self> {
+        let lines = Whereabouts::load(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self(lines.lines().iter().cloned().collect()))
     }
 
     pub fn text(&self) -> String {

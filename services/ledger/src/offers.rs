@@ -18,11 +18,13 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use transport::{CallError, Client, Method, Problem, Replicas, StatusCode};
+use transport::{CallError, Client, Method, Problem, Replicas};
 
 use crate::{
     Config, Group,
     chips::{self, Chips},
+    complaints::MAX_QUOTED,
+    lost_blobs::Listless,
     node::{Node, Unavailable},
     plan::{Admission, Answers, Waits, may_quote, plan},
     state::{Command, State},
@@ -45,6 +47,8 @@ pub(crate) struct Offering {
     trial_endorsers: Vec<Signer>,
     /// When this replica last failed in its duty to reach a group.
     failed_at: watch::Sender<Option<Instant>>,
+    /// They outlast a lead, which a rival may take every few seconds.
+    waits: watch::Sender<Waits>,
 }
 
 /// Where the planner and those who call the groups leave things for each other.
@@ -61,12 +65,19 @@ impl Offering {
     pub fn new(config: &Config) -> Self {
         let client = config.aggregator_client().with_response_limit(MAX_ANSWER_BYTES);
         let trial_endorsers = config.trial_endorsers.iter().map(|seed| Signer::new(seed.bytes())).collect();
-        Self { trust: config.trust.clone(), client, trial_endorsers, failed_at: watch::Sender::new(None) }
+        Self {
+            trust: config.trust.clone(),
+            client,
+            trial_endorsers,
+            failed_at: watch::Sender::new(None),
+            waits: watch::Sender::default(),
+        }
     }
 
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
         let stays_until = self.failed_at.borrow().map(|at| at + GIVE_WAY_EVERY);
+        node.key_failures.send_replace(BTreeMap::new());
         let desk = Desk { stays_until, ..Desk::default() };
         loop {
             if let Err(error) = self.follow_configuration(node, &desk).await {
@@ -93,7 +104,7 @@ impl Offering {
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(node, group, desk)));
         let working = async {
             tokio::try_join!(
-                keep_planning(node, config.version, &weighed, admission, desk),
+                keep_planning(node, config.version, &weighed, admission, desk, &self.waits),
                 asking.map(Ok),
                 asking_chips.map(Ok)
             )
@@ -121,11 +132,15 @@ impl Offering {
                 _ => {}
             }
             failing = failure.is_some();
+            node.key_failures.send_modify(|all| match &failure {
+                Some(error) => _ = all.insert(id, format!("{:.MAX_QUOTED$}", error.to_string())),
+                None => _ = all.remove(&id),
+            });
             let may_give_way = desk.stays_until.is_none_or(|until| until <= Instant::now());
-            match failure.filter(|error| may_give_way && is_silence(error)) {
-                Some(silence) => {
+            match failure.filter(|error| may_give_way && may_be_ours(error)) {
+                Some(error) => {
                     self.failed_at.send_replace(Some(Instant::now()));
-                    duty.failed(format_args!("group {id}: {silence}"));
+                    duty.failed(format_args!("group {id}: {error}"));
                 }
                 None => duty.done(),
             }
@@ -142,7 +157,8 @@ impl Offering {
         desk: &Desk,
     ) -> Result<()> {
         let (body, day) = (Bytes::from(encode(request)), request.slots.start.day());
-        let answer = group.call(Method::POST, KEYS_PATH, body.clone(), ASK_TIMEOUT).await?.ok()?;
+        let answer = group.call(Method::POST, KEYS_PATH, body.clone(), ASK_TIMEOUT).await?;
+        let answer = if answer.holds_for_all() { answer.ok()? } else { answer.ok().map_err(Unheard)? };
         let (mut key, place): (Key, _) = (decode(&answer.body)?, (day, id));
         let is_accepted = |key: &Key| {
             node.read(|state| may_quote(&state.catalog, state.endorsers(), key.chip, day)).unwrap_or(false)
@@ -183,11 +199,16 @@ impl Offering {
     }
 }
 
-/// Whether no replica that could speak for the group answered. One that is cut off from its peers answers 503.
-fn is_silence(error: &anyhow::Error) -> bool {
-    error.is::<CallError>()
-        || error.downcast_ref::<Problem>().is_some_and(|it| it.status == StatusCode::SERVICE_UNAVAILABLE)
+/// Whether another proposer might be given the key: no replica that could speak for the group heard us, or knew our token.
+/// One that is cut off from its peers answers 503.
+fn may_be_ours(error: &anyhow::Error) -> bool {
+    error.is::<CallError>() || error.is::<Unheard>()
 }
+
+/// The refusal that stands for those of all a group's replicas, none of which judged the request.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct Unheard(Problem);
 
 /// Plans again whenever the log grows, a slot begins or a group shows a new key or chip, and now and then while an offer waits.
 async fn keep_planning(
@@ -196,19 +217,25 @@ async fn keep_planning(
     groups: &[(GroupId, Weight)],
     admission: Admission<'_>,
     desk: &Desk,
+    waits: &watch::Sender<Waits>,
 ) -> Result<Infallible, Unavailable> {
     let may_plan = |state: &State| state.config.current().version == version;
     let inputs = |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| may_plan(state));
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
-    let mut chips = desk.chips.subscribe();
-    let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
+    let (mut chips, mut listless) = (desk.chips.subscribe(), Listless::default());
+    let inherited = waits.borrow().days();
+    let (mut lacks_issuer, began, mut awaited) = (None, Instant::now(), BTreeMap::new());
     loop {
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
-                let (answers, overdue) = (answers.borrow_and_update(), waits.overdue(Instant::now(), now));
-                let mut next =
-                    plan(&state.catalog, now, groups, state.config.current(), &answers, admission, &overdue);
+                let (answers, mut overdue) =
+                    (answers.borrow_and_update(), waits.borrow().overdue(Instant::now(), now));
+                // Sound groups must first have had time to answer this leader.
+                overdue.retain(|day| !inherited.contains(day) || began.elapsed() >= ASK_EVERY);
+                let mut config = state.config.current().clone();
+                config.retired.extend(listless.overdue(node, state));
+                let mut next = plan(&state.catalog, now, groups, &config, &answers, admission, &overdue);
                 // A key has no effect unless its chip is logged before it, so chips go first.
                 let new_chips = chips::unlogged(&state.catalog, &chips.borrow_and_update());
                 if !new_chips.is_empty() {
@@ -218,7 +245,7 @@ async fn keep_planning(
             })
             .await?;
 
-        waits.note(next.awaited.keys().copied(), Instant::now(), now);
+        waits.send_modify(|waits| waits.note(next.awaited.keys().copied(), Instant::now(), now));
         for (day, missing) in next.awaited.iter().filter(|(day, _)| !awaited.contains_key(*day)) {
             tracing::info!("the next offer for day {} waits for keys from {missing:?}", day.0);
         }
@@ -242,6 +269,9 @@ async fn keep_planning(
                 entry.len()
             );
         }
+        if entries.is_empty() && awaited.is_empty() {
+            node.planned.send_replace(Some((now, size)));
+        }
         if !entries.is_empty() && !node.propose(Command::AppendPlanned { now, entries }).await? {
             continue;
         }
@@ -249,7 +279,7 @@ async fn keep_planning(
             moved = node.wait_for(|state| (inputs(state) != Some((now, size))).then_some(())) => moved?,
             _ = answers.changed() => {}
             _ = chips.changed() => {}
-            () = sleep(ASK_EVERY), if !awaited.is_empty() => {}
+            () = sleep(ASK_EVERY), if !awaited.is_empty() || !listless.is_empty() => {}
         }
     }
 }

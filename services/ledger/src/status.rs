@@ -5,14 +5,20 @@ use std::{
     sync::atomic::Ordering::Relaxed,
 };
 
+use endorsing::NamedSigners;
 use ledger_client::Visibility;
 use platform::ClockReading;
 use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{election::Standing, node::Node, retired_on_offer, settled_lineup, slots_ahead, state::State};
+use crate::{
+    election::Standing, fitness::fault, node::Node, retired_on_offer, settled_lineup, slots_ahead,
+    state::State,
+};
 
+const REFILLING: &str =
+    "it serves, but has yet to copy the blobs of every other replica, and one may have the only copy of some";
 const ALL_DRAINED: &str =
     "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
 
@@ -29,16 +35,29 @@ pub struct Status {
     pub clock: ClockReading,
     /// The groups that phones are offered now.
     pub weights: BTreeMap<GroupId, Weight>,
+    /// Who vouches for what is offered now, and for what is offered tomorrow.
+    #[serde(default)]
+    pub signers: [NamedSigners; 2],
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
     /// Whether nothing is waited for but the first day of a group that is ready.
     pub is_offer_whole: bool,
+    /// If today and tomorrow have offers: the log's size when, in this slot, it last called for no more keys, offers or renewals.
+    pub planned_size: Option<u64>,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
+    /// Why its probes go unanswered, if they do.
+    pub probe_failure: Option<String>,
     /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
     #[serde(default)]
     pub missing_builds: BTreeSet<Hash>,
+    /// The hashes of the operator's tokens in its file.
+    #[serde(default)]
+    pub operators: Vec<String>,
+    /// The lines of its `moves.txt`.
+    #[serde(default)]
+    pub moves: BTreeMap<String, String>,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
     pub stalled: Option<String>,
     /// How each stock witness last answered it, by name. Only the leader's is up to date.
@@ -52,7 +71,7 @@ impl Status {
         let stalled = obstacle.or(node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader));
         let look = |state: &State| {
             let published = state.head.published.as_ref().map(|published| (published.size, published.time));
-            let lacks = || lacking(state, |_| true);
+            let lacks = || lacking(node, state, |_| true);
             (published, stalled.clone().or_else(lacks))
         };
         let (published, waiting_for) =
@@ -62,7 +81,7 @@ impl Status {
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let is_whole = |state: &State| {
             let is_due = |group: &GroupId| !only_waits(state, *group, state.endorsers());
-            lacking(state, is_due).is_none()
+            lacking(node, state, is_due).is_none()
         };
         let is_offer_whole =
             stalled.is_none() && replica.waiting_for.is_none() && node.read(is_whole) == Ok(true);
@@ -72,22 +91,41 @@ impl Status {
         let drained = (node.read(is_all_drained) == Ok(true)).then(|| ALL_DRAINED.to_owned());
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.read(pause_warning).ok().flatten();
-        let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
-        let problems = retired
+        let unplanned = node.read(|state| tomorrow_warning(node, state)).ok().flatten();
+        let keepers = Some(node.keeper_problems.borrow().clone()).filter(|problems| !problems.is_empty());
+        let keepers = keepers.map(|problems| {
+            format!("not every keeper takes the log's entries, so none can be spared{problems}")
+        });
+        let as_leader = unplanned
             .into_iter()
+            .chain(keepers)
+            .filter(|_| replica.role == Role::Leader && stalled.is_none());
+        let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
+        let problems = node
+            .read_copy(|state| fault(node, state))
+            .into_iter()
+            .chain(retired)
             .chain(paused)
             .chain(drained)
             .chain(expiring)
+            .chain(as_leader)
             .chain(ignored)
+            .chain(node.read(|state| crate::lost_blobs::warnings(node, state)).unwrap_or_default())
+            .chain(node.read(partials_warning).ok().flatten())
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
+            .chain((replica.is_serving() && !node.has_all_blobs.load(Relaxed)).then(|| REFILLING.to_owned()))
             .collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
             waiting_for,
             is_offer_whole,
+            planned_size: node.read(|state| planned_size(node, state)).ok().flatten(),
             problems,
+            moves: transport::Whereabouts::read().lines().iter().cloned().collect(),
+            operators: node.config.callers.hashes_of(transport::Party::Operator).map(String::from).collect(),
+            probe_failure: node.prober.failure(),
             missing_builds: node
                 .read(|state| missing_builds(node, state))
                 .ok()
@@ -103,6 +141,7 @@ impl Status {
             log_size,
             witnessed_time,
             weights,
+            signers: node.read(signers).ok().flatten().unwrap_or_default(),
         }
     }
 }
@@ -112,12 +151,14 @@ pub(crate) fn part_of(node: &Node) -> replica::Status {
     let (Standing { leader, ballot, obstacle, is_in_touch, .. }, config) = (node.standing(), &node.config);
     let waiting_for = if node.disk.borrow().hangs {
         Some("its disk, which hangs".to_owned())
+    } else if node.read_copy(|state| fault(node, state)).is_some() {
+        Some("its operator".to_owned())
     } else if !is_in_touch {
         Some(obstacle.map_or("a leader with a quorum".to_owned(), |why| format!("a quorum ({why})")))
     } else if !node.hears_a_majority() {
         Some("most of the ledger's replicas, without which no release is stored".to_owned())
     } else {
-        (!node.has_all_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
+        (!node.has_peers_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
     };
     let mut names = config.machines.iter().map(|machine| machine.name.clone());
     replica::Status {
@@ -143,20 +184,40 @@ pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
     node.read(look).ok()?
 }
 
+fn planned_size(node: &Node, state: &State) -> Option<u64> {
+    let (now, size) = node.planned.borrow().filter(|(slot, _)| state.slot() == Some(*slot))?;
+    [now, now.day().slots().end]
+        .iter()
+        .all(|slot| state.catalog.current_offer(*slot).is_some())
+        .then_some(size)
+}
+
+fn signers(state: &State) -> Option<[NamedSigners; 2]> {
+    let (catalog, now) = (&state.catalog, state.slot()?);
+    let offers = [now, now.day().slots().end].map(|slot| catalog.current_offer(slot));
+    Some(offers.map(|offer| offer.map(|offer| NamedSigners::of(offer, catalog)).unwrap_or_default()))
+}
+
 fn is_all_drained(state: &State) -> bool {
     state.configuration().is_ok_and(|config| config.undrained_groups().next().is_none())
 }
 
 fn config_warning(node: &Node, state: &State) -> Option<String> {
-    if let Err(why) = state.config.require_readable() {
-        return Some(why.to_string());
-    }
     let config = state.configuration().ok()?;
     (node.config.own_endorsers(config)? != config.document.endorsers).then(|| {
         "it ignores the [endorsers] in ledger.toml, which differ from the configuration's; see `tally config show`, \
          and delete them from the file"
             .to_owned()
     })
+}
+
+fn partials_warning(state: &State) -> Option<String> {
+    let document = Some(&state.configuration().ok()?.document).filter(|it| !it.triples.is_empty())?;
+    let (id, _) = document.groups.iter().find(|(_, it)| !it.hosts.is_empty() && it.partials.is_empty())?;
+    Some(format!(
+        "nodes have no address for the counts of group {id}, so the releases that they share wait: run `tally upgrade` again, \
+         with the build that is serving"
+    ))
 }
 
 fn missing_builds(node: &Node, state: &State) -> BTreeSet<Hash> {
@@ -180,6 +241,24 @@ fn pause_warning(state: &State) -> Option<String> {
     })
 }
 
+/// Offers are logged a day ahead, so whatever stops them shows here a day before phones meet it.
+fn tomorrow_warning(node: &Node, state: &State) -> Option<String> {
+    let (catalog, config, now) = (&state.catalog, state.configuration().ok()?, state.slot()?);
+    let midnight = now.day().slots().end;
+    catalog.current_offer(now).filter(|_| catalog.current_offer(midnight).is_none())?;
+    let run = catalog.trust().days_per_token.run_of(midnight.day());
+    let why = if config.document.issuer.as_ref().is_some_and(|issuer| !issuer.keys.contains_key(&run)) {
+        "the issuer has sent no key for it".to_owned()
+    } else {
+        let has_key =
+            |group: &GroupId| catalog.keys().any(|key| key.group == *group && key.slots.contains(midnight));
+        let group = config.undrained_groups().map(|(id, _)| id).min_by_key(has_key)?;
+        unendorsed(state, group, midnight, state.endorsers())
+            .unwrap_or_else(|| why_not_offered(node, state, group, midnight))
+    };
+    Some(format!("tomorrow has no offer yet: {why}"))
+}
+
 fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
     let when = match days {
         0 => "have run out, so phones send nothing".to_owned(),
@@ -191,7 +270,7 @@ fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
 }
 
 /// Of the undrained groups, the offer need name only those that are due.
-fn lacking(state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
+fn lacking(node: &Node, state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
@@ -214,7 +293,7 @@ fn lacking(state: &State, is_due: impl Fn(&GroupId) -> bool) -> Option<String> {
     if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
         return Some(
             unendorsed(state, group, now, state.endorsers())
-                .unwrap_or_else(|| why_not_offered(state, group, now)),
+                .unwrap_or_else(|| why_not_offered(node, state, group, now)),
         );
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
@@ -246,7 +325,7 @@ fn unendorsed(state: &State, group: GroupId, now: Slot, endorsers: &Endorsers) -
     Some(format!("group {group} is not offered, because {lack}: ask the endorsers to run `tally endorse`"))
 }
 
-fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
+fn why_not_offered(node: &Node, state: &State, group: GroupId, now: Slot) -> String {
     let keys = state.catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
     let is_logged = |reader| state.catalog.builds().values().any(|build| build.measurement == reader);
     let has_key = state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
@@ -264,6 +343,12 @@ fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
                 "group {group} is ready, and waits for a day that is not on offer yet: see `tally group list`"
             )
         }
-        None => format!("group {group} has given no usable key for today: see that its aggregators are up"),
+        None => {
+            let failure = node.key_failures.borrow().get(&group).map(|why| format!(" ({why})"));
+            format!(
+                "group {group} has given no usable key{}: see that its aggregators are up",
+                failure.unwrap_or_default()
+            )
+        }
     }
 }
