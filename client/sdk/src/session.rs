@@ -14,6 +14,7 @@ use crate::{
     Https, HttpsError, Tally,
     https::fetch,
     store::{Pause, Store, lock},
+    timetable::Timetable,
 };
 
 /// A session makes no request once it has lasted this long, and a second more for each so many bytes that it has received.
@@ -33,6 +34,8 @@ pub(crate) struct Session<'a> {
     pub has_flushed: Cell<bool>,
     /// Whether the app has asked for a model, which alone needs no consent.
     pub is_for_models: Cell<bool>,
+    /// Once it has been read.
+    pub timetable: Cell<Option<Timetable>>,
     store: &'a Store,
     _pause: Pause<'a>,
 }
@@ -68,6 +71,7 @@ impl Tally {
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
             is_for_models: Cell::new(false),
+            timetable: Cell::new(None),
             store: &self.store,
             _pause: self.store.pause_writer(),
         }
@@ -85,7 +89,7 @@ impl Session<'_> {
     }
 
     pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
-        if !self.is_for_models.get() && self.store.with_queue(|queue| queue.is_opted_out()) {
+        if !self.is_for_models.get() && self.store.is_opted_out() {
             return Err(HttpsError::NotSent { why: "the user has opted out".into() });
         }
         let is_late = Instant::now() >= self.deadline.get();
