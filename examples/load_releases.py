@@ -16,11 +16,14 @@ TIMES = ["release_start", "release_end"]
 
 if path.endswith(".parquet"):
     releases = pandas.read_parquet(path)
+    table = duckdb.read_parquet(path)
 elif path.endswith(".csv"):
-    # Or else Namibia, NA, would be a missing value.
-    releases = pandas.read_csv(path, parse_dates=TIMES, keep_default_na=False)
+    # Or else Namibia, NA, would be a missing value, and version 1.10 would be 1.1.
+    releases = pandas.read_csv(path, parse_dates=TIMES, keep_default_na=False, dtype={dimension: str})
+    table = duckdb.read_csv(path, dtype={dimension: "VARCHAR"})
 else:
-    releases = pandas.read_json(path, lines=True, convert_dates=TIMES)
+    releases = pandas.read_json(path, lines=True, convert_dates=TIMES, dtype={dimension: str})
+    table = duckdb.read_json(path)
 
 # A ROLLUP's subtotals would count each cohort again.
 releases = releases[releases.subtotal == 0].copy()
@@ -41,7 +44,7 @@ duckdb.sql("SET TimeZone = 'UTC'")
 query = f"""
     SELECT "{dimension}", sum("{column}"), sqrt(sum(("{column}_high" - "{column}") ^ 2)),
            strftime(max(release_end), '%Y-%m-%d %H:%M')
-    FROM '{path}' WHERE subtotal = 0 GROUP BY 1 ORDER BY 1
+    FROM export WHERE subtotal = 0 GROUP BY 1 ORDER BY 1
 """
-for label, total, margin, end in duckdb.sql(query).fetchall():
+for label, total, margin, end in table.query("export", query).fetchall():
     print(f"DuckDB: {label} {total} ± {margin:.0f} up to {end}")

@@ -10,9 +10,9 @@ browse("a job by event_date is shown by the day of the event, and others for eac
   await page.goto(`${origin}/#/results/drawn?where.region=IN`);
   await see(page, "on each day, per 1,000 phone-days");
   await page.getByText("As a table").click();
-  await see(page.getByRole("row", { name: /^8 Jan/ }), /400 ± \d+, or 4000 /);
-  await see(page.getByRole("row", { name: /^9 Jan/ }), /800 ± \d+, or 8000 /);
-  await see(page.getByRole("row", { name: /^10 Jan/ }), /at least 400 ± \d+, or 4000 /);
+  await see(page.getByRole("row", { name: /^8 Jan/ }), /400 (± \d+|\(\d+\sto\s[\d,]+\)), or 4000 /);
+  await see(page.getByRole("row", { name: /^9 Jan/ }), /800 (± \d+|\(\d+\sto\s[\d,]+\)), or 8000 /);
+  await see(page.getByRole("row", { name: /^10 Jan/ }), /at least 400 (± \d+|\(\d+\sto\s[\d,]+\)), or 4000 /);
   // An export has the numbers of this sum, which is of all days at once.
   for (const { labels, estimates } of (await api("jobs/drawn/sum")).rows.filter(({ labels }) => labels[1].name === "IN")) {
     const text = await page.getByRole("row", { name: new RegExp(`^${new Date(labels[0].name).toUTCString().slice(5, 11).replace(/^0/, "")}`) }).getByRole("cell").innerText();

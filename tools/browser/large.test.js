@@ -382,3 +382,17 @@ browse("a trial does not call the cohorts that its clauses keep the largest", as
   await see(page.locator(".trial"), /0\.1 \(0\.1\sto\s0\.1\)/);
   assert.equal(await page.locator(".trial").getByText("largest").count(), 0);
 });
+
+browse("a job that is logged after its author has left the editor does not take them from where they are", async (page) => {
+  const asked = new Promise((hold) => page.route("**/api/sql/jobs", hold));
+  await page.goto(link);
+  await page.waitForURL(`${origin}/#/results`);
+  await page.goto(`${origin}/#/new`);
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Create job" }).click();
+  const route = await asked;
+  await page.goto(`${origin}/#/health`);
+  await Promise.all([page.waitForEvent("requestfinished", (it) => it === route.request()), route.fulfill({ json: { summary: { id: "late" } } })]);
+  await page.waitForRequest(/api\/(health|transparency)/);
+  assert.equal(page.url(), `${origin}/#/health`);
+});

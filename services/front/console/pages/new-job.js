@@ -9,7 +9,7 @@ import { HOUR, every, list, number, percent, question, time } from "../words.js"
 const PAUSE_MS = 200;
 const VALUES_NAMED = 6;
 
-export async function newJob() {
+export async function newJob({ signal }) {
   const { tables, columns } = await get("schema");
   const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns);
   const input = (id, value, attributes) =>
@@ -25,7 +25,7 @@ export async function newJob() {
   const skew = input("skew", draft.fleet.skew, { type: "number", min: 0, step: "any" });
   const create = h("button", { class: "primary", disabled: true }, "Create job");
   const tryIt = h("button", { type: "button", disabled: true, onclick: runTrial }, "Try it");
-  const tried = h("section", { class: "card trial", "aria-live": "polite" });
+  const tried = h("section", { class: "card trial", "aria-live": "polite", "aria-label": "Trial", tabindex: 0 });
   const [plan, mistake, trouble] = [h("div", { class: "page" }, loading()), h("div"), h("div")];
   let pause, latest;
 
@@ -78,7 +78,7 @@ export async function newJob() {
     try {
       const { summary } = await post("sql/jobs", query());
       sessionStorage.removeItem("draft");
-      location.hash = `#/jobs?created=${summary.id}`;
+      if (!signal.aborted) location.hash = `#/jobs?created=${summary.id}`;
     } catch (error) {
       redraw(trouble, complaint(error.message));
       [create.disabled, create.textContent] = [false, "Create job"];

@@ -91,8 +91,12 @@ impl Provider {
             None => verify(self.refreshed().await?),
             known => known,
         };
-        outcome
-            .ok_or_else(|| unauthorized("wrong_token", "the provider has no such key as signed that token"))?
+        outcome.ok_or_else(|| {
+            unauthorized(
+                "wrong_token",
+                "that is not a valid token: the provider has no such key as signed it",
+            )
+        })?
     }
 
     pub(super) async fn published(&self) -> Result<Arc<Published>, Problem> {
