@@ -162,17 +162,21 @@ impl<'a> Terms<'a> {
                 return Err(unsupported(places, "give a whole number of decimals"));
             }
             ("COALESCE" | "IFNULL", [inner, other]) if let Some(otherwise) = decimal(other) => {
-                let inner = if otherwise == 0.0 { self.term(inner) } else { self.tested_for_null(inner) }?;
+                let before = self.sums_of_optional;
+                let is_moot = otherwise == 0.0 && self.is_zero_with_its_sums(inner, 0);
+                let inner = if is_moot { self.term(inner) } else { self.tested_for_null(inner) }?;
+                self.sums_of_optional = before;
                 // Each part is repeated at most once for each operation that it is inside.
                 inner.nodes().into_iter().try_for_each(|part| self.pay_for_copy(part, sql))?;
                 return Ok(coalesce(inner, otherwise, self.selection.rollup));
             }
             ("IS NULL", [inner]) => return Ok(IsNull.of([self.tested_for_null(inner)?])),
             // Noise moves an aggregate far more than rounding does.
-            ("CAST AS NUMERIC", [inner]) if self.selection.is_of_aggregates(inner) => {
-                return self.term(inner);
+            ("CAST AS NUMERIC", [inner]) => return self.term(inner),
+            ("()" | "+" | "-" | "*", _) => {}
+            _ if !self.selection.is_of_aggregates(sql) && has_any(sql, &["CAST AS NUMERIC"]) => {
+                return Err(SqlError::new(sql.span(), format!("{sql} would not be exact"), NO_DECIMALS));
             }
-            ("CAST AS NUMERIC", _) => return Err(unsupported(sql, NO_DECIMALS)),
             _ => {}
         }
         let terms = operands.iter().map(|it| self.term(it)).collect::<Result<Vec<_>>>()?;
@@ -247,6 +251,26 @@ impl<'a> Terms<'a> {
             .ok_or_else(|| SqlError::new(sql.span(), "a SUM of no values is 0 here, and not NULL", hint))
     }
 
+    /// Whether `sql` only scales its aggregates, so that a sum of no values makes it 0.
+    fn is_zero_with_its_sums(&self, sql: &Sql, depth: usize) -> bool {
+        let holds = |inner: &Sql| {
+            depth < MAX_DEPTH
+                && self.table.budget.visit(inner).is_ok()
+                && self.is_zero_with_its_sums(inner, depth + 1)
+        };
+        if let Some(item) = self.item_meant_by(sql) {
+            return holds(&self.selection.items[item].expression);
+        }
+        let Some((name, operands)) = applied(sql).filter(|_| !is_aggregate(sql)) else { return true };
+        match name.as_str() {
+            "/" | "SAFE_DIVIDE" | "DIV" => operands.into_iter().take(1).all(holds),
+            "*" | "()" | "ROUND" | "TRUNC" | "FLOOR" | "CEIL" | "ABS" | "NULLIF" => {
+                operands.into_iter().all(holds)
+            }
+            _ => name.starts_with("CAST") && operands.into_iter().all(holds),
+        }
+    }
+
     /// A quotient of two counts is a rate, whose sides count the same rows, even if it is written `100 * a / NULLIF(b, 0)`.
     fn quotient(&mut self, sql: &Sql, above: &Sql, below: &Sql) -> Result<Term> {
         let (mut factors, mut divisors) = (Vec::new(), Vec::new());
@@ -255,6 +279,8 @@ impl<'a> Terms<'a> {
         let Some((top, bottom)) = sides else {
             return Ok(Operation::Divide.of([self.term(above)?, self.term(below)?]));
         };
+        self.sums_of_optional +=
+            usize::from(self.is_sum_of_optional(top) && !has_any(above, &["COALESCE", "IFNULL"]));
         let rate = self.want(self.table.ratio(top, bottom)?, "rate".into(), sql);
         let steps = [(Operation::Multiply, factors), (Operation::Divide, divisors)];
         let steps = steps.into_iter().flat_map(|(step, all)| all.into_iter().map(move |by| (step, by)));
@@ -353,6 +379,11 @@ impl<'a> Terms<'a> {
         self.aggregates.push(Wanted { name, aggregate, at: sql.span(), is_selected: false });
         Term::Count(self.aggregates.len())
     }
+}
+
+/// Whether `sql` has any of these `operations`, at any depth.
+fn has_any(sql: &Sql, operations: &[&str]) -> bool {
+    nodes(sql).into_iter().filter_map(applied).any(|(name, _)| operations.contains(&name.as_str()))
 }
 
 /// `term`, with what each aggregate has become in place of its number.

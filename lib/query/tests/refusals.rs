@@ -37,6 +37,7 @@ fn arithmetic_that_must_be_exact_is_not_done_in_floating_point() {
     assert_refused("MOD(score * 9007199254740993, 10)", "cannot be worked out");
     assert_refused("COUNTIF(MOD(score, 0.1) < 0.05 OR score > 7)", "cannot be worked out");
     for (cast, plain) in [
+        ("CAST(100 AS NUMERIC) * COUNT(*)", "100 * COUNT(*)"),
         ("AVG(CAST(score AS NUMERIC))", "AVG(score)"),
         ("CAST(COUNTIF(score > 7) AS NUMERIC) / COUNT(*)", "COUNTIF(score > 7) / COUNT(*)"),
     ] {
@@ -72,5 +73,8 @@ fn the_rest_of_a_number_is_not_taken_for_an_alias() {
 fn a_sum_of_no_values_cannot_be_told_from_zero() {
     assert_refused("IFNULL(SUM(confidence), 5)", "a SUM of no values");
     assert_refused("IF(SUM(IF(score > 7, 1, NULL)) IS NULL, 1, 2)", "a SUM of no values");
+    assert_refused("IFNULL(SUM(confidence) / COUNT(*), -1)", "a SUM of no values");
+    assert_refused("IFNULL(COUNT(*) - SUM(confidence), 0)", "a SUM of no values");
+    job("IFNULL(ROUND(2 * SUM(confidence) / COUNT(*)), 0), IFNULL(1 + IFNULL(SUM(confidence), 0), 5) FROM warnings").unwrap();
     job("IFNULL(SUM(confidence), 0), IFNULL(SUM(score), 5) FROM warnings").unwrap();
 }

@@ -464,8 +464,12 @@ mod tests {
     #[tokio::test]
     async fn plans_that_queue_up_leave_a_turn_to_other_work() {
         let (releases, held): (Vec<_>, Vec<_>) = (0..8).map(|_| std::sync::mpsc::channel::<()>()).unzip();
-        let reader = auth::Caller("reader".into());
-        let mut plans = join_all(held.into_iter().map(|held| compute_plan(&reader, move || Ok(held.recv()))));
+        let callers: Vec<_> = (0..8).map(|it| auth::Caller(format!("reader {it}"))).collect();
+        let mut plans = join_all(
+            held.into_iter()
+                .zip(&callers)
+                .map(|(held, caller)| compute_plan(caller, move || Ok(held.recv()))),
+        );
         assert!((&mut plans).now_or_never().is_none());
         let other = tokio::time::timeout(Duration::from_secs(30), compute(|| Ok(()))).await;
         drop(releases);
