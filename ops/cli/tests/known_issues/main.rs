@@ -1,0 +1,56 @@
+//! The README's known issues that a script shows on the real programs. `make known-issues` runs them.
+//!
+//! A script exits with 0 if the product behaves rightly, and with 1 after saying that the bug shows. Its argument `control`
+//! leaves out the trigger. Delete each script with its bug's fix, and each rig with its last script.
+
+use std::{path::Path, process::Command};
+
+fn play(script: &str) {
+    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let repository = package.join("../..");
+    let output = Command::new(repository.join("target/outside-venv/bin/python"))
+        .arg(package.join("tests/known_issues/scripts").join(script))
+        .env("TALLY_BIN", Path::new(env!("CARGO_BIN_EXE_tally")).parent().unwrap())
+        .current_dir(repository)
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    println!("{said}{}", String::from_utf8_lossy(&output.stderr));
+    let has_verdict = said.lines().last().is_some_and(|line| line.to_lowercase().contains("the bug show"));
+    assert!(!(has_verdict && output.status.code() == Some(1)), "the bug shows");
+    assert!(output.status.success(), "the script could not run");
+}
+
+macro_rules! known_issues {
+    ($($name:ident: $script:literal,)*) => {$(
+        #[test]
+        #[ignore = "a known issue, which takes up to minutes to show"]
+        #[should_panic(expected = "the bug shows")]
+        fn $name() {
+            play($script);
+        }
+    )*};
+}
+
+known_issues! {
+    known_issue_an22: "answers/AN22.py",
+    known_issue_ap8: "apps/AP8.py",
+    known_issue_ap16: "apps/AP16.py",
+    known_issue_ap40: "apps/AP40.py",
+    known_issue_cn12: "connectors/CN12.py",
+    known_issue_cn13: "connectors/CN13.py",
+    known_issue_cn16: "connectors/CN16.py",
+    known_issue_ed9: "edge/ED9.py",
+    known_issue_jo3: "apps/JO3.py",
+    known_issue_k20e: "apps/K20e.py",
+    known_issue_lg6: "ledger/LG6.py",
+    known_issue_lg9: "ledger/LG9.py",
+    known_issue_lg12: "ledger/LG12.py",
+    known_issue_ph12: "phones/PH12.py",
+    known_issue_ph30: "phones/PH30.py",
+    known_issue_ph32: "phones/PH32.py",
+    known_issue_pv8: "apps/PV8.py",
+    known_issue_rc8: "ledger/RC8.py",
+    known_issue_rc10: "ledger/RC10.py",
+    known_issue_rc11: "ledger/RC11.py",
+}
