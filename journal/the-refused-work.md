@@ -1,0 +1,36 @@
+# The work that CI refused
+
+## The problem
+CI refused `b3eabffe`, and then `7c25118e`, which includes it, since five tests failed now and then. That work came after `0a02a54c`, and changed 1,192 files.
+Its commits were not kept. Its last tree was, and is the commit `6e780f4e`, which is in the history and has no part in the present tree.
+
+## What it holds
+- **Features:** rollouts of models, teams, outbreak alerts, regions, a standby issuer, sums by period, `GROUPING SETS`, and SDK packages for Android, iOS and browsers.
+- **Tuning:** a leaner front and relay, cryptography in lanes, and the log on disk.
+- **The fault tests on nodes**, and a shorter manual.
+- **Fixes**, often in the same lines as a feature.
+
+## The choice
+To land it whole would have added features that no independent test had seen, to a product with hundreds of known bugs. So `main` went on from `0a02a54c`, and each fix was written anew on it, with a test.
+
+| Part | What was taken |
+|---|---|
+| Nodes | Refills that wait for puts in hand, keys and first batches; sealing after restarts and losses; copies of a triple; the disk's probe; metrics; `group give-up` |
+| The ledger | Readiness with blobs; a restored entry that one witness cosigned; a weaker form of a keeper's readiness |
+| Results | The mark after an outage; days that phones keep for actions; the demo's events |
+| Phones | Going on to another relay |
+| Tests | Waits for the planner, for keepers and for starts; Valgrind alone |
+
+## Bugs that it shows, and that are still here
+- Links between servers are plain HTTP (KD1). Nodes could give a verdict for seven days (S11).
+- A replacement node cannot get an upgraded build if the ledger has lost its binary.
+- Before the first upgrade, one offer of an unendorsed build stops shards' keys for good.
+- Repeated puts to a silent store can hold thousands of connections.
+- A node's failing task may never log its warning. A hedged answer gets no second opinion at the front.
+- A keeper is ready before each writer has learnt of its restart.
+- A lagging proposer answers `/v1/unstored` for entries that it lacks.
+- A rate for each phone-day reads high, unmarked, if apps run only with a network.
+- Arithmetic on lower bounds has no mark of its own in exports and Prometheus.
+- On nodes, the simulator's seed 11615 failed there. It was not played here.
+
+These are from reading its changes. None was reproduced, and its changes to the console's results page were not read.
