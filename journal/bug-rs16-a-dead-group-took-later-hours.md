@@ -13,6 +13,8 @@ To infer the time from the replacing offer's first slot would still lose the nex
 
 **Test.** `draining::rs16_*`, in `ops/cli/tests/nodes`. **Cost.** One or two entries.
 
+The first fix missed deployments with tokens, as an independent test of it found (RS40). There the keys leave the offers only when `--now` takes effect, after the drain. The closes are now tried then too, and `mishaps::rs40_*` shows that.
+
 **What is left.** A group that loses its disks after its drain still takes the hours until it is started, or drained again. So does one whose build is retired.
 
 ## OP14: the only group that worked could be drained

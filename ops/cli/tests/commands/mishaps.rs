@@ -94,6 +94,26 @@ async fn op9_a_hurried_upgrade_after_a_drain_leaves_every_phone_a_group() {
     assert_eq!(stage.survey().await.vacant_until(), None);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn rs40_with_tokens_one_hurried_drain_closes_a_dead_groups_coming_slots() {
+    let stage = Stage::serving(2);
+    let (deployment, tomorrow) = (stage.site.deployment(), DAY.slots().end);
+    let closing = async || {
+        let mut log = protocol::Catalog::new(deployment.trust()?.into());
+        log.advance(deployment.ledger()?.follow(log.position().clone(), &log.trust().ledger).await?.0);
+        let key = log.keys().find(|key| key.group == GroupId(0) && key.slots.contains(tomorrow));
+        key.map(|key| log.closing(&key.public, tomorrow)).ok_or_else(|| anyhow::anyhow!("it has no key yet"))
+    };
+    assert_eq!(persist(async || closing().await).await, None);
+    stage.cluster.present().filter(|it| it.node().group == Some(GroupId(0))).for_each(|it| it.kill());
+    eventually(|| stage.site.run("group drain 0 --now"));
+    persist(async || {
+        anyhow::ensure!(closing().await? == Some(protocol::Closing::Unused), "tomorrow is still open");
+        Ok(())
+    })
+    .await;
+}
+
 #[test]
 fn a_command_that_waits_for_a_group_ends_when_that_group_is_drained() {
     let stage = Stage::serving(1);
