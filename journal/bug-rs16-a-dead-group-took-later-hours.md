@@ -19,3 +19,5 @@ The first fix missed deployments with tokens, as an independent test of it found
 
 ## OP14: the only group that worked could be drained
 The guard went by the log, where a dead group's keys stay on offer. It now asks the machines, for up to 30 s, and refuses to drain a running group if all that would be left are down. The test is `draining::op14_*`.
+
+An independent test of that guard found two ways round it. With `--now` it counted a group that serves only from a later day (OP40), and `tally upgrade` did not ask at all (OP41). The tests are `mishaps::op40_*` and `op41_*`.

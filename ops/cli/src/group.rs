@@ -148,6 +148,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         &Drain { group, wait, ref when, .. } => {
             let groups = [survey.group(GroupId(group))?];
+            if when.now {
+                survey.require_another_running(&groups, true).await?;
+            }
             survey.drain(&groups).await?;
             when.apply(survey, &groups).await?;
             tell_drained(survey, &groups, folder).await?;

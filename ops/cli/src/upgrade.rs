@@ -57,6 +57,7 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
     let mut is_finished = !has_work;
     while !is_finished {
         survey.wait_until_ready(&upgrade.new).await?;
+        survey.require_another_running(&upgrade.old, false).await?;
         is_finished = survey.finish_upgrade(&mut upgrade, &binary).await?;
         if !is_finished {
             group::tell_folders(&upgrade.new, folder);

@@ -260,23 +260,7 @@ impl Survey {
     /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
         let editing = self.begin_change().await?;
-        let (mut leaving, mut staying) = (BTreeSet::new(), BTreeSet::new());
-        for Group { id, .. } in
-            self.groups()?.into_iter().filter(|it| self.is_in_use(it) && self.is_ready(it.id))
-        {
-            if groups.iter().any(|group| group.id == id) { &mut leaving } else { &mut staying }.insert(id);
-        }
-        // It outlasts an election.
-        persist(|| async {
-            ensure!(
-                staying.is_empty()
-                    || self.is_any_running(&staying).await?
-                    || !self.is_any_running(&leaving).await?,
-                "no other group is serving, since all are down, so phones would have nowhere to upload"
-            );
-            Ok(())
-        })
-        .await?;
+        self.require_another_running(groups, false).await?;
         self.withdraw(editing, groups).await
     }
 
@@ -419,6 +403,28 @@ impl Survey {
     pub fn group(&self, id: GroupId) -> Result<Group> {
         let group = self.groups()?.into_iter().find(|group| group.id == id);
         group.with_context(|| format!("there is no group {id}; `tally group list` shows them"))
+    }
+
+    /// Fails if one of `groups` runs, and all that would be left are down. If their drain `is_hurried`, one that waits for a later
+    /// day is no help.
+    pub async fn require_another_running(&self, groups: &[Group], is_hurried: bool) -> Result<()> {
+        let (mut leaving, mut staying) = (BTreeSet::new(), BTreeSet::new());
+        for Group { id, .. } in self.groups()?.into_iter().filter(|it| {
+            self.is_in_use(it) && if is_hurried { self.is_offered(it.id) } else { self.is_ready(it.id) }
+        }) {
+            if groups.iter().any(|group| group.id == id) { &mut leaving } else { &mut staying }.insert(id);
+        }
+        // It outlasts an election.
+        persist(|| async {
+            ensure!(
+                staying.is_empty()
+                    || self.is_any_running(&staying).await?
+                    || self.statuses_of(&leaving).await?.is_empty(),
+                "no other group is serving, since all are down, so phones would have nowhere to upload"
+            );
+            Ok(())
+        })
+        .await
     }
 
     async fn withdraw(&mut self, editing: Editing, groups: &[Group]) -> Result<()> {

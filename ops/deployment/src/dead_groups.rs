@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use protocol::{Close, Closing, Entry, GroupId, Slot, Slots};
 
-use crate::{Operator, Survey, survey::persist};
+use crate::{NodeStatus, Operator, Survey, survey::persist};
 
 /// A phone whose view still offers a key may seal for the present slot, or by its own clock for the next.
 const SLOTS_IN_USE: u32 = 2;
@@ -13,10 +13,18 @@ const SLOTS_IN_USE: u32 = 2;
 impl Survey {
     /// Whether any of `groups` has a leader, or a node that takes uploads.
     pub(crate) async fn is_any_running(&self, groups: &BTreeSet<GroupId>) -> Result<bool> {
+        Ok(self
+            .statuses_of(groups)
+            .await?
+            .iter()
+            .any(|it| it.is_leader() || it.replica.is_none() && it.takes_uploads()))
+    }
+
+    /// What those of their machines say that answer.
+    pub(crate) async fn statuses_of(&self, groups: &BTreeSet<GroupId>) -> Result<Vec<NodeStatus>> {
         let mut nodes = self.deployment.topology()?.nodes();
         nodes.retain(|node| node.group.is_some_and(|group| groups.contains(&group)));
-        let statuses = Operator::new(&self.deployment)?.patient_statuses(&nodes).await;
-        Ok(statuses.iter().flatten().any(|it| it.is_leader() || it.replica.is_none() && it.takes_uploads()))
+        Ok(Operator::new(&self.deployment)?.patient_statuses(&nodes).await.into_iter().flatten().collect())
     }
 
     /// If the drained Raft `group` is down, logs as unused the coming slots of its keys that are no longer on offer. If it came back

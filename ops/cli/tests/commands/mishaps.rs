@@ -115,6 +115,25 @@ async fn rs40_with_tokens_one_hurried_drain_closes_a_dead_groups_coming_slots() 
 }
 
 #[test]
+fn op40_the_only_group_that_runs_today_is_not_hurried_out_for_one_that_serves_later() {
+    let stage = Stage::serving(2);
+    stage.finish(stage.begin("group add"));
+    stage.cluster.present().filter(|it| it.node().group == Some(GroupId(1))).for_each(|it| it.kill());
+    stage.site.fails("group drain 0 --now", "nowhere to upload");
+}
+
+#[test]
+fn op41_an_upgrade_does_not_drain_the_only_running_group_for_a_dead_successor() {
+    let stage = Stage::serving(1);
+    drop(stage.begin("upgrade new --commit two"));
+    stage.start_new_machines();
+    stage.wait_for("group list", "1 ready");
+    stage.cluster.present().filter(|it| it.node().group == Some(GroupId(1))).for_each(|it| it.kill());
+    let said = stage.site.run("upgrade new --commit two").unwrap_err();
+    assert!(said.contains("nowhere to upload"), "{said}");
+}
+
+#[test]
 fn a_command_that_waits_for_a_group_ends_when_that_group_is_drained() {
     let stage = Stage::serving(1);
     for (group, line) in [(1, "upgrade new --commit two"), (2, "group add")] {
