@@ -24,3 +24,5 @@ A mate that runs `0a02a54c` cannot say, and is not waited for, or a rolling rest
 **Test.** `refilling::nd1_*`, with a real deployment's waits. Without the fix it failed with "it is ready, and lacks saved uploads". The wait for puts has only a unit test, and the keys' part has none of its own.
 
 **Cost.** A node that restarts beside a dead mate is not ready until that returns, or is replaced or declared lost. It gives receipts meanwhile, and `tally status` tells the two apart. Readiness also waits for one reading of its files.
+
+**Drawn schedules.** `one_by_one::*` wipes, restores or replaces eight machines in turn under load, each as soon as `tally status` passes. CI plays two seeds on each core. Once, 89 on nodes and 86 on Raft lost nothing, before the run was stopped.
