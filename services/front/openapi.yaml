@@ -245,6 +245,7 @@ paths:
           in: query
           description: Dimensions, with commas between. The cohorts are added up over all the others, and estimated once
           schema: { type: string }
+        - { name: compare, in: query, description: "A dimension and two of its values, as `model_version=3,4`. It adds `differences`", schema: { type: string } }
       responses:
         "200":
           description: The same numbers, whenever and wherever they are asked for
@@ -319,6 +320,7 @@ paths:
         - { name: from, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
         - { name: to, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
         - { name: by, in: query, description: "The dimensions to keep, with commas between", schema: { type: string } }
+        - { name: compare, in: query, description: "A dimension and two of its values, as `model_version=3,4`. It adds `differences`", schema: { type: string } }
       responses:
         "200":
           description: The sum
@@ -697,6 +699,7 @@ components:
         state: { type: string, enum: [scheduled, running, ended, retired] }
         releases_scheduled: { $ref: "#/components/schemas/U64" }
         releases_charged: { $ref: "#/components/schemas/U64" }
+        next_release: { type: [integer, "null"], description: "When the next one falls due, in Unix seconds" }
         spending:
           type: [object, "null"]
           description: Null for a job without noise
@@ -734,6 +737,14 @@ components:
       type: object
       required: [job, slots, hours_missed, coverage, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
+        explanations: { type: array, items: { type: string }, description: "What each of the caveats means, for people" }
+        differences:
+          description: >-
+            With `compare`, each row of the second value less its like of the first: `labels` in the other dimensions, and
+            intervals in `estimates`, `measures` and `per_1000`. If either row lacks withheld cohorts, `shared` has the mean
+            difference in `measures` over the `cohorts` that both have.
+          type: array
+          items: { type: object, required: [labels, estimates, measures, per_1000, lacks] }
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
@@ -754,7 +765,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, wiped_meters, coverage_pending, after_outage, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
@@ -859,6 +870,7 @@ components:
             type: array
             description: What the row's numbers leave out. Absent if they are whole
             items: { enum: [hours, cohorts, values, phones, instalments, events] }
+          cohorts_withheld: { type: integer, description: "In a sum, how many cohorts of its releases the row lacks, if any" }
           measures_at_least:
             type: array
             description: The places, from 0, of the measures that are only lower bounds. Absent if none is

@@ -4,13 +4,14 @@ use std::fmt;
 
 use phone::HOURS_AGO;
 use protocol::{CheckedJob, Counter, Job, Slots};
-use question::{CHECK_INS, Notes, Question, Term, WARNINGS};
+use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Schema,
     amounts::{clamps_values, counts_every_row, ends},
     noise::can_run_out,
+    numbers::needs_all_uploads,
     unlisted::lacks_values,
 };
 
@@ -26,12 +27,16 @@ const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 pub enum Caveat {
     /// The job's bounds cut off an amount that nothing measures.
     Bounded,
-    /// The job's arithmetic is on `uploads`, which lacks the phones that add to none of its counts.
+    /// The job's arithmetic or clauses use `uploads`, which lacks the phones that add to none of its counts.
     PartialUploads,
     /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
     OlderSdks,
     /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
     DomainsOff,
+    /// The job is over 28 days old, and it is not known that 99% of phones have kept their meters since it began.
+    WipedMeters,
+    /// The release that measures its coverage is still to come, so it has no counts for each 1,000 yet.
+    CoveragePending,
     /// A sum lacks cohorts that were withheld from the releases.
     WithheldCohorts,
     /// A sum lacks releases that are not out.
@@ -45,6 +50,8 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
+    /// Uploads were missing or late on the day before, so each holds more or less time than usual.
+    AfterOutage,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -85,9 +92,11 @@ impl Caveat {
                     || question.as_ref().is_some_and(is_clamped)
             }
         };
-        let mut operands = notes.derived.iter().flat_map(|(_, term)| term.nodes());
-        let has_partial_uploads = operands.any(|it| *it == Term::Count(0))
-            && question.is_some_and(|it| !counts_every_row(job, &it, &notes));
+        let has_partial_uploads = question.is_some_and(|it| {
+            let has_one_cohort = notes.one_cohort || it.from == CHECK_INS;
+            needs_all_uploads(&notes.derived, notes.having.as_ref(), &notes.order, has_one_cohort)
+                && !counts_every_row(job, &it, &notes)
+        });
         is_bounded
             .then_some(Self::Bounded)
             .into_iter()
@@ -133,6 +142,13 @@ impl Caveat {
             .then_some(Self::SharedLimit)
     }
 
+    /// Whether what a phone sends for `job` depends on how long ago it last uploaded.
+    pub fn depends_on_backlog(job: &Job) -> bool {
+        job.question.parse().is_ok_and(|it: Question| {
+            it.from != CHECK_INS || it.columns(job).iter().any(|column| column.ends_with("_seen"))
+        })
+    }
+
     /// Whether some schema would add to the caveats of `job`.
     pub fn depends_on_schema(job: &Job) -> bool {
         job.question.parse().is_ok_and(|it: Question| !it.columns(job).is_empty())
@@ -165,8 +181,8 @@ impl Caveat {
         });
         let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, schema));
         outgrown
-            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .take(MAX_OUTGROWN)
+            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .collect()
     }
 
@@ -177,13 +193,19 @@ impl Caveat {
                               much. So its counts are lower bounds, and its other numbers are of what phones sent."
                 .into(),
             Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
-                                     so its arithmetic on uploads is not about all phones. Create the job again."
+                                     so its arithmetic and clauses on uploads are not about all phones. Replace the job."
                 .into(),
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
                                 phones can answer. So its counts are lower bounds."
                 .into(),
             Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
                                  all of it, and nothing measures how many do. So its counts are lower bounds."
+                .into(),
+            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored skips this job for good, and it is not \
+                                  known that under 1% have. So its counts are lower bounds. A job that renews itself gets them back."
+                .into(),
+            Self::CoveragePending => "Coverage pending: the release that measures what this one is from is not at hand. Until it \
+                                      is, there are no counts per 1,000, and the marks may change."
                 .into(),
             Self::WithheldCohorts => "Withheld cohorts: some rows of this sum lack cohorts that were too small to be \
                                       released. Their counts are lower bounds."
@@ -198,6 +220,10 @@ impl Caveat {
                 .into(),
             Self::SharedLimit => "May be too low: other jobs could have brought the phones \
                                   with most events to their limit for all jobs together. Those hold back from this job too."
+                .into(),
+            Self::AfterOutage => "After an outage: uploads were missing or late the day before, so each check-in holds more or \
+                                  less time than usual. Do not compare its counts and shares with other days'. There is no \
+                                  estimate for the hours before midnight."
                 .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
@@ -242,10 +268,13 @@ impl fmt::Display for Caveat {
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
             Self::DomainsOff => f.write_str("domains_off"),
+            Self::WipedMeters => f.write_str("wiped_meters"),
+            Self::CoveragePending => f.write_str("coverage_pending"),
             Self::WithheldCohorts => f.write_str("withheld_cohorts"),
             Self::MissingReleases { standing, .. } => write!(f, "missing_releases:{standing}"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
+            Self::AfterOutage => f.write_str("after_outage"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::MayBeMiscompiled => f.write_str("may_be_miscompiled"),

@@ -47,6 +47,7 @@ mod shards;
 mod state;
 mod status;
 mod stores;
+mod succession;
 mod timekeeping;
 
 pub use backlog::{Missing, Why};

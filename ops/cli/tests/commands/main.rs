@@ -12,6 +12,7 @@ mod clauses;
 mod clocks;
 mod company;
 mod console;
+mod console_results;
 mod coverage;
 mod defaults;
 mod demo;
@@ -33,6 +34,7 @@ mod newcomers;
 mod operating;
 mod outages;
 mod outsiders;
+mod plumbing;
 #[path = "../private_folder/mod.rs"]
 mod private_folder;
 mod prometheus;
