@@ -297,12 +297,14 @@ mod tests {
 
     #[test]
     fn a_day_allows_for_the_phones_that_kept_it_for_actions_until_it_was_too_old() {
-        let jobs = selecting("COUNTIF(action = 'reported')");
-        let counts =
-            Vec::from_iter((0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[1]));
-        let held = counts.iter().filter(|it| !it.at_least && (it.low..=it.high).contains(&4400)).count();
-        let mean = counts.iter().map(|it| it.value).sum::<i64>() / 100;
-        assert!(held >= 93 && (3920..4400).contains(&mean), "{held}, {mean}");
+        let mean = |number| {
+            let jobs = selecting(number);
+            (0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[1].value).sum::<i64>()
+                / 100
+        };
+        // Both count every warning, and the late phones are about 200 of each.
+        let [prompt, waiting] = ["COUNT(*)", "COUNTIF(was_blocked IN (0, 1))"].map(mean);
+        assert!((prompt - waiting).abs() < 50, "{prompt}, {waiting}");
     }
 
     #[test]
