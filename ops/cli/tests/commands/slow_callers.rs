@@ -48,8 +48,15 @@ async fn one_tokens_open_requests_are_few_keep_nobody_out_and_end_when_it_is_rev
     for _ in 0..33 {
         open.push(unfinished_job(&site, &leaver).await);
     }
-    let first = timeout(PATIENCE, open.next()).await.unwrap().unwrap().unwrap();
-    assert!(first.contains("503"), "the request past the limit got {first:?}");
+    // Bodies are read one at a time. On a slow machine one may time out before the last request has come, and is replaced.
+    loop {
+        let status = timeout(PATIENCE, open.next()).await.unwrap().unwrap().unwrap();
+        if !status.contains("408") {
+            assert!(status.contains("503"), "the request past the limit got {status:?}");
+            break;
+        }
+        open.push(unfinished_job(&site, &leaver).await);
+    }
 
     let (client, front) = to_front(&site);
     let engineer = client.with_token(site.deployment().token(Role::Engineer).unwrap());
@@ -62,6 +69,6 @@ async fn one_tokens_open_requests_are_few_keep_nobody_out_and_end_when_it_is_rev
 
     tokio::task::block_in_place(|| site.ok("token revoke leaver"));
     let statuses: Vec<_> = timeout(PATIENCE, open.map(Result::unwrap).collect()).await.unwrap();
-    // Their bodies are read one at a time, so on a slow machine the first few may have timed out already.
-    assert!(statuses.iter().filter(|it| it.contains("401")).count() > 16, "{statuses:?}");
+    let ended: Vec<_> = statuses.iter().filter(|it| !it.contains("408")).collect();
+    assert!(!ended.is_empty() && ended.iter().all(|it| it.contains("401")), "{statuses:?}");
 }
