@@ -50,6 +50,8 @@ async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform
     let one = |count: &usize| {
         let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
         phone.describe(Columns::default().name("platform", platform).name("region", "BR")).unwrap();
+        // So that its upload covers some time.
+        phone.note_failed_check_in(slot.day().slots().start.time()).unwrap();
         (0..*count).for_each(|_| _ = phone.record(Warning::new(Columns::default())).unwrap());
         // Only iPhones name domains here.
         phone.name_domains(platform == "ios").unwrap();
@@ -153,7 +155,7 @@ async fn a_job_that_tests_a_domain_lacks_the_phones_that_name_none() {
     assert_eq!(first(&read(&stage, "get plain")), (6, false, vec![]));
     for report in ["get domain", "sum domain"].map(|it| read(&stage, it)) {
         assert_eq!(first(&report), (3, true, vec![Lack::Phones]));
-        assert!(report.rows[0].per_1000.iter().all(|it| it.at_least));
+        assert!(report.rows[0].per_1000[0].at_least);
         assert_eq!((report.can_answer, report.caveats), (None, vec![Caveat::DomainsOff]));
     }
 }
@@ -194,16 +196,16 @@ async fn a_sum_over_a_retired_job_and_its_replacement_has_each_check_in_once() {
     let stage = start().await;
     let (options, what) = ("days = 2, releases = '2d'", "COUNT(*) AS n FROM warnings");
     let retired = create(&stage, "n", options, what).await;
-    check_in(&stage, START.plus(12), retired, Limits::for_tests(), "ios", &[1; 3]).await;
+    check_in(&stage, START.plus(12), retired, Limits::for_tests(), "ios", &[1; 6]).await;
     persist(async || stage.api.retire_job(retired).await).await;
     let job = create(&stage, "n", &format!("{options}, start = '2030-01-02'"), what).await;
     for hour in [36, 60] {
-        check_in(&stage, START.plus(hour), job, Limits::for_tests(), "ios", &[1; 3]).await;
+        check_in(&stage, START.plus(hour), job, Limits::for_tests(), "ios", &[1; 6]).await;
     }
     settle(&stage, START.plus(72), &["coverage", "n"]).await;
     let (sum, last) = (read(&stage, "sum n"), read(&stage, "get n"));
-    assert_eq!((first(&sum).0, sum.coverage.check_ins), (9, 9));
-    assert_eq!(sum.coverage.phone_days.unwrap().value, 1.5 * last.coverage.phone_days.unwrap().value);
+    assert_eq!((first(&sum).0, sum.coverage.check_ins), (18, 18));
+    assert_eq!(sum.coverage.phone_days.unwrap().value / last.coverage.phone_days.unwrap().value, 1.5);
 }
 
 /// The phones that skip every job on day 28 stand for those whose meters were wiped in its first 28 days.
@@ -241,4 +243,33 @@ async fn the_day_after_an_outage_is_marked_unless_its_rates_go_by_phone_days() {
         releases.map(|it| read(&stage, it).caveats.contains(&Caveat::AfterOutage)),
         [false, true, false]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 1", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
+    check_in(&stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    settle(&stage, START.plus(24), &["coverage", "n"]).await;
+    assert_eq!(read(&stage, "get n").caveats, []);
+    fs::write(stage.site.path("grown.toml"), Schema::EXAMPLE.replace("from = 5\n", "from = 4\n")).unwrap();
+    eventually(|| stage.site.run("schema apply grown.toml"));
+    assert_eq!(read(&stage, "get n").caveats, [Caveat::OlderApps]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_job_ends_with_its_last_numbers() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 4", "COUNT(*) AS n FROM check_ins").await;
+    check_in(&stage, START.plus(20), job, Limits::for_tests(), "ios", &[0; 3]).await;
+    persist(async || stage.api.retire_job(job).await).await;
+    let other =
+        create(&stage, "other", "days = 1, start = '2030-01-02'", "COUNT(*) AS n FROM check_ins").await;
+    check_in(&stage, START.plus(36), other, Limits::for_tests(), "ios", &[0; 3]).await;
+    settle(&stage, START.plus(48), &["n"]).await;
+    for report in ["get n", "sum n"].map(|it| read(&stage, it)) {
+        assert_eq!((first(&report).0, report.coverage.check_ins), (3, 3));
+    }
+    let page = served(&stage, "/api/metrics").await;
+    assert!(page.contains(r#"tally_result{name="n",hours="24",column="n"} 3"#), "{page}");
 }

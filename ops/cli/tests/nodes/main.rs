@@ -1,8 +1,14 @@
 //! The core that stores, commits and then counts, on the real binaries.
 
+mod builds;
+mod copies;
 mod counting;
+mod disks;
+mod draining;
 mod fleets;
 mod keys;
+mod metrics;
+mod one_by_one;
 mod operating;
 #[path = "../fleet/operator.rs"]
 mod operator;
@@ -18,6 +24,7 @@ mod run;
 #[allow(dead_code, reason = "the tests of accidents use the rest")]
 #[path = "../accidents/stage.rs"]
 mod stage;
+mod stalls;
 #[allow(dead_code, reason = "likewise")]
 #[path = "../accidents/tap.rs"]
 mod tap;

@@ -10,7 +10,7 @@ use query::{
     Interval, Total, Z_95, coverage,
     days::{self, ByDay, MAX_DAYS_AGO},
 };
-use question::{Question, Value};
+use question::{Expr, Question, Value};
 
 use super::report::Columns;
 use crate::api::{LabelledRow, ReleaseReport};
@@ -90,10 +90,12 @@ impl<'a> Instalments<'a> {
             (columns.by_day?, columns.region, job.question.parse::<Question>().ok()?);
         let [first, end] = [period.start, period.end].map(|it| it.day().0.saturating_sub(1));
         let days = (first..end).map(Day).filter(|day| wanted.contains(day.slots().start));
+        let mut tested = question.filter.iter().flat_map(Expr::columns);
         Some(Self {
             by_day,
             region,
-            has_all_phones: question.filter.is_none() && job.dimensions.len() == 1 + region.iter().len(),
+            has_all_phones: tested.all(|it| region.is_some() && it == coverage::REGION)
+                && job.dimensions.len() == 1 + region.iter().len(),
             weight: if question.sample.is_some() { MAX_DAYS_AGO.into() } else { 1.0 },
             releases: releases.map(|it| (it.slots.start.day(), it)).collect(),
             days: days.map(|day| (days::label(day), day)).collect(),
@@ -244,13 +246,16 @@ mod tests {
             }
         };
         let report = |day: u32| {
-            let covered = [vec![200_000, 25 * 200_000, 0, 190_000, 10_000], vec![0; 12]].concat();
+            // The late ones never send the day to a job that waits for actions.
+            let days = [[190_000, 10_000, 0, 0, 0, 0, 0], [190_000, 0, 0, 0, 0, 0, 0]].concat();
+            let covered = [vec![200_000, 25 * 200_000, 0], days].concat();
             let measured = release(census, Day(day).slots(), [(0, covered.clone()), (250, covered)]);
             let censuses = vec![Arc::new(Census::of(census, &measured).unwrap())];
             let coverage = Coverage {
                 check_ins: 200_000,
                 denominator: Denominator::PhoneDays,
                 censuses,
+                awaits_actions: days::awaits_actions(job, None),
                 ..Coverage::default()
             };
             let context = Context {
@@ -288,6 +293,16 @@ mod tests {
             let mean = counts.iter().map(|it| it.0.value).sum::<i64>() / 100;
             assert!(busier != 1 || (truth - 80..truth + 400).contains(&mean), "{mean}");
         }
+    }
+
+    #[test]
+    fn a_day_allows_for_the_phones_that_kept_it_for_actions_until_it_was_too_old() {
+        let jobs = selecting("COUNTIF(action = 'reported')");
+        let counts =
+            Vec::from_iter((0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[1]));
+        let held = counts.iter().filter(|it| !it.at_least && (it.low..=it.high).contains(&4400)).count();
+        let mean = counts.iter().map(|it| it.value).sum::<i64>() / 100;
+        assert!(held >= 93 && (3920..4400).contains(&mean), "{held}, {mean}");
     }
 
     #[test]

@@ -56,7 +56,11 @@ impl Shared {
         let mut recent = BTreeMap::<_, Vec<_>>::new();
         for name in names {
             let series = Series::find(catalog, name, |job| self.groups.is_retired(job));
-            for release in series.iter().flat_map(|series| series.releases(|_, slots| is_recent(slots))) {
+            let releases = series.iter().flat_map(|series| series.releases(|_, slots| is_recent(slots)));
+            // A retired job may have a last release in which no phone was asked.
+            for release in
+                releases.filter(|it| it.hours_missed < it.slots.len() || !self.groups.is_retired(&it.job))
+            {
                 recent.entry((release.job.name.clone(), release.slots.len())).or_default().push(release);
             }
         }
@@ -135,7 +139,9 @@ mod tests {
         let (report, dropped) = largest_of_result(&job, &domains, |choose| {
             let mut shown = release.rows.clone();
             choose(&mut shown);
-            crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), Context::default())
+            let coverage = crate::api::Coverage { check_ins: 2000, ..Default::default() };
+            let context = Context { coverage, ..Context::default() };
+            crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), context)
         })
         .unwrap();
         Samples::page(&[Box::new(Samples::of("a", &report, dropped))])
@@ -157,6 +163,13 @@ mod tests {
             assert_eq!(counts, (smallest..smallest + shown).collect(), "{clauses}");
             assert!(page.contains(&format!("omitted{{name=\"a\",hours=\"24\"}} {omitted}\n")), "{clauses}");
         }
+    }
+
+    #[test]
+    fn a_rate_names_its_denominator() {
+        let page = page("COUNT(*) AS n FROM check_ins", 1, |_| vec![1000; 2]);
+        let line = r#"tally_result_per_1000{name="a",hours="24",column="n",denominator="check_ins"} 500"#;
+        assert!(page.contains(line), "{page}");
     }
 
     #[test]
