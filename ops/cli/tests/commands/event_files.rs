@@ -236,6 +236,7 @@ fn an_ambiguous_file_is_refused_with_the_cause_and_the_row() {
             &format!("{open}{}", "cat,blocked,ok\n".repeat(400_000)),
             "in row 2: it is longer than the limit of 4 MiB",
         ),
+        (&format!("{open}cat,blocked,tablet 10\"\n"), "in row 2: a quotation mark is not closed"),
         ("phone,action,Action\nann,none,blocked\n", "two columns named action"),
         ("phone,action,phone\nann,none,bob\n", "two columns named phone"),
         (
@@ -351,8 +352,8 @@ fn a_stray_byte_changes_no_other_cell() {
         let start = [b"link_domain,note\n,caf", &[stray][..], b"\n,", &b"a".repeat(filler), b"\n"].concat();
         assert_eq!(truth(&tried_on(&site, [&start, link.as_bytes()].concat(), "")), expected);
     }
-    let windows: Vec<_> = format!("link_domain,note\n{link}").chars().map(|it| it as u8).collect();
-    assert_eq!(truth(&tried_on(&site, windows, "")), expected);
+    let windows: Vec<_> = "link_domain,téléphone\nmünchen.example,1\n".chars().map(|it| it as u8).collect();
+    assert_eq!(truth(&tried_on(&site, windows, "--phone-column téléphone")), expected);
 }
 
 #[test]

@@ -20,8 +20,6 @@ const TOP_ROWS: usize = 50;
 
 pub struct Delimited {
     rows: Rows,
-    /// A guess, for the cells that are not UTF-8. One stray byte can mislead it, so it is applied to no others.
-    legacy: Option<&'static Encoding>,
     heading: Vec<String>,
     /// How many rows were above it.
     titles: u64,
@@ -46,7 +44,7 @@ impl Delimited {
         // In a file of one column, the sniffer settles for the spaces of a time or the slashes of a link.
         let delimiter = sniffed.map(|it| it.dialect.delimiter).filter(|it| b";\t|".contains(it));
         let delimiter = options.delimiter.or(delimiter).unwrap_or(b',');
-        let mut rows = Rows::new(text, delimiter);
+        let mut rows = Rows::new(text, delimiter, legacy);
 
         let mut top = VecDeque::new();
         while top.len() < TOP_ROWS && top.back().is_none_or(Result::is_ok) {
@@ -68,14 +66,7 @@ impl Delimited {
             "it is neither Parquet nor CSV with a heading that names one of the table's columns; it begins {:.60}",
             format!("{:?}", names(&heading).join(","))
         );
-        Ok(Some(Self {
-            rows,
-            legacy,
-            heading: names(&heading),
-            titles: titles as u64,
-            line: line(&heading),
-            top,
-        }))
+        Ok(Some(Self { rows, heading: names(&heading), titles: titles as u64, line: line(&heading), top }))
     }
 
     fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
@@ -93,6 +84,7 @@ impl Delimited {
     }
 
     fn check(&mut self, row: &ByteRecord, width: usize) -> Result<()> {
+        self.rows.check_is_one(row, width)?;
         // `csv` passes over blank lines, and they are how DuckDB writes NULL if it has no other column.
         let has_gap = line(row) > replace(&mut self.line, line(row)) + 1;
         ensure!(
@@ -140,12 +132,7 @@ impl Table for Delimited {
             }
             self.check(&row, width).with_context(place)?;
             batch.numbers.push(number);
-            for (column, cell) in batch.columns.iter_mut().zip(places.iter().map(|at| &row[*at])) {
-                match self.legacy.filter(|_| str::from_utf8(cell).is_err()) {
-                    Some(legacy) => column.push_field(legacy.decode_without_bom_handling(cell).0.as_bytes()),
-                    None => column.push_field(cell),
-                }
-            }
+            batch.columns.iter_mut().zip(places).for_each(|(column, at)| column.push_field(&row[*at]));
             if batch.numbers.len() == BATCH_ROWS {
                 take(replace(&mut batch, Batch::new(places.len())))?;
             }

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder};
+use encoding_rs::Encoding;
 use memchr::{memchr2, memchr3, memmem};
 
 use super::file::Bytes;
@@ -22,6 +23,8 @@ const ESCAPED: &[u8] = br#"\""#;
 pub struct Rows {
     reader: Reader<Kept>,
     delimiter: u8,
+    /// A guess, for the cells that are not UTF-8. One stray byte can mislead it, so it is applied to no others.
+    legacy: Option<&'static Encoding>,
 }
 
 /// A text, and those of its bytes that have been read and are in no row yet.
@@ -37,9 +40,9 @@ impl Read for Kept {
 }
 
 impl Rows {
-    pub fn new(text: impl Read + Send + 'static, delimiter: u8) -> Self {
+    pub fn new(text: impl Read + Send + 'static, delimiter: u8, legacy: Option<&'static Encoding>) -> Self {
         let kept = Kept { text: (Box::new(text.chain(END)) as Bytes).take(0), unused: VecDeque::new() };
-        Self { reader: dialect(delimiter).buffer_capacity(1 << 16).from_reader(kept), delimiter }
+        Self { reader: dialect(delimiter).buffer_capacity(1 << 16).from_reader(kept), delimiter, legacy }
     }
 
     /// Whether there was another.
@@ -58,8 +61,30 @@ impl Rows {
         if memchr3(b'"', b'\n', b'\r', row.as_slice()).is_some() {
             check_quoting(row, &Vec::from_iter(written), self.delimiter)?;
         }
+        if let Some(legacy) = self.legacy.filter(|_| !row.as_slice().is_ascii()) {
+            let text = |cell| {
+                str::from_utf8(cell).map_or_else(|_| legacy.decode_without_bom_handling(cell).0, Into::into)
+            };
+            *row = row.iter().map(|cell| text(cell).into_owned()).collect();
+        }
         row.set_position(Some(end));
         Ok(has_row && *row.as_slice() != END[1..])
+    }
+
+    /// Refuses a row whose every line would be a row of this `width`, as between two stray quotation marks. The commas of
+    /// prose, which have spaces after them, are not taken for delimiters.
+    pub fn check_is_one(&self, row: &ByteRecord, width: usize) -> Result<()> {
+        if memchr2(b'\n', b'\r', row.as_slice()).is_none() {
+            return Ok(());
+        }
+        let text = Vec::from_iter(row).join(&self.delimiter);
+        let mut lines = text.split(|it| b"\r\n".contains(it)).filter(|line| !line.is_empty());
+        let is_row = |line: &[u8]| {
+            let cells = line.split(|it| *it == self.delimiter).skip(1);
+            1 + cells.filter(|cell| self.delimiter == b'\t' || !cell.starts_with(b" ")).count() == width
+        };
+        ensure!(lines.clone().count() < 2 || !lines.all(is_row), "{OPEN_QUOTE} until a later row");
+        Ok(())
     }
 }
 
