@@ -16,7 +16,11 @@ browse("a job by event_date is shown by the day of the event, and others for eac
   // An export has the numbers of this sum, which is of all days at once.
   for (const { labels, estimates } of (await api("jobs/drawn/sum")).rows.filter(({ labels }) => labels[1].name === "IN")) {
     const text = await page.getByRole("row", { name: new RegExp(`^${new Date(labels[0].name).toUTCString().slice(5, 11).replace(/^0/, "")}`) }).getByRole("cell").innerText();
-    assert.equal(text.match(/\d+/)[0], String(estimates[1].value), text);
+    const [count] = text.replaceAll("−", "-").split(", or");
+    const [value, ...rest] = count.replaceAll(",", "").match(/-?\d+/g).map(Number);
+    // With ±, the sides may differ by one.
+    const [low, high, slack] = count.includes("±") ? [value - rest[0], value + rest[0], 1] : [...rest, 0];
+    assert.ok(value === estimates[1].value && Math.abs(low - estimates[1].low) + Math.abs(high - estimates[1].high) <= slack, text);
   }
   await inspect(page, "by-day");
 });

@@ -4,8 +4,9 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { dirname } from "node:path";
+import { setTimeout } from "node:timers/promises";
 
-import { browse, inspect, link, origin, see } from "./browser.js";
+import { PATIENCE_MS, api, browse, inspect, link, origin, see } from "./browser.js";
 
 const { TALLY, TALLY_DIR, PATH } = process.env;
 const tally = (...words) => execFileSync(TALLY, words, { encoding: "utf8" });
@@ -66,7 +67,8 @@ browse("equal models are not shown as different because one has more cohorts, or
   for (const [choices, unit] of [[{}, "%"], [{ count: "percent" }, ""]]) {
     await open(page, "rates", choices);
     await see(rowOf(page, /^android$/), new RegExp(`^[+−]?0${unit} .*over the 2 cohorts that both have, within noise`));
-    await see(rowOf(page, /^ios$/), `+20${unit} (`);
+    await see(rowOf(page, /^android$/), `33${unit}*`);
+    await see(rowOf(page, /^ios$/).locator("strong"), `+20${unit}`);
   }
   await inspect(page, "rates");
   await open(page, "rates", { count: "hourly" });
@@ -100,9 +102,10 @@ browse("a page that is open says that its job is retired, and the job still has 
   await see(page, "It is retired.");
   assert.equal(await page.locator("details[open] table").count(), 1);
   // The public record is made afresh only now and then.
-  do await page.goto(`${origin}/#/jobs?${Date.now()}`);
-  while (!(await rowOf(page, /^top/).innerText()).includes("retired"));
-  await see(rowOf(page, /^top/), /^in \d+ minutes/);
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  while (!(await api("transparency")).jobs.some(({ summary }) => summary.state === "retired")) await setTimeout(200, null, { signal });
+  await page.goto(`${origin}/#/jobs`);
+  await see(rowOf(page, /^top/), /^in \d|^any moment now/);
 });
 
 browse("the command that Transparency gives passes an honest log", async (page) => {

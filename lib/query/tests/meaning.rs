@@ -265,3 +265,13 @@ fn no_argument_is_accepted_and_then_ignored() {
     assert_eq!(names, ["n", "high", "a_numerator", "a_denominator"]);
     assert_eq!([1, 4].map(|column| job.releases[0].calibrations[&1].variances[column]), [50 * 50, 90 * 90]);
 }
+
+#[test]
+fn a_list_that_is_too_long_for_its_entry_is_marked_once_the_schema_has_more_names() {
+    let mut job = job("platform, COUNT(*) AS n FROM warnings GROUP BY 1").unwrap();
+    let all = job.dimensions[0].domain.size();
+    for (count, marks) in [(all, vec![]), (all - 1, vec![Caveat::Unlisted { column: "platform".into() }])] {
+        job.dimensions[0].domain = protocol::Domain::Listed { blob: Default::default(), count, bytes: 1 };
+        assert_eq!(Caveat::outgrown(&job, &Schema::EXAMPLE.parse().unwrap()), marks);
+    }
+}

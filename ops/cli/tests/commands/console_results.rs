@@ -16,7 +16,8 @@ const JOBS: [(&str, &str); 4] = [
     (
         "rates",
         "model_version, platform, region, COUNT(*) AS n, COUNT(*) / 24 AS hourly, 100 * share AS percent, \
-         COUNTIF(action = 'trusted') / COUNT(*) AS share, ROUND(share, 1) AS rounded, 2 * n AS n_per_1000 \
+         COUNTIF(action = 'trusted', contribution_bounds_per_group => (0, 1)) / COUNT(*) AS share, \
+         ROUND(share, 1) AS rounded, 2 * n AS n_per_1000 \
          FROM warnings GROUP BY ALL",
     ),
     ("rollup", "platform, region, COUNT(*) AS n FROM warnings GROUP BY ROLLUP (platform, region)"),
@@ -36,11 +37,11 @@ const CROWDS: [(i64, &str, &str, u32, u32); 11] = [
     (4, "android", "IN", 10, 2),
     (4, "android", "BR", 20, 8),
     (4, "android", "ID", 1, 1),
-    (3, "ios", "IN", 20, 4),
-    (3, "ios", "BR", 10, 4),
+    (3, "ios", "IN", 60, 12),
+    (3, "ios", "BR", 40, 16),
     (3, "ios", "ID", 10, 9),
-    (4, "ios", "IN", 10, 4),
-    (4, "ios", "BR", 10, 6),
+    (4, "ios", "IN", 40, 16),
+    (4, "ios", "BR", 40, 24),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
