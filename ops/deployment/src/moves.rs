@@ -123,9 +123,12 @@ impl Moves {
     ) -> Result<()> {
         let own = Self::at(&deployment.machine(&node.machine).path().join(MOVES_FILE))?;
         let files = answers.iter().flatten().map(|status| &status.moves).chain([&own.0]);
+        // A machine that moves keeps its ports, so any other line leads to a proxy or a tunnel.
+        let address = node.address(Service::Main);
+        let is_move = |new: &&String| new.rsplit(':').next() == address.rsplit(':').next();
         // If it has left that address too, it has moved back, and the other file is the old one.
         match files
-            .filter_map(|moves| moves.get(&node.address(Service::Main)))
+            .filter_map(|moves| moves.get(&address).filter(is_move))
             .find(|new| !self.0.contains_key(*new))
         {
             Some(new) => bail!(

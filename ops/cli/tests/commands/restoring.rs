@@ -78,6 +78,20 @@ fn an_old_copy_of_the_folder_undoes_no_move() {
     stage.site.ok(&another);
 }
 
+#[test]
+fn a_line_that_leads_to_a_proxy_is_no_sign_of_an_old_copy() {
+    let stage = Stage::serving("");
+    let line = format!(
+        "{} {}:1\n",
+        stage.site.node("witness-1").address(deployment::Service::Main),
+        stage.site.loopback.address()
+    );
+    fs::write(stage.file("witness-1", "moves.txt"), line).unwrap();
+    stage.cluster.process("issuer-1").unwrap().kill();
+    let elsewhere = Loopback::reserve().unwrap();
+    stage.insist(&format!("machine replace issuer-1 --address {}", elsewhere.address()));
+}
+
 /// The job in `towns.sql` has a list that is too long for its entry.
 fn stage_with_towns() -> Stage {
     let stage = Stage::serving("");
