@@ -14,7 +14,7 @@ Found by two independent tests of `0a02a54c`, and by reading it (DL16).
 
 To ask another front only after silence would let one slow front hold a download for hours, beside two fast ones.
 
-**Tests.** `slow_lines::a_relay_gets_a_model_…` in `commands`, and `a_full_relay_has_room_…` in `relay`.
+**Tests.** `slow_lines::a_relay_gets_a_model_…` and `sick_fronts::` in `commands`, and `a_full_relay_has_room_…` in `relay`.
 
 **Cost.** A download of over a minute is made twice, in part. A relay that is three minutes behind turns phones away, where it used to take their uploads for the older jobs.
 

@@ -16,7 +16,7 @@ Found by independent tests of `0a02a54c`, and by reading it (DL10). LG5 is also 
 | ED11 | A model's file of just over 64 MiB was logged, and no phone could get it | The limit was a release's, which is 8 KiB more | The command and the front apply the phones' limit |
 
 **Tests.** `sick_peers::` in the ledger's `cluster` (RS13, DL10), `sick_peers::` in `commands` (LG5, LG10), and unit tests beside the code (LG3, LG11, RC4, ED11).
-LG8 and RS8 have none.
+LG8's is `a_leader_whose_checkpoints_…` in the ledger's `cluster`, and RS8's is `endorsing::an_endorser_reads_the_newest_log_…` in `commands`.
 
 **Tried for LG12, and taken back.** Two witnesses that are 19 minutes fast move witnessed time while a third restarts. To hold a divided quorum to five minutes stopped that in a unit test.
 But `witnessed_time_never_goes_back_though_clocks_differ` needs just such a quorum, 17 minutes ahead, to be published. That test must be replaced first.

@@ -261,3 +261,30 @@ fn status_names_every_running_chip_whose_endorsements_are_running_out() {
     go_to_day(&site, 50);
     eventually(|| site.run("status"));
 }
+
+#[test]
+fn an_endorser_reads_the_newest_log_though_the_first_front_is_cut_off() {
+    let stage = crate::stage::Stage::serving("--fronts 2");
+    crate::sick_fronts::cut_off_the_first_front(&stage);
+    eventually(|| {
+        // It reads its moves only now and then, and keeps the connections that it has.
+        stage.cluster.with_role(deployment::Role::Ledger).for_each(|replica| replica.restart().unwrap());
+        std::thread::sleep(Duration::from_secs(3));
+        let operator = deployment::Operator::new(&stage.site.deployment()).unwrap();
+        let status = stage.runtime.block_on(operator.status(&stage.site.node("front-1")));
+        status.ok().and_then(|it| it.front).filter(|it| !it.follows_ledger).ok_or("it follows".into())
+    });
+    let other = commit(&stage.site, "changed");
+    stage.insist(&format!("build publish --commit {other}"));
+    let home = crate::private_folder::private_folder();
+    fs::DirBuilder::new().mode(0o700).create(home.path().join("home")).unwrap();
+    std::os::unix::fs::symlink(home.path().join("home"), stage.site.path("home")).unwrap();
+    stage.site.ok("endorse keygen home");
+    // It finds the build, and so gets as far as comparing it.
+    eventually(|| {
+        match stage.site.run(&format!("endorse build --commit {other} --source source --home home")) {
+            Err(refusal) if refusal.contains("Nothing is endorsed") => Ok(()),
+            Ok(said) | Err(said) => Err(said),
+        }
+    });
+}

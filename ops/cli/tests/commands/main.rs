@@ -49,6 +49,7 @@ mod roles;
 mod running;
 mod sdk;
 mod sdk_libraries;
+mod sick_fronts;
 mod sick_peers;
 mod site;
 mod slow_callers;

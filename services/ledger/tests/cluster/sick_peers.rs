@@ -3,6 +3,7 @@
 use axum::{Router, extract::Path, routing::get};
 use ledger::Group;
 use protocol::{GroupId, encode, service::LOG_PATH};
+use replica::Role;
 
 use crate::rig::{Cluster, Port, Process, entries, eventually};
 
@@ -64,4 +65,25 @@ async fn a_machine_that_was_replaced_stands_down_and_says_so() {
     })
     .await;
     cluster.append(&entries([1])).await;
+}
+
+/// It cannot tell that they would refuse the others too.
+#[tokio::test]
+async fn a_leader_whose_checkpoints_two_witnesses_refuse_passes_the_lead_on() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    (0..2).for_each(|n| cluster.start_witness_without_checkpoints(n));
+    eventually("a commit", async || {
+        assert!(cluster.ledger().append(&entries([1])).await.is_err());
+        (cluster.kept_by(0).await? == 2 && cluster.kept_by(1).await? == 2).then_some(())
+    })
+    .await;
+    let mut leaders = std::collections::BTreeSet::new();
+    eventually("a second leader", async || {
+        for n in 0..3 {
+            leaders.extend((cluster.status(n).await?.replica.role == Role::Leader).then_some(n));
+        }
+        (leaders.len() > 1).then_some(())
+    })
+    .await;
 }
