@@ -6,6 +6,7 @@ The phones, the analysts and the judge of each run are the earlier release's own
 
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -14,7 +15,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from local_deployment import FORMAT_2, OLD, OLD_TALLY, REPOSITORY, LocalDeployment, demand
+from local_deployment import FORMAT_2, OLD, OLD_TALLY, REPOSITORY, Failed, LocalDeployment, demand, eventually
 
 NEW = REPOSITORY / "target/debug"
 WORKLOAD = Path(__file__).with_name("workload.toml")
@@ -56,9 +57,19 @@ def restart_from_0_1(site: LocalDeployment) -> None:
         shutil.copy(deployment / "public/ca.pem", ledger / "probes-ca.pem")
     site.stop(*ledgers)
     site.start()
-    site.insist("status")
+    eventually(lambda: demand_no_fault_but_probes(site))
     others = [name for name in site.machines() if name not in witnesses + ledgers]
     site.restart(*sorted(others, key=lambda name: not name.startswith("aggregator")))
+
+
+def demand_no_fault_but_probes(site: LocalDeployment) -> None:
+    """Probes fail until the fronts have left 0.1, and `tally status` says so."""
+    try:
+        site.tally("status")
+    except Failed as failure:
+        causes = re.findall(r"(?:error|also): (.*)", str(failure))
+        if not causes or not all("its probes of group" in cause for cause in causes):
+            raise
 
 
 def upgrade_under_load(site: LocalDeployment, options: str) -> None:
