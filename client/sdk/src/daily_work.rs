@@ -215,8 +215,12 @@ impl Tally {
         let stored = || Timetable::from_file(&self.folder.read(FILE).ok()??);
         let timetable = session.timetable.get().or_else(stored).unwrap_or_else(|| {
             let phone = self.phone_in_fixed_time();
-            let has_past = phone.checkpoint().is_some_and(|(_, time)| time / DAY < now() / DAY);
-            Timetable::new(now(), !has_past && phone.last_day().is_none())
+            let last_read = phone.checkpoint().map(|(_, time)| time / DAY);
+            match phone.last_day().map(|day| day.0.into()).or(last_read).filter(|day| *day < now() / DAY) {
+                // In earlier formats, only the daily work wrote the file.
+                Some(day) => Timetable::resumed(day, self.folder.path.join(FILE).exists()),
+                None => Timetable::new(now(), phone.last_day().is_none()),
+            }
         });
         session.timetable.set(Some(timetable));
         timetable

@@ -51,7 +51,7 @@ pub struct Tally {
     pub(crate) next_id: AtomicU64,
     /// How many times a child process has tried to record. Only that child's copy counts.
     pub(crate) forked_rows: AtomicU64,
-    /// Whether domains are on, unless the disk may not agree. It is changed only under the phone's lock.
+    /// Whether domains are on, unless the disk may not agree. A call that may change that holds this throughout, from before it takes the phone.
     stored_domains_choice: Mutex<Option<bool>>,
 }
 
@@ -118,20 +118,25 @@ impl Tally {
     pub fn name_domains(&self, on: bool) -> Result<(), TallyError> {
         self.store.check_process();
         // An app may repeat the choice whenever it is opened, which must not hold up a check-in (P7).
-        if *lock(&self.stored_domains_choice) == Some(on) {
+        if self.stored_domains_choice.try_lock().is_ok_and(|stored| *stored == Some(on)) {
             return Ok(());
         }
-        let _withdrawal = (!on).then(|| self.withdrawals.begin());
+        let (withdrawals, _withdrawal) = (self.withdrawals.count(), (!on).then(|| self.withdrawals.begin()));
+        let mut stored = lock(&self.stored_domains_choice);
+        // A later refusal may have overtaken this call at the lock.
+        if on && self.withdrawals.count() != withdrawals {
+            return Ok(());
+        }
         let (mut phone, flushed) = self.flush_in_fixed_time();
         if on {
             // A link that was recorded before the user agreed must be written, without its domain, before this takes effect.
             flushed?;
         }
-        *lock(&self.stored_domains_choice) = None;
+        *stored = None;
         let named = phone.name_domains(on);
         self.tidy_history(&phone)?;
         named?;
-        *lock(&self.stored_domains_choice) = Some(phone.names_domains());
+        *stored = Some(phone.names_domains());
         Ok(())
     }
 
@@ -144,10 +149,12 @@ impl Tally {
     /// From then on Tally makes no request, unless the app asks for a model.
     /// If it throws, call it again. It also forgets which models are logged, so update the model afterwards.
     pub fn opt_out(&self) -> Result<(), TallyError> {
+        self.store.check_process();
         let _withdrawal = self.withdrawals.begin();
+        let mut stored = lock(&self.stored_domains_choice);
         let mut phone = self.store.phone();
         self.store.opt_out();
-        *lock(&self.stored_domains_choice) = Some(false);
+        *stored = Some(false);
         // First, since it makes room.
         let wiped = history::wipe(&self.folder);
         phone.opt_out()?;

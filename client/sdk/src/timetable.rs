@@ -88,6 +88,11 @@ impl Timetable {
         }
     }
 
+    /// For a phone that has no timetable, and last uploaded, or else read the ledger, on an earlier `day`.
+    pub fn resumed(day: u64, has_runs: bool) -> Self {
+        Self { has_runs, ..Self::new(day * DAY, true) }
+    }
+
     /// `None` if it is damaged, or of an earlier format. Those held only wishes.
     pub fn from_file(file: &[u8]) -> Option<Self> {
         let (body, _) = file.split_last_chunk().filter(|(body, checksum)| Hash::of(body).0 == **checksum)?;
@@ -155,9 +160,11 @@ impl Timetable {
         }
     }
 
-    /// Whether a fetch that the app asks for would follow a run's check-in, or keep it from one more day.
+    /// Whether a fetch that the app asks for would follow a run's check-in, or put off one that has waited already.
     pub fn objects_to_a_fetch(&self, now: u64) -> bool {
-        self.has_runs && self.fetch.is_barred(now) || self.put_off_since.is_some_and(|day| day < now / DAY)
+        let is_overdue = is_long_gap((now / DAY).saturating_sub(self.last_run.0.max(self.done_through)));
+        self.has_runs && (self.fetch.is_barred(now) || is_overdue)
+            || self.put_off_since.is_some_and(|day| day < now / DAY)
     }
 
     /// Whether the next token is wanted before it is due, so that a spare run can fetch it before they are low.
@@ -207,7 +214,7 @@ impl Timetable {
     fn must_share(&self, standing: Standing, now: u64) -> bool {
         let is_first = [self.check_in, self.fetch].iter().all(|it| it.today(now) == 0 && !it.is_barred(now));
         let can_upload = self.owes_check_in(standing, now) && standing.stock.days > 0 && !standing.is_pending;
-        let is_rare = 2 * self.last_run.1 > LOW_DAYS.into();
+        let is_rare = is_long_gap(self.last_run.1);
         is_rare && is_first && can_upload && standing.stock.can_grow && self.is_fetch_urgent(standing, now)
     }
 
@@ -238,4 +245,9 @@ impl Tries {
     pub fn is_barred(&self, now: u64) -> bool {
         now < self.barred_until
     }
+}
+
+/// Whether two gaps of so many `days` are more than an upload covers.
+fn is_long_gap(days: u64) -> bool {
+    2 * days > LOW_DAYS.into()
 }

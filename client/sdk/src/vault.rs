@@ -78,12 +78,13 @@ fn vault_under(home: &Path, folder: &mut Folder, given: &str) -> io::Result<Opti
         // It may be a link to a vault that is gone.
         fs::remove_file(&own).ok();
     }
-    if !path.is_dir() {
-        // Only a trial: it is made durably when it is first used.
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
-        if made.and_then(|()| fs::remove_dir(&path)).is_err() {
-            return Ok(None);
-        }
+    // A vault is made durably when it is first used.
+    let trial = if path.is_dir() { path.join("trial") } else { path.clone() };
+    match DirBuilder::new().recursive(true).mode(0o700).create(&trial) {
+        Ok(()) => _ = fs::remove_dir(&trial),
+        // Room may come back, and the operator can use it up.
+        Err(why) if why.kind() == io::ErrorKind::StorageFull && path.is_dir() => {}
+        Err(_) => return Ok(None),
     }
     // These serve only a later reinstall or move, and the next opening tries again.
     if path != own {
@@ -168,5 +169,15 @@ mod tests {
     fn dl15_a_home_that_can_hold_no_vault_gives_none() {
         let parent = tempfile::tempdir().unwrap();
         assert!(default_vault(Path::new("/dev/null"), &parent.path().join("app")).is_none());
+    }
+
+    #[test]
+    fn ap32_a_default_vault_that_takes_no_more_writes_gives_none() {
+        let home = tempfile::tempdir().unwrap();
+        let app = home.path().join("app");
+        default_vault(home.path(), &app).unwrap().write(b"used".into()).unwrap();
+        // No mode stops root, so a file stands in the way.
+        fs::write(Path::new(&fs::read_to_string(app.join(NOTE)).unwrap()).join("trial"), []).unwrap();
+        assert!(default_vault(home.path(), &app).is_none());
     }
 }

@@ -21,6 +21,11 @@ impl Withdrawals {
         Withdrawal(self)
     }
 
+    /// How many have begun.
+    pub fn count(&self) -> u64 {
+        self.begun.load(SeqCst)
+    }
+
     /// Returns a test of whether any has been under way at some time since this call.
     pub fn watch(&self) -> impl Fn() -> bool {
         let ended = self.ended.load(SeqCst);

@@ -162,3 +162,21 @@ fn a_run_just_after_midnight_checks_in_if_the_last_check_in_still_bars_the_fetch
         live((first..15).step_by(2).flat_map(|day| [at(day + 1, 0) - 60, at(day + 1, 0) + 60]));
     }
 }
+
+#[test]
+fn ph31_a_weekly_phone_skips_no_run_for_an_update_of_the_sdk_or_for_the_apps_own_fetch() {
+    for (is_updated, fetches) in [(true, false), (false, true), (true, true)] {
+        let mut life = Life::new();
+        for day in [7, 14, 21] {
+            if is_updated {
+                std::fs::write(life.path("app/timetable"), [2]).unwrap();
+            }
+            life.go_to(at(day, 12));
+            if fetches {
+                life.open().fetch_tokens(life.servers.clone());
+            }
+            life.run_at(at(day, 12));
+        }
+        assert_eq!(life.times_of("/v1/upload").len(), 3, "{is_updated}, {fetches}");
+    }
+}

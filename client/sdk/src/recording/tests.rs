@@ -682,3 +682,18 @@ fn k20e_a_description_that_changes_nothing_is_not_written() {
     describe(&tally, "PT");
     assert!(tally.store.with_queue(|queue| queue.is_empty()));
 }
+
+#[test]
+fn ap30_turning_domains_off_is_not_lost_while_they_are_being_turned_on() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    thread::scope(|threads| {
+        let (_phone, before) = (tally.store.phone(), handset.disk.syncs_asked());
+        threads.spawn(|| handset.run(|| tally.name_domains(true)).unwrap());
+        wait_until(|| handset.disk.syncs_asked() > before);
+        let has_withdrawn = tally.withdrawals.watch();
+        let turning_off = threads.spawn(|| tally.name_domains(false).unwrap());
+        wait_until(|| has_withdrawn() || turning_off.is_finished());
+    });
+    assert!(!tally.names_domains());
+}
