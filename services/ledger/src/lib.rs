@@ -46,6 +46,8 @@ mod server;
 mod shards;
 mod state;
 mod status;
+mod stores;
+mod succession;
 mod timekeeping;
 
 pub use backlog::{Missing, Why};

@@ -2,11 +2,13 @@
 
 use std::{fs, path::Path, process::Command};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use deployment::{Core, MachineFolder, Process, Role};
 use node::NodeConfig;
+use segment::NodeId;
+use transport::{Client, Party};
 
-use crate::stage::{Stage, eventually, slot};
+use crate::stage::{PATIENCE, Stage, eventually, slot};
 
 pub fn nodes(stage: &Stage) -> [&Process; 3] {
     let all = stage.all(Role::Aggregator);
@@ -39,6 +41,13 @@ pub fn edit_settings(folder: &MachineFolder, edit: impl FnOnce(&mut NodeConfig))
         .unwrap();
 }
 
+/// The way by which its peers reach the store of `node`.
+pub fn store_of(stage: &Stage, node: &Process) -> (NodeId, store::Remote) {
+    let NodeConfig { id, token, listen_host, .. } = settings(&folder(stage, node));
+    let client = Client::plain().with_token(token.shown_to(Party::Aggregator));
+    (id, store::Remote::new(client, id, listen_host, PATIENCE))
+}
+
 pub fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
@@ -58,6 +67,15 @@ pub async fn give(stage: &Stage, line: &str) -> String {
 pub async fn until_status_passes(stage: &Stage) {
     stage.cluster.start_all().unwrap();
     give(stage, "status").await;
+}
+
+pub async fn until_status_says(stage: &Stage, words: &str) {
+    eventually(words, async || {
+        let complaint = stage.tally("status").err().context("the status is good")?;
+        ensure!(complaint.contains(words), "{complaint}");
+        Ok(())
+    })
+    .await;
 }
 
 /// Moves the clock to each of these hours in turn, since witnessed time may not leap by a day.

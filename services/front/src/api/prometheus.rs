@@ -11,8 +11,19 @@ use super::{LabelledRow, Rate, ReleaseReport};
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
 /// The labels that mean something already, here or to Prometheus and the shipped rules.
-const TAKEN_LABELS: [&str; 9] =
-    ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
+const TAKEN_LABELS: [&str; 11] = [
+    "name",
+    "hours",
+    "column",
+    "subtotal",
+    "caveat",
+    "denominator",
+    "job",
+    "instance",
+    "node",
+    "alertname",
+    "severity",
+];
 /// Each metric's name and help. The first eight are for each number, and the rest for the release as a whole.
 const METRICS: [(&str, &str); 16] = [
     ("result", "A number of the job's newest release of that many hours."),
@@ -40,7 +51,7 @@ const METRICS: [(&str, &str); 16] = [
 pub struct Samples([String; METRICS.len()]);
 
 impl Samples {
-    /// Of a release of the job called `name`, from which so many small cohorts were `dropped` before it was labelled.
+    /// Of a release of the job called `name`, from whose result so many small cohorts were `dropped`.
     pub fn of(name: &str, report: &ReleaseReport, dropped: usize) -> Self {
         let mut samples = Self(Default::default());
         let release = format!("name={},hours=\"{}\"", quoted(name), report.slots.len());
@@ -58,6 +69,9 @@ impl Samples {
             if row.labels.len() < dimensions.len() {
                 cohort += ",subtotal=\"true\"";
             }
+            if row.beyond_bounds.is_some() {
+                samples.add(METRICS.len() - 1, &format!("{cohort},caveat=\"beyond_bounds\""), &[1.0]);
+            }
             let mut taken = BTreeSet::new();
             for (column, numbers) in numbers(report, row) {
                 let column = unused(column.to_owned(), &mut taken);
@@ -68,7 +82,8 @@ impl Samples {
                 let column = unused(report.columns[at].name.clone(), &mut taken);
                 let numbers: Vec<_> =
                     [it.value, it.low, it.high].into_iter().chain(at_least.then_some(1.0)).collect();
-                samples.add(4, &format!("{cohort},column={}", quoted(&column)), &numbers);
+                let (column, denominator) = (quoted(&column), quoted(report.coverage.denominator.code()));
+                samples.add(4, &format!("{cohort},column={column},denominator={denominator}"), &numbers);
             }
         }
         let about_the_release = [
