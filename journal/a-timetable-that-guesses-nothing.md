@@ -18,14 +18,11 @@ The cost is that the app, and not Tally, spreads the uploads. An app that ignore
 ## One run, two tasks
 | Option | Verdict |
 |---|---|
-| Share the run, as before | It puts the account's upload among 20 seconds of them (S10) |
-| Give a run to the fetch only when the token has run out | Every such phone skips the same day, and an outage of the issuer then stops them all |
-| **Give a run to the fetch when 7 to 10 days are left** | Chosen. A phone with one run a day uploaded on 44 days of 47, and its uploads covered all of them. Jobs that count check-ins miss a quarter of such phones on four days in 16 |
-| The same for weekly phones | Their uploads would be 14 days apart, and logged jobs by `event_date` have room for seven. So phones whose last two runs were over three days apart still share one |
+| Give a run to the fetch only when the token has run out | Not built. Every such phone skips the same day, and an outage of the issuer then stops them all |
+| Give a run to the fetch when 7 to 10 days are left | Built first, since it ends S10 for daily phones. One uploaded on 44 days of 47, and covered them all. But a later upload cannot add a second row of `check_ins`, so an independent test found those jobs wrong on four days in 16 (PH32). Weekly phones had to share anyway, since jobs by `event_date` have room for seven days, and one with uneven gaps lost days (PH31) |
+| **Share the run when a week is left, if two days had no spare run** | Chosen. No day is skipped. The account's upload is among 20 seconds of them, as before (S10), and an issuer that refuses a daily phone gets three such runs |
 
-A phone that gives a run to the fetch, and then stays away for most of a week, can still leave more than seven days between uploads.
-
-Fetching earlier puts the fleet's fetches on 7 days of a run, and not 13. By arithmetic the busiest has 130 a second for 40 million phones, against 36.
+Fetching earlier puts the fleet's fetches on 7 days of a run, and not 13. By arithmetic the busiest has 250 a second for 40 million phones, against 36.
 
 ## The test
 `client/sdk/src/lives` drives the SDK's own calls against servers in memory. One seeded test draws the times of runs. Another also draws lost requests, kills, clock errors, missing files and changes of consent to domains.

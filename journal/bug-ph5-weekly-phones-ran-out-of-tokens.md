@@ -10,4 +10,4 @@
 
 **Test.** `ph5_` in `sdk`, for gaps of two to seven days.
 
-**Cost, and what is left.** Phones whose runs are over three days apart share a run for each token, which is what is left of S10.
+**Cost, and what is left.** Such phones share a run for each token (S10).

@@ -56,4 +56,4 @@ Two designs would end the match, and neither is the phone's alone. We built neit
 | One anonymous credential that yields each run's token, so that only the first fetch names the account | A new proof inside the enclave, and a ban would never take effect |
 
 ## Later
-Phones with a run on most days stopped sharing one in [the timetable's redesign](a-timetable-that-guesses-nothing.md). They skip that check-in, and the next upload covers the day.
+In [the timetable's redesign](a-timetable-that-guesses-nothing.md) we tried again to skip that check-in. It made jobs on check-ins wrong, so runs are still shared.

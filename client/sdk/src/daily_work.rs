@@ -54,7 +54,7 @@ impl Tally {
     /// Unless the user has opted in, it makes no request. With `always_update_model`, it then keeps the model fresh all the same.
     ///
     /// `spare_seconds` is how long the system lets a run wait, and is at least 20. The day's first check-in spends them on
-    /// retries. A phone that is run less than twice a week also uses them to set a fetch of tokens apart from its upload.
+    /// retries. A phone that has no spare run also uses them to set a fetch of tokens apart from its upload.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
@@ -108,6 +108,7 @@ impl Tally {
                     self.end_fetch(session, work.tokens.insert(CheckIn::of(fetched, 0, session)))?;
                 }
                 Some(Task::Both) => {
+                    self.change_timetable(session, |it| it.last_shared = now() / DAY)?;
                     self.begin_fetch(session, standing)?;
                     let (checked_in, fetched) =
                         self.fetch_tokens_beside(session, run, || self.check_in_task(session, run))?;
@@ -125,7 +126,8 @@ impl Tally {
             self.change_timetable(session, |it| it.put_off_check_in(standing, now()))?;
         }
         // Last, since it can outlast the run.
-        if (run.always_update_model || !standing.is_opted_out) && self.timetable(session).may_download(now())
+        if (run.always_update_model || !standing.is_opted_out)
+            && self.timetable(session).may_download(work.check_in.is_some(), now())
         {
             self.download_task(session, run, work)?;
         }
@@ -144,7 +146,7 @@ impl Tally {
     }
 
     fn begin_fetch(&self, session: &Session, standing: Standing) -> io::Result<()> {
-        if self.timetable(session).wants_token_early(standing) {
+        if standing.wants_token_early() {
             self.phone_in_fixed_time().hasten_tokens().map_err(io::Error::other)?;
         }
         self.change_timetable(session, |it| it.fetch.add(now()))

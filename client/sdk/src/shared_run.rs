@@ -1,4 +1,4 @@
-//! A fetch of tokens in the same run as a check-in, for a phone that is run too rarely to give a run to each.
+//! A fetch of tokens in the same run as a check-in, for a phone that gets no other run.
 //!
 //! The operator runs both servers, and only the issuer knows the account. So neither request may follow from the other:
 //!

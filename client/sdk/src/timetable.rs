@@ -4,8 +4,8 @@
 //! moment is random because the app is asked to come at a random moment, and at no earlier one that day.
 //!
 //! The issuer knows the account and a check-in names nobody, so once a server has seen one of the two, the other is barred for
-//! a while. A run therefore does one, and the check-in goes first. Only a phone whose tokens are running low gives a run to the fetch.
-//! If that was the day's only run, the next upload covers the day. See `journal/a-timetable-that-guesses-nothing.md`.
+//! a while. A run therefore does one, and the check-in goes first if it has a token. Only a phone whose tokens are low, and
+//! that has had no spare run for the fetch, shares one. See `journal/a-timetable-that-guesses-nothing.md`.
 
 use phone::Stock;
 use protocol::{Hash, decode, encode};
@@ -21,6 +21,8 @@ const TRIES_A_DAY: u32 = 8;
 const TRIES_BEFORE_YIELDING: u32 = 4;
 /// Tokens are low with a week's left, so a phone that is run once a week has a run in which they are.
 const LOW_DAYS: u32 = phone::coverage::MAX_DAYS_AGO;
+/// For so many days a fetch waits for a spare run.
+const SPARE_DAYS: u32 = 2;
 /// A phone that the issuer keeps without a token gives a run to reading the ledger, for its model, after so many days.
 const DAYS_WITHOUT_READING: u64 = 3;
 /// The first byte of the file.
@@ -61,8 +63,9 @@ pub(crate) struct Timetable {
     last_run: (u64, u64),
     /// An app that keeps its own timers has none.
     has_runs: bool,
-    /// It spreads over several days the runs that the fleet gives to fetches.
-    lot: u8,
+    /// The last day with a run that could have been given to a fetch, and the last with one that was shared.
+    last_spare: u64,
+    pub last_shared: u64,
 }
 
 /// One task's attempts.
@@ -84,7 +87,8 @@ impl Timetable {
             put_off_since: None,
             last_run: (now / DAY, 0),
             has_runs: false,
-            lot: random_below(256) as u8,
+            last_spare: 0,
+            last_shared: 0,
         }
     }
 
@@ -110,6 +114,8 @@ impl Timetable {
         self.has_runs = true;
         if self.last_run.0 != today {
             self.last_run = (today, today.saturating_sub(self.last_run.0));
+        } else if self.check_in.today(now) > 0 && !self.fetch.is_barred(now) {
+            self.last_spare = today;
         }
         if self.done_through > today {
             self.done_through = today.saturating_sub(1);
@@ -167,13 +173,8 @@ impl Timetable {
             || self.put_off_since.is_some_and(|day| day < now / DAY)
     }
 
-    /// Whether the next token is wanted before it is due, so that a spare run can fetch it before they are low.
-    pub fn wants_token_early(&self, standing: Standing) -> bool {
-        standing.stock.can_grow && standing.stock.days <= self.low_days(standing) + 2
-    }
-
-    pub fn may_download(&self, now: u64) -> bool {
-        !self.check_in.is_barred(now) && self.download.today(now) < TRIES_A_DAY
+    pub fn may_download(&self, has_checked_in: bool, now: u64) -> bool {
+        (has_checked_in || !self.check_in.is_barred(now)) && self.download.today(now) < TRIES_A_DAY
     }
 
     pub fn make_check_in_due(&mut self, now: u64) {
@@ -189,12 +190,12 @@ impl Timetable {
     }
 
     fn owes_fetch(&self, standing: Standing, now: u64) -> bool {
-        let is_wanted = standing.stock.is_due || self.wants_token_early(standing);
+        let is_wanted = standing.stock.is_due || standing.wants_token_early();
         standing.has_issuer && !standing.is_opted_out && is_wanted && self.fetch.today(now) < TRIES_A_DAY
     }
 
     fn is_fetch_urgent(&self, standing: Standing, now: u64) -> bool {
-        self.owes_fetch(standing, now) && standing.stock.days <= self.low_days(standing)
+        self.owes_fetch(standing, now) && standing.stock.days <= standing.low_days()
     }
 
     fn fetch_goes_first(&self, standing: Standing, now: u64) -> bool {
@@ -202,24 +203,38 @@ impl Timetable {
         let has_its_turn = if standing.stock.days == 0 && !standing.is_pending {
             self.put_off_since.is_none_or(|day| day.abs_diff(now / DAY) < DAYS_WITHOUT_READING)
         } else {
-            let is_free = check_ins == 0 && !standing.is_pending && !self.fetch.is_barred(now);
-            let may_wait = is_free || check_ins >= TRIES_BEFORE_YIELDING;
-            fetches == 0 && self.put_off_since.is_none() && may_wait
+            fetches == 0 && self.put_off_since.is_none() && check_ins >= TRIES_BEFORE_YIELDING
         };
         self.is_fetch_urgent(standing, now) && has_its_turn
     }
 
-    /// An upload covers a week. So a phone whose runs have been over half a week apart cannot give one to the fetch without losing days.
+    /// An issuer that refuses a daily phone gets one shared run when its tokens become low, and two as they end.
     /// A run that begins with a pending upload is never shared: bytes that went out beside two fetches would be known as the account's.
     fn must_share(&self, standing: Standing, now: u64) -> bool {
         let is_first = [self.check_in, self.fetch].iter().all(|it| it.today(now) == 0 && !it.is_barred(now));
         let can_upload = self.owes_check_in(standing, now) && standing.stock.days > 0 && !standing.is_pending;
-        let is_rare = is_long_gap(self.last_run.1);
-        is_rare && is_first && can_upload && standing.stock.can_grow && self.is_fetch_urgent(standing, now)
+        let since = |day: u64| day.abs_diff(now / DAY);
+        let is_its_turn = standing.stock.days <= SPARE_DAYS
+            || is_long_gap(self.last_run.1)
+            || since(self.last_shared) > standing.low_days().into();
+        let has_no_spare = since(self.last_spare) > SPARE_DAYS.into();
+        has_no_spare
+            && is_its_turn
+            && is_first
+            && can_upload
+            && standing.stock.can_grow
+            && self.is_fetch_urgent(standing, now)
+    }
+}
+
+impl Standing {
+    /// Whether the next token is wanted before it is due, so that a spare run can fetch it before they are low.
+    pub fn wants_token_early(self) -> bool {
+        self.stock.can_grow && self.stock.days <= self.low_days() + SPARE_DAYS
     }
 
-    fn low_days(&self, Standing { days_per_token, .. }: Standing) -> u32 {
-        LOW_DAYS.min(days_per_token / 2) + u32::from(self.lot) % (days_per_token / 4).max(1)
+    fn low_days(self) -> u32 {
+        (self.days_per_token / 2).clamp(SPARE_DAYS, LOW_DAYS)
     }
 }
 

@@ -65,7 +65,7 @@ fn ap1_a_download_that_outlasts_every_run_stops_neither_tokens_nor_uploads() {
         publish_model(&life, 1);
         life.befall("/v1/blobs", Some(KilledAfter));
         (1..32).for_each(|day| hours.iter().for_each(|hour| _ = life.run_at(at(day, *hour))));
-        assert_eq!(life.times_of("/v1/upload").len(), if hours.len() == 1 { 29 } else { 31 });
+        assert_eq!(life.times_of("/v1/upload").len(), 31);
     }
 }
 
@@ -160,4 +160,12 @@ fn ap10_an_upload_that_a_move_to_another_deployment_gave_up_is_reported() {
     lock(&life.servers).world = World::with_origin("tally.test/other", RunLength::DEFAULT, []);
     drop(life.open());
     assert_eq!((code(life.run_at(at(2, 8))), life.days_lost), ("earlier-lost".into(), 1));
+}
+
+#[test]
+fn ap31_a_shared_run_downloads_the_model_too() {
+    let mut life = Life::new();
+    publish_model(&life, 1);
+    assert!(life.run_at(at(12, 9)).is_some_and(|work| work.tokens.is_some() && work.check_in.is_some()));
+    assert_eq!(life.open().load_model(None).unwrap().version, 1);
 }

@@ -22,7 +22,13 @@ fn live(times: impl IntoIterator<Item = u64>) -> Life {
     let days = days_of(&life.runs);
     assert!(days_of(&fetches).len() as u64 <= 2 + (days.last().unwrap() - START / DAY) / 16);
     for day in life.matches().iter().map(|time| time / DAY) {
-        assert!(days.range(day - 3..day).next().is_none(), "day {day} shared a run: {:?}", life.runs);
+        let is_spare = |runs: &&[u64]| runs[0] / DAY == runs[1] / DAY && runs[1] - runs[0] >= LONGEST_BAR;
+        let mut spare = life.runs.windows(2).filter(is_spare);
+        assert!(
+            !spare.any(|runs| (day - 2..day).contains(&(runs[1] / DAY))),
+            "day {day} shared a run: {:?}",
+            life.runs
+        );
     }
     assert_eq!((life.missing_warnings(), life.days_lost), (0, 0));
     life
@@ -41,10 +47,38 @@ fn ph1_a_phone_that_is_run_at_uneven_hours_checks_in_on_every_day() {
 }
 
 #[test]
-fn s10_a_phone_that_is_run_once_a_day_never_fetches_beside_an_upload_and_covers_the_days_of_its_fetches() {
-    let life = live((1..=47).map(|day| at(day, 2)));
-    assert_eq!((life.matches().len(), life.times_of("/v1/upload").len()), (0, 47 - 3));
-    assert_covers_every_day(&life);
+fn ph32_a_phone_that_is_run_once_a_day_checks_in_on_every_day_at_any_hour() {
+    for hour in 0..24 {
+        let life = live((1..=32).map(|day| at(day, hour) + 1800));
+        assert_eq!((life.matches().len(), life.times_of("/v1/upload").len()), (2, 32));
+        assert_covers_every_day(&life);
+    }
+}
+
+#[test]
+fn s10_an_issuer_that_refuses_gets_three_shared_runs_at_most_and_none_if_there_are_spare_ones() {
+    for (hours, shared) in [(&[2][..], 3), (&[2, 14], 0), (&[0, 4, 8, 12, 16, 20], 0)] {
+        let mut life = Life::new();
+        life.befall("/v1/tokens", Some(Mishap::LostResponse));
+        (1..16).for_each(|day| hours.iter().for_each(|hour| _ = life.run_at(at(day, *hour))));
+        assert_eq!((life.matches().len(), life.times_of("/v1/upload").len()), (shared, 15));
+    }
+}
+
+#[test]
+fn a_clock_that_was_a_year_ahead_for_one_run_costs_no_later_day() {
+    let mut life = Life::new();
+    life.clock_error = 365 * DAY as i64;
+    life.run_at(at(1, 9));
+    life.clock_error = 0;
+    assert_eq!(life.run_at(at(2, 9)).unwrap().check_in.unwrap().code, "saved");
+}
+
+#[test]
+fn ph33_a_phone_whose_clock_is_a_day_fast_rests_after_its_upload() {
+    let mut life = Life::new();
+    life.clock_error = DAY as i64;
+    assert_eq!([9, 12].map(|hour| life.run_at(at(1, hour)).unwrap().check_in.is_some()), [true, false]);
 }
 
 #[test]
@@ -77,12 +111,12 @@ fn obey(life: &mut Life, days: u64) {
 #[test]
 fn a_phone_that_is_run_when_it_asks_checks_in_daily_at_any_hour() {
     let mut life = Life::new();
-    obey(&mut life, 100);
+    obey(&mut life, 320);
     let uploads = life.times_of("/v1/upload");
-    // A day is skipped only if three in a row have their moments in the last hour. Two such days come once in 10^7 lives.
-    assert!(uploads.len() >= 99 && life.matches().is_empty() && life.runs.len() < 120);
-    // A quarter of the day stays empty with a chance of 4 × 0.75^99, or 2 in 10^12.
-    assert_eq!(uploads.iter().map(|time| time % DAY / (6 * HOUR)).collect::<BTreeSet<_>>().len(), 4);
+    // A run is shared only if two days in a row have their moments in the last hour. Four come once in 10^8 lives.
+    assert!(uploads.len() == 320 && life.matches().len() < 4 && life.runs.len() < 360);
+    // Three hours stay empty once in 10^15.
+    assert!(uploads.iter().map(|time| time % DAY / HOUR).collect::<BTreeSet<_>>().len() >= 22);
 }
 
 #[test]
@@ -132,17 +166,21 @@ fn ph2_the_apps_own_fetch_is_kept_apart_from_the_daily_upload_and_cannot_starve_
     for fetches_first in [true, false] {
         let mut life = Life::installed(RunLength::ONE_DAY);
         life.opt_in();
+        let mut own_fetches = Vec::new();
         for day in 0..12 {
             life.go_to(at(day, 12));
             for is_fetch in [fetches_first, !fetches_first] {
                 if is_fetch {
-                    _ = life.open().fetch_tokens(life.servers.clone())
+                    let before = life.times_of("/v1/tokens").len();
+                    life.open().fetch_tokens(life.servers.clone());
+                    own_fetches.extend(life.times_of("/v1/tokens").split_off(before));
                 } else {
                     _ = life.run_at(at(day, 12))
                 }
             }
         }
-        assert!(life.matches().is_empty() && life.times_of("/v1/upload").len() >= 5, "{fetches_first}");
+        let uploads = days_of(&life.times_of("/v1/upload"));
+        assert!(uploads.is_disjoint(&days_of(&own_fetches)) && uploads.len() >= 5, "{fetches_first}");
     }
 }
 

@@ -1,0 +1,13 @@
+# PH33: a clock that was a day fast had the phone poll all day
+
+**Found by.** An independent test of the fixes for `0a02a54c`, before they were released.
+
+**How it showed.** After `saved`, every run said `day-used`, and asked for a retry.
+
+**Cause.** PH7's fix waits for the ledger to reach the phone's day.
+
+**Fix.** An upload ends the phone's day if its clock is over six hours ahead.
+
+**Test.** `ph33_` in `sdk`.
+
+**Cost, and what is left.** A clock that is some hours fast still polls until the true midnight on some days.
