@@ -30,3 +30,8 @@ Our first version of it took 274 s, because shared runs slept through their real
 
 Reading the first version again, we found three faults that its seeds had missed. A run just after midnight did nothing, if its tokens had just become low and the last check-in still barred the fetch.
 A loss was taken as reported before the download, in which the app can be killed. And a model that could not be stored was downloaded eight times a day.
+
+The test of mishaps then failed in one run of five, when a kill fell in a shared run's thread. It now draws the SDK's moments from a seed too, and uses runs of four days, which leave the phone no due day to draw.
+
+Two of the old timetable's tests have no successor. One demanded that an early run does not check in, which is the guess that we removed. The other kept a stored due time across formats, and none is stored.
+Of the delays between retries, only the first is checked here, and the rest in `schedule`.

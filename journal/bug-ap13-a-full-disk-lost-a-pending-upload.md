@@ -10,4 +10,4 @@
 
 **Test.** `ap13_` in `phone`.
 
-**Cost, and what is left.** 4 KiB of the state file.
+**Cost, and what is left.** 4 KiB of the state file. One of format 2 has no such block, so there the receipt lasts only as long as the process (AP41).

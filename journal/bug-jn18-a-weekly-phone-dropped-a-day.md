@@ -6,7 +6,7 @@
 
 **Cause.** That day waited for actions, and was eight days old at the next upload.
 
-**Fix.** An upload that comes over three days after the last does not wait, and [late actions](bug-kd3-late-actions.md) follow. An eighth day would have changed logged jobs.
+**Fix.** An upload that comes a week after the last takes that day, but for its warnings of the last three hours, which such jobs then lose. An eighth day would have changed logged jobs.
 
 **Test.** `jn18_` in `phone`. The cluster's test of coverage had expected the loss, and expects none.
 

@@ -117,11 +117,11 @@ impl Coverage {
         self.attempts.first().copied()
     }
 
-    /// Whether the last upload was over half a week before `now`. Yesterday may then be too old for the next, so it goes in this
-    /// one, and any late action follows.
+    /// Whether the last upload was a week or more before `now`. Yesterday may then be too old for the next, so it goes in this
+    /// one, but for the warnings of the last few hours.
     pub fn is_hurried(&self, now: Slot) -> bool {
         let last = self.counted_until.or(self.first_attempt());
-        last.is_some_and(|last| now.day().0.saturating_sub(last.day().0) > MAX_DAYS_AGO / 2)
+        last.is_some_and(|last| now.day().0.saturating_sub(last.day().0) >= MAX_DAYS_AGO)
     }
 
     pub fn note_attempt(&mut self, now: Slot) {

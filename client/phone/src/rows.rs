@@ -54,6 +54,9 @@ pub(crate) struct Rows {
     pub coverage: Coverage,
     /// The [size](crate::Schema::size) of the schema that new rows are recorded by, or 0 if there is none.
     schema: u32,
+    /// As that was at the last upload that has ended without being carried, and at the pending one.
+    pub counted_schema: u32,
+    sealed_schema: u32,
     /// How many events have made way that were only in the pending upload.
     dropped_if_carried: u64,
     /// How many events have made way since the phone was opened, before every job had counted them.
@@ -152,13 +155,12 @@ impl Row {
     /// Whether an upload that is sealed at `moment` counts it for `cursor`. A row that is dated far ahead is from a clock that
     /// has been set back. Its age is unknown, so it waits for nothing.
     fn is_due(&self, cursor: Cursor, moment: Moment) -> bool {
+        let is_fresh =
+            |hour: Slot| self.takes_late_actions() && hour.0.abs_diff(moment.now.0) <= HOURS_TO_ACT;
         let must_wait = |hour: Slot| match cursor {
             Cursor::Prompt => false,
-            Cursor::Settled => {
-                self.event.table == WARNINGS
-                    && !self.actions.is_final()
-                    && hour.0.abs_diff(moment.now.0) <= HOURS_TO_ACT
-            }
+            Cursor::Settled => is_fresh(hour),
+            Cursor::SettledDay if is_fresh(hour) => true,
             Cursor::WholeDay | Cursor::SettledDay => {
                 moment.first_open_day(cursor == Cursor::SettledDay) <= hour.day()
                     && hour <= moment.now.plus(24)
@@ -189,6 +191,9 @@ impl Rows {
     /// Later rows are recorded by the schema of this `size`. So, for all that is known, were any that have none.
     pub fn set_schema(&mut self, size: u32) {
         self.schema = size;
+        if self.counted_schema == 0 {
+            (self.counted_schema, self.sealed_schema) = (size, size);
+        }
         self.rows.iter_mut().filter(|row| row.schema == 0).for_each(|row| row.schema = size);
     }
 
@@ -278,6 +283,7 @@ impl Rows {
             row.telling = Some(row.actions.reaction(&row.event));
             row.first_upload = row.first_upload.or((row.sealed != 0).then_some(slot));
         }
+        self.sealed_schema = self.schema;
         self.uploads.push(slot);
     }
 
@@ -286,11 +292,16 @@ impl Rows {
         self.rows.retain(|row| row.waiting != 0 || row.takes_late_actions());
         for row in &mut self.rows {
             for (cursor, told) in Cursor::SETTLED.iter().zip(&mut row.told) {
+                // Only the last telling is known, so a third could repeat the first.
+                if told.is_some() && row.sealed & cursor.bit() != 0 {
+                    row.waiting &= !cursor.bit();
+                    row.actions.make_final();
+                }
                 *told = row.telling.filter(|_| row.sealed & cursor.bit() != 0).or(*told);
             }
             (row.sealed, row.first_upload) = (0, None);
         }
-        self.dropped_if_carried = 0;
+        (self.dropped_if_carried, self.counted_schema) = (0, self.sealed_schema);
         self.uploads.clear();
         self.coverage.erase_sealed();
     }

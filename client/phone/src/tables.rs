@@ -68,7 +68,7 @@ impl<'a> Tables<'a> {
             if cursor.is_by_day() {
                 continue;
             }
-            let coverage = coverage_columns(&covered, config);
+            let coverage = coverage_columns(&covered, state.rows.counted_schema, config);
             let seen = map_of(
                 seen.into_iter().map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64)))),
             );
@@ -86,12 +86,13 @@ impl<'a> Tables<'a> {
     }
 }
 
-fn coverage_columns(covered: &Covered<'_>, config: &Config) -> BTreeMap<String, Value> {
+/// The first upload after an update is partly the old app's, and so gives the size of its schema.
+fn coverage_columns(covered: &Covered<'_>, earlier_schema: u32, config: &Config) -> BTreeMap<String, Value> {
     let days = (1..=MAX_DAYS_AGO).flat_map(|days| [(days, false), (days, true)]);
     let columns = days
         .map(|(days, awaits)| (day_column(days, awaits), covered.carries(days, awaits).into()))
         .chain([(HOURS_COVERED.into(), covered.hours().into())])
-        .chain(config.schema().map(|schema| (SCHEMA_SIZE.into(), schema.size())))
+        .chain(config.schema().map(|schema| (SCHEMA_SIZE.into(), schema.size().min(earlier_schema.into()))))
         .filter(|(name, _)| config.fills_in(name))
         .map(|(name, number)| (name, Value::Integer(number)));
     map_of(columns)

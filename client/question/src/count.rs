@@ -75,6 +75,13 @@ impl Question {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
         for row in rows.filter(|row| self.selects(row)) {
             let earlier = row.as_counted().filter(|earlier| self.selects(earlier));
+            // Its place among an earlier upload's first rows is not known, and no count can be taken back.
+            let has_fallen = |earlier| {
+                job.counters.iter().any(|it| self.amount(it, &row, 0) < self.amount(it, earlier, 0))
+            };
+            if row.as_counted().is_some() && (!steps.is_empty() || earlier.as_ref().is_some_and(has_fallen)) {
+                continue;
+            }
             let earlier_cohorts =
                 earlier.as_ref().and_then(|it| self.cohorts(job, it, lists)).unwrap_or_default();
             for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
@@ -116,6 +123,14 @@ impl Question {
         self.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true))
     }
 
+    fn amount(&self, counter: &protocol::Counter, row: &impl Row, earlier_rows: u32) -> i64 {
+        self.select
+            .get(&counter.name)
+            .map_or(Some(1), |expr| expr.integer(row, earlier_rows))
+            .unwrap_or(0)
+            .max(0)
+    }
+
     /// Adds what `row` has more of than it had when it was `counted`.
     fn add<R: Row>(&self, job: &CheckedJob, row: &R, counted: Option<&R>, times: u32, to: &mut Touched) {
         let mut is_counted = job.counters.is_empty() && counted.is_none();
@@ -126,11 +141,7 @@ impl Question {
                 // The draw must see that a count is over its cap.
                 Some(_) => u32::MAX,
             };
-            let amount_of = |row| {
-                let amount =
-                    self.select.get(&counter.name).map_or(Some(1), |expr| expr.integer(row, to.rows));
-                amount.unwrap_or(0).clamp(0, most.into()) as u32
-            };
+            let amount_of = |row| self.amount(counter, row, to.rows).min(most.into()) as u32;
             let amount = amount_of(row).saturating_sub(counted.map_or(0, amount_of));
             *count = count.saturating_add(amount.saturating_mul(times));
             is_counted |= amount > 0;

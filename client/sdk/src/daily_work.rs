@@ -1,10 +1,6 @@
 //! One call for all of a phone's background work. It keeps the [`Timetable`] on disk, so the app needs only one timer.
 
-use std::{
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Duration};
 
 use phone::{Advice, Phone, Refusal};
 
@@ -163,12 +159,12 @@ impl Tally {
     /// The day's first goes on trying for its spare time, since the next run may come too late.
     fn check_in_task(&self, session: &Session, run: Run) -> CheckIn {
         let is_first = self.timetable(session).check_in.today(now()) == 0;
-        let until = Instant::now() + if is_first { run.spare } else { Duration::ZERO };
+        let until = now() + if is_first { run.spare.as_secs() } else { 0 };
         let mut pause = ROUND_PAUSE;
         self.upload(session, |why| {
             let may_pass =
                 why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
-            let tries_again = may_pass && Instant::now() + pause < until;
+            let tries_again = may_pass && pause < run.spare && now() + pause.as_secs() < until;
             if tries_again {
                 session.waiting(|| pause_for(pause));
                 pause *= 2;

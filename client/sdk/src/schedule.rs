@@ -51,6 +51,10 @@ pub(crate) fn pause_for(time: Duration) {
 }
 
 pub(crate) fn random_below(bound: u64) -> u64 {
+    #[cfg(test)]
+    if CLOCK.get().is_some() {
+        return DICE.with_borrow_mut(|dice| rand::RngExt::random_range(dice, 0..bound));
+    }
     let mut bytes = [0; 8];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
     u64::from_le_bytes(bytes) % bound
@@ -58,10 +62,11 @@ pub(crate) fn random_below(bound: u64) -> u64 {
 
 #[cfg(test)]
 thread_local! {
+    static DICE: std::cell::RefCell<rand_chacha::ChaCha8Rng> = std::cell::RefCell::new(rand::SeedableRng::seed_from_u64(0));
     static CLOCK: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
 }
 
-/// Stops the clock at `time`, for this thread.
+/// Stops the clock at `time`, for this thread, whose random moments then follow from a seed.
 #[cfg(test)]
 pub(crate) fn set_clock(time: u64) {
     CLOCK.set(Some(time));

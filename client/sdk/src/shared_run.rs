@@ -9,7 +9,7 @@
 //! Whatever either server delays or refuses, he learns only that the account was awake then, as were all who uploaded within the
 //! run's spare time. See `journal/bug-s10-one-run-a-day.md`.
 
-use std::{io, thread, time::Duration};
+use std::{io, panic::resume_unwind, thread, time::Duration};
 
 use crate::{
     CheckIn, HttpsError, Tally,
@@ -42,7 +42,7 @@ impl Tally {
                     delay();
                     requests.iter().map(send).collect::<Vec<_>>()
                 });
-                (check_in(), session.waiting(|| fetching.join()).expect("a request does not panic"))
+                (check_in(), session.waiting(|| fetching.join()).unwrap_or_else(|panic| resume_unwind(panic)))
             })
         })?;
         session.last_failure.set(answers.iter().find_map(|it| Some(it.as_ref().err()?.to_string())));

@@ -200,7 +200,7 @@ class Phones(unittest.TestCase):
 
     def test_dl13_a_server_that_takes_no_connection_is_passed_over(self):
         request = Request(path="/v1/view/0", body=None, content_type="", max_response_bytes=1 << 22)
-        with socket.socket() as deaf:
+        with socket.socket() as deaf, mock.patch.object(connection, "_FAILOVER_SECONDS", 120):
             deaf.bind(("127.0.0.1", 0))
             servers = DEPLOYMENT.servers() + [f"127.0.0.1:{deaf.getsockname()[1]}"] * 100
             front = https(Deployment(FILES | {"relays.txt": "\n".join(servers)}))

@@ -34,7 +34,7 @@ impl Rows {
     /// Brings the rows within their bounds.
     pub fn make_way(&mut self) {
         let mut measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
-        if self.excess(&measured).is_some() {
+        if self.excess(&measured).is_some_and(|(bytes, rows)| bytes > 0 || rows.contains_key(WARNINGS)) {
             let mut rows = self.rows.iter();
             measured.retain(|_| rows.next().is_some_and(|row| !row.is_idle()));
             self.rows.retain(|row| !row.is_idle());

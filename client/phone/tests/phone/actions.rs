@@ -211,3 +211,60 @@ fn known_issue_kd3_a_job_that_groups_by_the_action_hears_of_a_late_one() {
     world.pass(24);
     assert_eq!(world.collect(&mut phone), [[(1, vec![1])]], "the report is in no cohort");
 }
+
+/// What more `job` is told once it has counted two warnings, if the second then has these actions, one on each day.
+fn told_of_late(job: Job, actions: &[Action], scans: usize) -> u64 {
+    let mut world = World::new([job]);
+    let mut phone = world.phone();
+    let ids = phone.record_events(vec![Event::from(warning(1)).at(world.time - 4 * HOUR); 2]).unwrap();
+    world.collect(&mut phone);
+    world.pass(24);
+    world.collect(&mut phone);
+    phone.record_events(vec![Event::new("scans", Columns::default()); scans]).unwrap();
+    let tell = |action: &Action| {
+        phone.record_action(ids[1], *action).unwrap();
+        world.pass(24);
+        world.collect(&mut phone).remove(0).into_iter().flat_map(|(_, counts)| counts)
+    };
+    actions.iter().flat_map(tell).sum()
+}
+
+#[test]
+fn ph40_a_warning_that_leaves_a_filter_and_comes_back_is_not_counted_again() {
+    let untrusted = counting("untrusted", Expr::column("action").is_one_of(&["none", "reported"]));
+    assert_eq!(told_of_late(untrusted, &[Action::Trusted, Action::Reported], 0), 0);
+}
+
+#[test]
+fn ph41_a_late_action_adds_nothing_to_a_rate_of_first_rows_nor_to_a_second_bucket() {
+    let is = |action| Expr::column("action").is_one_of(&[action]);
+    let first = |expr: Expr| Expr::First(1, expr.into());
+    let told =
+        [(first(is("reported")), first(Expr::ONE)), (is("reported"), is("none"))].map(|(one, other)| {
+            let job = job_with("pair", |job| {
+                job.question =
+                    Question::of(WARNINGS).selecting(WARNINGS, one).selecting("other", other).text();
+                job.counters.push(protocol::Counter { name: "other".into(), cap: 5 });
+            });
+            told_of_late(job, &[Action::Reported], 0)
+        });
+    assert_eq!(told, [0, 0]);
+}
+
+#[test]
+fn ph43_a_flood_of_other_events_does_not_end_the_wait_for_a_late_action() {
+    assert_eq!(told_of_late(with_action("reported"), &[Action::Reported], 1001), 1);
+}
+
+#[test]
+fn ph44_a_weekly_phone_too_gives_its_user_three_hours_to_act() {
+    let question = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["none"]));
+    let mut world = World::new([job_with("by day", |job| {
+        job.question = Question { whole_days: true, ..question }.text()
+    })]);
+    let mut phone = world.phone();
+    world.collect(&mut phone);
+    world.pass(6 * 24 + 14);
+    phone.record(Event::from(warning(1)).at(world.time - HOUR / 2)).unwrap();
+    assert_eq!(counts(&mut world, &mut phone), [0]);
+}

@@ -55,3 +55,23 @@ fn known_issue_ph14_the_first_upload_after_a_long_wait_covers_all_of_it() {
     let (mut world, mut phone) = after_waiting(14);
     assert_eq!(hours(&mut world, &mut phone, 0), 14 * 24, "its events come before their hours");
 }
+
+#[test]
+fn ph45_the_first_upload_after_an_update_gives_the_size_of_the_old_schema() {
+    let question =
+        Question::of(CHECK_INS).selecting("warnings", Expr::column(phone::coverage::SCHEMA_SIZE)).text();
+    let mut world =
+        World::new([job_with("size", |job| (job.question, job.counters[0].cap) = (question, 200))]);
+    let mut storage = MemoryStorage::default();
+    let sizes = [8, 9, 9].map(|to| {
+        let schema = format!("column = [{{ name = 'n', of = 'phone', from = 0, to = {to} }}]");
+        let mut phone =
+            Phone::open(world.config().with_schema(schema.parse().unwrap()), storage.clone()).unwrap();
+        phone.describe(Columns::default().integer("n", 1)).unwrap();
+        world.pass(24);
+        let size = world.collect(&mut phone)[0][0].1[0];
+        storage = phone.into_storage();
+        size
+    });
+    assert_eq!(sizes.map(|size| size - sizes[0]), [0, 0, 1]);
+}

@@ -21,7 +21,10 @@ fn publish_model(life: &Life, version: u32) {
 #[test]
 fn every_warning_is_counted_once_or_held_or_reported_lost_whatever_goes_wrong() {
     for seed in 0..16 {
-        let (mut life, mut dice, mut time) = (Life::new(), ChaCha8Rng::seed_from_u64(seed), START);
+        // With runs of four days, the phone has no due day to draw.
+        let mut life = Life::installed(RunLength::try_from(4).unwrap());
+        life.opt_in();
+        let (mut dice, mut time) = (ChaCha8Rng::seed_from_u64(seed), START);
         let mut missing = 0;
         for version in 1..=8 {
             let mut faults = ChaCha8Rng::seed_from_u64(dice.random());
