@@ -1,10 +1,6 @@
 //! One call for all of a phone's background work. It keeps the [`Timetable`] on disk, so the app needs only one timer.
 
-use std::{
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Duration};
 
 use phone::{Advice, Phone, Refusal};
 
@@ -54,7 +50,7 @@ impl Tally {
     /// Unless the user has opted in, it makes no request. With `always_update_model`, it then keeps the model fresh all the same.
     ///
     /// `spare_seconds` is how long the system lets a run wait, and is at least 20. The day's first check-in spends them on
-    /// retries. A phone that is run less than twice a week also uses them to set a fetch of tokens apart from its upload.
+    /// retries. A phone that has no spare run also uses them to set a fetch of tokens apart from its upload.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
@@ -108,6 +104,7 @@ impl Tally {
                     self.end_fetch(session, work.tokens.insert(CheckIn::of(fetched, 0, session)))?;
                 }
                 Some(Task::Both) => {
+                    self.change_timetable(session, |it| it.last_shared = now() / DAY)?;
                     self.begin_fetch(session, standing)?;
                     let (checked_in, fetched) =
                         self.fetch_tokens_beside(session, run, || self.check_in_task(session, run))?;
@@ -125,7 +122,8 @@ impl Tally {
             self.change_timetable(session, |it| it.put_off_check_in(standing, now()))?;
         }
         // Last, since it can outlast the run.
-        if (run.always_update_model || !standing.is_opted_out) && self.timetable(session).may_download(now())
+        if (run.always_update_model || !standing.is_opted_out)
+            && self.timetable(session).may_download(work.check_in.is_some(), now())
         {
             self.download_task(session, run, work)?;
         }
@@ -144,7 +142,7 @@ impl Tally {
     }
 
     fn begin_fetch(&self, session: &Session, standing: Standing) -> io::Result<()> {
-        if self.timetable(session).wants_token_early(standing) {
+        if standing.wants_token_early() {
             self.phone_in_fixed_time().hasten_tokens().map_err(io::Error::other)?;
         }
         self.change_timetable(session, |it| it.fetch.add(now()))
@@ -161,12 +159,12 @@ impl Tally {
     /// The day's first goes on trying for its spare time, since the next run may come too late.
     fn check_in_task(&self, session: &Session, run: Run) -> CheckIn {
         let is_first = self.timetable(session).check_in.today(now()) == 0;
-        let until = Instant::now() + if is_first { run.spare } else { Duration::ZERO };
+        let until = now() + if is_first { run.spare.as_secs() } else { 0 };
         let mut pause = ROUND_PAUSE;
         self.upload(session, |why| {
             let may_pass =
                 why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
-            let tries_again = may_pass && Instant::now() + pause < until;
+            let tries_again = may_pass && pause < run.spare && now() + pause.as_secs() < until;
             if tries_again {
                 session.waiting(|| pause_for(pause));
                 pause *= 2;
@@ -215,8 +213,12 @@ impl Tally {
         let stored = || Timetable::from_file(&self.folder.read(FILE).ok()??);
         let timetable = session.timetable.get().or_else(stored).unwrap_or_else(|| {
             let phone = self.phone_in_fixed_time();
-            let has_past = phone.checkpoint().is_some_and(|(_, time)| time / DAY < now() / DAY);
-            Timetable::new(now(), !has_past && phone.last_day().is_none())
+            let last_read = phone.checkpoint().map(|(_, time)| time / DAY);
+            match phone.last_day().map(|day| day.0.into()).or(last_read).filter(|day| *day < now() / DAY) {
+                // In earlier formats, only the daily work wrote the file.
+                Some(day) => Timetable::resumed(day, self.folder.path.join(FILE).exists()),
+                None => Timetable::new(now(), phone.last_day().is_none()),
+            }
         });
         session.timetable.set(Some(timetable));
         timetable
