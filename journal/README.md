@@ -171,6 +171,16 @@ Where a later decision replaced part of a page, this index says so.
 - [A keyring that is older than its log](a-keyring-older-than-its-log.md)
 - [Earlier fault runs](earlier-fault-runs.md)
 
+## Mending `0a02a54c`
+- [A secret for each token, and a vault for several folders](a-secret-for-each-token.md)
+- [A timetable that guesses nothing](a-timetable-that-guesses-nothing.md)
+- [Intervals that hold for each cohort](intervals-for-each-cohort.md)
+- [Jobs that were compiled wrongly](jobs-that-were-compiled-wrongly.md)
+- [The console draws what it is given](the-console-draws-what-it-is-given.md)
+- [The work that CI refused](the-refused-work.md)
+- [What a row lacks](what-a-row-lacks.md)
+- [What a watermark promises](what-a-watermark-promises.md)
+
 ## Bugs
 Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are in [the README](../README.md#known-issues).
 A page says who found its bug: the review of `998b8ca`, an independent tester, or the check of the promises. A page that names nobody is of a bug that came up while a neighbouring fix was being written or reviewed, where that was not recorded.
@@ -571,3 +581,144 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [Z3: four sentences in the documents were false](bug-z3-four-false-sentences.md)
 - [Z4: words that were false](bug-z4-words-that-were-false.md)
 - [Z5: the judge believed a phone that said it had held back](bug-z5-the-judge-believed-what-phones-held-back.md)
+
+### Found in `0a02a54c`, or in its fixes
+- [A proposer was ready without its blobs](bug-a-proposer-was-ready-without-its-blobs.md)
+- [A restored entry that one witness had cosigned outranked the witnessed log](bug-a-restored-entry-outranked-the-witnessed-log.md)
+- [AN1: a sum took the `ELSE` branch](bug-an1-a-sum-took-the-else-branch.md)
+- [AN12: a release of several days went by its last day](bug-an12-a-long-release-went-by-its-last-day.md)
+- [AN14: regions that were numbers had the whole fleet's phone-days](bug-an14-regions-that-are-numbers.md)
+- [AN15: a sum over a retired job and its replacement had their shared check-ins twice](bug-an15-shared-check-ins-were-summed-twice.md)
+- [AN16: one test of a domain lost most phones, unmarked](bug-an16-a-test-of-a-domain-lost-most-phones.md)
+- [AN17, AN18, CN14: Prometheus had other rows than the result, and lacked `beyond_bounds`](bug-an17-an18-cn14-prometheus-had-another-result.md)
+- [AN2, AN11: the caveat `unlisted` was missing where rows were lost, and given where none were](bug-an2-an11-unlisted-was-missing-or-false.md)
+- [AN20: a sum lost the `beyond_bounds` of its rows](bug-an20-a-sum-lost-beyond-bounds.md)
+- [AN21: a replaced job's `HAVING` dropped its successor's rows](bug-an21-a-replaced-having-dropped-rows.md)
+- [AN22: a cohort that has all of the few old phones is short, unmarked](bug-an22-old-phones-in-one-cohort.md)
+- [AN23: a difference of percentiles had an interval that missed](bug-an23-a-difference-of-percentiles.md)
+- [AN24: a retired job's newest release was an empty one](bug-an24-a-retired-jobs-empty-last-release.md)
+- [AN25: `older_apps` was dropped just when it mattered](bug-an25-older-apps-was-dropped-when-it-mattered.md)
+- [AN3: `uploads` lacked the phones that added to no count](bug-an3-uploads-lacked-quiet-phones.md)
+- [AN30: default bounds were called `bounded`](bug-an30-default-bounds-were-called-bounded.md)
+- [AN32, CN31: the compiler and the caveat disagreed on which jobs need all uploads](bug-an32-clauses-on-partial-uploads.md)
+- [AN4, RC6: sums left out cohorts and releases, unmarked](bug-an4-rc6-sums-left-things-out-unmarked.md)
+- [AN5: a wave fell outside its interval](bug-an5-a-wave-fell-outside-its-interval.md)
+- [AN6, AN13, AN19: days by `event_date` took every cohort to be as late as the fleet](bug-an6-an13-an19-late-instalments.md)
+- [AN7: a clamped percentile or a raised average had no caveat](bug-an7-clamped-values-had-no-caveat.md)
+- [AP1, AP4: a model's download stopped tokens, and was not retried](bug-ap1-a-download-starved-the-fetch.md)
+- [AP12: a schema's own `was_blocked` chose the wrong phone-days](bug-ap12-a-schemas-own-was-blocked.md)
+- [AP13: on a full disk, a pending upload was never sent again](bug-ap13-a-full-disk-lost-a-pending-upload.md)
+- [AP14: an opt-in that failed took effect at the next launch](bug-ap14-a-failed-opt-in-took-effect.md)
+- [AP15: a vault that seemed empty once cost a reinstalled app its token](bug-ap15-a-vault-that-seemed-empty.md)
+- [AP2, DL15: two folders with one vault, or a home that cannot be written, stopped all uploads](bug-ap2-two-folders-one-vault.md)
+- [AP30: turning domains off was lost while they were being turned on](bug-ap30-a-refusal-was-lost.md)
+- [AP31: a shared run downloaded no model](bug-ap31-a-shared-run-had-no-download.md)
+- [AP32: a home that became read-only stopped uploads without tokens](bug-ap32-a-home-became-read-only.md)
+- [AP5, AP11: the history lost events on a nearly full disk, and had no checksum](bug-ap5-the-history-needed-too-much-room.md)
+- [AP6: a change of directory lost rows and an opt-out](bug-ap6-a-relative-folder.md)
+- [AP8: phones that never answer a long job again were counted as able to](bug-ap8-wiped-phones-in-a-long-job.md)
+- [AP9, PH9: an opt-out could be forgotten, or forged by damage](bug-ap9-consent-was-a-files-length.md)
+- [CI1, FL2: lucky noise showed that all phones can answer](bug-ci1-lucky-noise-showed-that-all-phones-can-answer.md)
+- [CI2, FL1, FL3: a fleet's clock outran the servers](bug-ci2-the-clock-outran-the-servers.md)
+- [CI3: CI starved its own tests](bug-ci3-ci-starved-its-own-tests.md)
+- [CN10: commands succeeded though their output was lost](bug-cn10-lost-output-was-success.md)
+- [CN11: nobody could sign in if the provider offered only TLS 1.2](bug-cn11-a-provider-with-tls-1-2.md)
+- [CN15: different ids became one phone](bug-cn15-ids-that-became-one-phone.md)
+- [CN17: a cache gave a reader's answers to anyone](bug-cn17-a-cache-kept-the-apis-answers.md)
+- [CN19: the loader of exports merged versions 1.1 and 1.10](bug-cn19-the-loader-merged-versions.md)
+- [CN2, AN10: `COALESCE` on aggregates was dropped](bug-cn2-coalesce-on-aggregates-was-dropped.md)
+- [CN20: one series in Prometheus had two denominators](bug-cn20-one-series-had-two-denominators.md)
+- [CN3, CN9: an unverified address earned a role, and a service was refused for one that it lacked](bug-cn3-an-unverified-address-earned-a-role.md)
+- [CN30, CN31: two faults in the new refusals](bug-cn30-a-sum-of-no-values-in-a-rate.md)
+- [CN4: one stray byte garbled a whole file of events](bug-cn4-a-stray-byte-garbled-a-file.md)
+- [CN40, CN41: two faults that came with the fixes to events files](bug-cn40-two-faults-in-the-new-reader.md)
+- [CN5: two kinds of time were misread in silence](bug-cn5-times-with-two-readings.md)
+- [CN6, AN8, AN9: SQL that was accepted, and meant something else](bug-cn6-sql-that-meant-something-else.md)
+- [CN7, CN18: well-formed files were refused](bug-cn7-good-files-were-refused.md)
+- [CN8: good tokens were refused over how their keys were published](bug-cn8-keys-as-providers-publish-them.md)
+- [CS1: a rounded number lost its decimals in the console](bug-cs1-a-rounded-number-lost-its-decimals.md)
+- [CS2, CS4, CS5, CS12, CS16: jobs by `event_date` in the console](bug-cs2-jobs-by-event-date-in-the-console.md)
+- [CS21: a late answer changed the page](bug-cs21-a-late-answer-changed-the-page.md)
+- [CS3: a chart joined rates with different denominators](bug-cs3-a-chart-mixed-denominators.md)
+- [CS30, CS31: the console lacked marks that the API had](bug-cs30-new-caveats-were-not-shown.md)
+- [CS6: the command line took an interval's upper margin for both](bug-cs6-a-comparison-took-the-upper-margin-for-both.md)
+- [CS6: `±` was not the interval that was drawn](bug-cs6-plus-or-minus-was-not-the-interval.md)
+- [CS7, CS8, CS13, CS14, KD20: a job's state, length and cost were wrong or stale](bug-cs7-a-jobs-state-was-wrong-or-stale.md)
+- [CS9, CS10, CS15, CS17 to CS20: numbers stood under another's heading, filter or link](bug-cs9-numbers-under-anothers-heading.md)
+- [DL13: one dead relay of two cost phones their check-in](bug-dl13-one-dead-relay.md)
+- [DL14: a missing timetable cost a pending upload its events](bug-dl14-a-lost-timetable-lost-an-upload.md)
+- [DL5: a keeper was ready before it could vote](bug-dl5-a-keeper-was-ready-before-it-could-vote.md)
+- [DL9, DL18, DL21, DL22: failed reads counted as empty, and files were replaced in several ways](bug-dl9-failed-reads-and-unsafe-writes.md)
+- [ED12, ED6, ED4, ED10, ED7, RS9, DL16: what a relay failed to fetch, keep or pass on](bug-ed12-a-relay-on-a-slow-line.md)
+- [ED13, RS4, RS5: one replica with old tokens stopped every check-in](bug-ed13-one-replica-with-old-tokens-stopped-everything.md)
+- [ED2, ED3: the job that measures coverage refused other jobs, and could abort a front](bug-ed2-ed3-the-job-that-measures-coverage.md)
+- [ED30, AN31: the test for a NULL key tried every value](bug-ed30-an31-every-value-was-tried-for-null.md)
+- [ED5: a request outlived its token](bug-ed5-a-request-outlived-its-token.md)
+- [ED8, ED1: a reader's SQL took a front's memory, or its only turn to plan](bug-ed8-sql-that-took-a-front-down.md)
+- [FL5: the tour's wave could not be sealed in one slot](bug-fl5-a-wave-could-not-be-sealed-in-one-slot.md)
+- [FL7: tests struck servers that were still starting](bug-fl7-tests-struck-servers-that-were-starting.md)
+- [H15, AP10: uploads that were given up outside a check-in went unreported](bug-h15-losses-outside-a-check-in.md)
+- [H21, KD16: rates for each check-in read high after an outage, with no mark](bug-h21-rates-read-high-after-an-outage.md)
+- [JN15: one section that could not be counted stopped its shard for good](bug-jn15-one-section-stopped-a-shard.md)
+- [JN18: a weekly phone that ran before 03:00 dropped one day in seven](bug-jn18-a-weekly-phone-dropped-a-day.md)
+- [JN2: a running copy of a triple lost both sides' hours](bug-jn2-a-running-copy-logged-losses.md)
+- [JN30: one flipped bit in a format's number stopped a phone for good](bug-jn30-a-flipped-format.md)
+- [JO2: rows could not be saved while a server was slow](bug-jo2-no-flush-while-a-server-is-slow.md)
+- [JO4: one flipped bit lost every flushed row](bug-jo4-a-flipped-bit-lost-the-state.md)
+- [K20e: on a full disk, 64 writes leave no room for a warning](bug-k20e-a-full-disks-64-blocks.md)
+- [K20f, AP7: a task within a request hung, and Python swallowed Ctrl-C](bug-k20f-a-task-within-a-request.md)
+- [KD14: a few very busy phones fall outside the interval, unmarked](bug-kd14-a-few-very-busy-phones.md)
+- [KD15, CS11: the demo's phones kept no events overnight](bug-kd15-the-demos-phones-kept-no-events.md)
+- [KD19: the shipped rules missed outbreaks](bug-kd19-the-rules-missed-outbreaks.md)
+- [KD21: the console's audit command accused an honest log](bug-kd21-the-audit-command-accused-an-honest-log.md)
+- [KD3, JN6: an action over three hours after its warning was never counted](bug-kd3-late-actions.md)
+- [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
+- [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
+- [LG2, DL6, RS10: slow witnesses stopped revocations, releases and the import](bug-lg2-slow-witnesses.md)
+- [LG3, LG5, LG8, LG10, LG11, RS8, RS13, RC4, DL10, ED11: small faults around one sick machine](bug-lg3-sick-peers-that-went-unheeded.md)
+- [LG30: one leader's full disk took a sound job off the offers](bug-lg30-a-full-disk-took-a-job-off-the-offers.md)
+- [LG4: a flipped bit at the issuer ended the refilling of its copies](bug-lg4-a-flipped-bit-ended-the-refilling.md)
+- [LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back](bug-lg7-old-role-tokens-came-back.md)
+- [ND1: a node on an empty disk was ready without what it had confirmed](bug-nd1-an-empty-disk-vouched-for-itself.md)
+- [ND2: replacing a triple's machines one by one lost the open hours](bug-nd2-replacements-lost-the-open-hours.md)
+- [ND3: a node whose disk hung stayed ready](bug-nd3-a-hung-disk-stayed-ready.md)
+- [ND6: a replaced node woke up, took new keys, and logged saved hours as lost](bug-nd6-a-replaced-node-woke-up.md)
+- [ND8: healthy nodes paged for ever, and four alerts could never fire](bug-nd8-healthy-nodes-paged-for-ever.md)
+- [Three small faults of nodes](bug-nodes-small-faults.md)
+- [OP1, DL4: probes failed unseen, and every release was a day late](bug-op1-probes-failed-unseen.md)
+- [OP11: a reader's token could become a publisher's](bug-op11-a-token-got-another-role.md)
+- [OP2: nodes could not dial the first groups of a deployment from 0.1](bug-op2-nodes-could-not-dial-the-first-groups.md)
+- [OP3: the last triple could never be removed](bug-op3-the-last-triple-could-not-be-removed.md)
+- [OP30: a follower with a revoked token was ready](bug-op30-a-follower-with-a-revoked-token-was-ready.md)
+- [OP4: on nodes, an upgrade could not be taken back](bug-op4-an-upgrade-could-not-be-taken-back.md)
+- [OP5: `tally group add --core segments` accepted release 0.1's build](bug-op5-nodes-were-given-a-build-they-cannot-run.md)
+- [OP8: a replaced proposer outbid its replacement](bug-op8-a-replaced-proposer-outbid-its-replacement.md)
+- [OP9, OP10, OP12, OP13 and OP15: a change of the groups that follows another](bug-op9-changes-that-follow-others.md)
+- [PH1, JN19: phones that run at uneven hours skip days, and rates read high](bug-ph1-uneven-runs-skip-days.md)
+- [PH11: rows that waited to be carried were dropped with no error](bug-ph11-carried-rows-dropped-in-silence.md)
+- [PH13, PH14, PH15: uploads had events without their hours](bug-ph14-events-without-their-hours.md)
+- [PH2: the issuer could choose the moment of an upload](bug-ph2-the-issuer-chose-the-moment.md)
+- [PH3: a drained group was removed a day before its verdicts ended](bug-ph3-a-group-was-removed-before-its-verdicts.md)
+- [PH31, PH32: runs that were given to a fetch](bug-ph31-a-weekly-phone-skipped-a-run.md)
+- [PH33: a clock that was a day fast had the phone poll all day](bug-ph33-a-fast-clock-polled-all-day.md)
+- [PH4: a first upload erased two days, and said `saved`](bug-ph4-a-first-upload-erased-two-days.md)
+- [PH40 to PH45: what the fixes of KD3, JN18 and PH6 got wrong](bug-ph40-late-actions-counted-wrongly.md)
+- [PH5: weekly phones ran out of tokens](bug-ph5-weekly-phones-ran-out-of-tokens.md)
+- [PH6: after an update, older rows went only into a rate's denominator](bug-ph6-old-rows-in-a-denominator.md)
+- [PH7, DL12: `day-used` just after midnight skipped the day](bug-ph7-day-used-skipped-a-day.md)
+- [PH8, AP3: two accounts on one device sent one request, and spent one token](bug-ph8-two-accounts-one-token.md)
+- [PV1, PH10: the history hid an answer that was sent, and kept one that was not](bug-pv1-the-history-hid-an-answer.md)
+- [PV2, PV7: a reinstall or a restore with a slow clock gave a second budget](bug-pv2-a-slow-clock-gave-a-second-budget.md)
+- [PV3, PV5: recording a link, or loading a model, moved a check-in's next request](bug-pv3-recording-moved-a-request.md)
+- [PV4, PV6: a plan's bound on what a phone loses left jobs out](bug-pv4-pv6-a-plans-bound-left-jobs-out.md)
+- [RC2, DL19: a release's rates changed their denominator](bug-rc2-dl19-a-rates-denominator-changed.md)
+- [RC7: two nodes that could not reach the ledger stopped every receipt](bug-rc7-two-cut-off-nodes-stopped-receipts.md)
+- [RC9: behind a narrow line, a page of the log never fitted its timeout](bug-rc9-a-page-of-the-log-never-fitted-its-timeout.md)
+- [RS1, RC1, RS11, RS14: restores with no way out](bug-rs1-restores-with-no-way-out.md)
+- [RS12: listing a new endorser could make every phone refuse](bug-rs12-a-new-endorser-made-every-phone-refuse.md)
+- [RS16: a dead group that was drained took two more days with it](bug-rs16-a-dead-group-took-later-hours.md)
+- [RS17: on the last endorsed day, the lead went round and no slow draft ended](bug-rs17-the-lead-went-round-during-a-sort.md)
+- [RS18: the import took its endorsers from one replica's old file](bug-rs18-the-import-took-an-old-files-endorsers.md)
+- [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
+- [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
+- [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)

@@ -48,7 +48,6 @@ known_issues! {
     known_issue_lg12: "ledger/LG12.py",
     known_issue_ph12: "phones/PH12.py",
     known_issue_ph30: "phones/PH30.py",
-    known_issue_ph32: "phones/PH32.py",
     known_issue_pv8: "apps/PV8.py",
     known_issue_rc8: "ledger/RC8.py",
     known_issue_rc10: "ledger/RC10.py",
