@@ -1,6 +1,6 @@
 # The stages of `make test`, which tools/ci runs. See journal/fast-ci.md.
 
-STAGES = build sdk test-tools lint fuzz enclave tests doctests outside taint
+STAGES = build sdk web test-tools lint fuzz enclave tests doctests outside taint
 
 cores := $(shell nproc)
 ifeq ($(shell [ $(cores) -ge 8 ] && echo many),many)
@@ -12,16 +12,18 @@ else
 endif
 ASIDE = CARGO_BUILD_JOBS=$(side_jobs) nice
 # Most tests wait on a cluster for most of their time.
-TESTS_AT_ONCE ?= $(shell echo $$(($(cores) * 5 / 4 + 1)))
+TESTS_AT_ONCE ?= $(shell echo $$(($(cores) / 2 + 1)))
 
 .PHONY: stage-all $(STAGES) $(STAGES:%=stage-%)
 stage-all: $(STAGES:%=stage-%)
 $(STAGES:%=stage-%): stage-%:
 	tools/ci --stage $*
 
-stage-tests: stage-build stage-sdk stage-test-tools
+stage-tests: stage-build stage-sdk stage-web stage-test-tools
 stage-doctests stage-outside: stage-build
 stage-taint: stage-build stage-enclave
+# Last, and alone: a host gives its enclave five seconds to answer, and under Valgrind that takes a core of its own.
+stage-taint: $(if $(filter stage-all,$(MAKECMDGOALS)),$(filter-out stage-taint,$(STAGES:%=stage-%)))
 
 # Programs and tests in one command: apart, their libraries get different features, and are compiled twice.
 build:
@@ -29,6 +31,9 @@ build:
 
 sdk:
 	$(ASIDE) tools/build-sdk
+
+web:
+	$(ASIDE) tools/phones/web target/web-dist
 
 test-tools:
 	$(ASIDE) tools/install tests

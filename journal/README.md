@@ -3,9 +3,11 @@
 Each page records one design decision, as it was made: the problem, the options that were tried with their numbers, the wrong guesses, and why one was chosen.
 A page's figures and file names are those of its time. [The documents](../README.md) describe the system as it is now.
 
-Where a later decision replaced part of a page, this index says so.
+[Decisions](#decisions) come first, and then [bugs](#bugs). This index says where a mechanism is gone, or was replaced in part.
 
-## What a phone does
+## Decisions
+
+### What a phone does
 - [A check-in is one GET and one POST](one-get-per-check-in.md)
 - [The phone's limits](phone-limits.md)
 - [What a phone stores, and in what order](phone-storage.md). Replaced in part (how a recorded event is written, and when it is erased): see [cheap-recording](cheap-recording.md), [carrying-forward](carrying-forward.md).
@@ -18,33 +20,41 @@ Where a later decision replaced part of a page, this index says so.
 - [Metering privacy on the phone](metering.md)
 - [Drawing a cohort, and metering narrow counts apart](drawing-a-cohort.md)
 - [Measuring the days that phones lose](days-lost.md)
+- [Waiting for a proof](waiting-for-a-proof.md)
 - [Demanding mitigations in a report](mitigations-in-reports.md)
+- [Letting the protocol grow](letting-the-protocol-grow.md)
 - [Post-quantum uploads](post-quantum-uploads.md)
 
-## The SDK and the packages
+### The SDK and the packages
 - [The phone SDK](sdk.md). Replaced in part (recording, the daily work and the library's size): see [sdk-recording](sdk-recording.md), [sdk-daily-work](sdk-daily-work.md), [sdk-size](sdk-size.md).
 - [Recording without waiting](sdk-recording.md)
 - [One call for the daily work, and the SDK's own HTTPS](sdk-daily-work.md). Replaced in part (late runs, and models after an opt-out): see [carrying-forward](carrying-forward.md), [consent-and-formats](consent-and-formats.md).
 - [Typed calls from the schema](sdk-typed-calls.md)
-- [Keeping the library under 3 MB](sdk-size.md)
+- [Keeping the library under 3 MB](sdk-size.md). Replaced in part (AWS-LC): see [portable-cryptography](portable-cryptography.md).
+- [Cryptography that builds for phones](portable-cryptography.md)
+- [Stopping a run](stopping-a-run.md)
+- [A cheaper day](a-cheaper-day.md)
+- [Packages for Android and iOS, without their makers' tools](sdk-packages.md)
+- [A phone in a browser](a-phone-in-a-browser.md)
 - [Packages](packages.md)
 
-## Tokens
+### Tokens
 - [A token for a run of days](tokens-for-a-run-of-days.md). Replaced in part (the wait after a reinstall): see [the-recovery-secret](the-recovery-secret.md).
 - [The recovery secret](the-recovery-secret.md)
 - [Issuing tokens](issuing-tokens.md). Replaced in part (daily tokens and the register's file): see [tokens-for-a-run-of-days](tokens-for-a-run-of-days.md).
+- [The issuer on the register, with a standby](the-issuer-on-the-register.md)
 - [Verdicts on late uploads](verdicts-on-late-uploads.md)
 - [One table of ids](one-table-of-ids.md)
 - [Spending a token once](spending-tokens.md). Replaced in part (the two sets of ids): see [one-table-of-ids](one-table-of-ids.md).
 - [One lineup a day](one-lineup-a-day.md)
 - [Weights](weights.md)
 
-## The relay
+### The relay
 - [Uploads go from relay to front in bundles, bare, by their key](bundles.md)
 - [Oblivious HTTP, and the second key exchange](oblivious-http.md). Replaced in part (encapsulation as the default): see [bundles](bundles.md).
 - [A front could tag phones through an honest relay](tagging-through-the-relay.md)
 
-## The enclave
+### The enclave
 - [An enclave without I/O](an-enclave-without-io.md)
 - [Phones seal with HPKE, and one replica opens](where-uploads-are-opened.md). Replaced in part (X25519 alone): see [post-quantum-uploads](post-quantum-uploads.md).
 - [Counting without looking](oblivious-counting.md)
@@ -52,10 +62,11 @@ Where a later decision replaced part of a page, this index says so.
 - [Bounding the pause in applying uploads](bounding-the-pause.md)
 - [Releases that are too large, and too many keys](bounds.md). Replaced in part (the sparse table): see [oblivious-counting](oblivious-counting.md).
 - [X25519 in batches](x25519-in-batches.md)
+- [Checking tokens eight at a time](tokens-in-lanes.md)
 - [Old disks go stale](old-disks-go-stale.md)
 - [What a review of the aggregator changed](aggregator-review.md). Replaced in part (the aggregator as one program): see [an-enclave-without-io](an-enclave-without-io.md).
 
-## Whom phones and engineers trust
+### Whom phones and engineers trust
 - [Attestation: the chip, quotes and attested TLS](attestation.md). Replaced in part (the format of quotes): see [sev-snp-evidence](sev-snp-evidence.md).
 - [SEV-SNP evidence, and endorsed chips](sev-snp-evidence.md)
 - [Endorsements](endorsements.md)
@@ -64,9 +75,11 @@ Where a later decision replaced part of a page, this index says so.
 - [What the auditor calls a failure](auditor.md)
 - [Offers that phones accept and the catalog ignores](offers-with-no-effect.md)
 - [A token for each role](a-token-for-each-role.md). Replaced in part (fronts' copies of the directory): see [one-configuration](one-configuration.md).
+- [TLS between servers](tls-between-servers.md)
 
-## The ledger
+### The ledger
 - [Who writes the offers](offers.md)
+- [The ledger without Raft](the-ledger-without-raft.md)
 - [From a committed entry to a witnessed one](cosigning.md)
 - [A witness that cannot trust its own disk](witness-restarts.md)
 - [Keepers apart from witnesses, so that stock witnesses serve](keepers-and-stock-witnesses.md)
@@ -74,16 +87,20 @@ Where a later decision replaced part of a page, this index says so.
 - [A ledger that lost its disks takes the log back from its witnesses, and releases from the fronts](refilling-the-ledger.md). Replaced in part (fronts' copies of the directory): see [one-configuration](one-configuration.md).
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 
-## Replication, recovery and loss
+### Replication, recovery and loss
 - [How a store keeps batches](the-store.md)
 - [Counting afterwards, from an agenda](counting-afterwards.md)
+- [Counting beside receipts](counting-beside-receipts.md)
 - [Writing and sealing segments](segments.md)
 - [Receipts from nodes, and how fronts choose a node](receipts-from-nodes.md)
+- [Regions, and the round trips of a receipt](regions.md)
 - [Searching the writer's and sealer's own code](searching-segments.md)
 - [A node's enclave, its keys, and two builds](a-nodes-enclave.md)
-- [One register for segments, the ledger and the issuer](register.md)
+- [One register for segments, the ledger and the issuer](register.md). Replaced in part (its HMACs, and entries in memory): see [tls-between-servers](tls-between-servers.md), [keepers-entries-on-disk](keepers-entries-on-disk.md).
+- [A keeper's entries on disk](keepers-entries-on-disk.md)
 - [Two cores side by side](two-cores-side-by-side.md)
-- [The ledger without Raft](the-ledger-without-raft.md)
+- [Deleting the old core, which is unfinished](deleting-the-old-core.md)
+- [The gate for migrating from release 0.1](the-migrations-gate.md)
 - [The write-ahead log and checkpoints](write-ahead-log.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
 - [Restarts and cold start](restarts-and-cold-start.md)
 - [A cut that moves, and a step that nobody answers](a-cut-that-moves.md)
@@ -93,9 +110,10 @@ Where a later decision replaced part of a page, this index says so.
 - [A slot's grace counts only time in service](grace-counts-time-in-service.md). Its mechanism is gone: see [probes](probes.md).
 - [Probes decide when a slot has had its grace](probes.md)
 - [A restored group must prove that its view of the ledger is fresh](rollback-detection.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
+- [What a watermark promises](what-a-watermark-promises.md)
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
-## Jobs and their answers
+### Jobs and their answers
 - [Jobs in SQL](jobs-in-sql.md)
 - [SQL that analysts type by habit](sql-by-habit.md)
 - [Nobody asks for a release](releases-follow-a-schedule.md)
@@ -103,50 +121,64 @@ Where a later decision replaced part of a page, this index says so.
 - [Intervals for rates and percentiles](intervals.md). Replaced in part (for jobs that give no bounds): see [right-answers-by-default](right-answers-by-default.md).
 - [Right answers under the default options](right-answers-by-default.md)
 - [Measuring coverage, and counting by the day of the event](measuring-coverage.md)
+- [Cost that follows the live jobs, and not the deployment's age](cost-that-follows-live-jobs.md)
 - [Phones beyond the wide cap](phones-beyond-the-wide-cap.md)
 - [Jobs that last](jobs-that-last.md)
+- [Teams, quotas, amendments and small fleets](teams.md)
+- [Rollouts, and a verdict that may be read daily](rollouts.md)
 - [Trying a job without a cluster](trying-a-job.md). Replaced in part (files of events): see [reading-event-files](reading-event-files.md).
 - [Reading people's files of events](reading-event-files.md)
 - [What engineers are told, and what they are stopped from doing](engineers-api.md)
 - [The engineers' API](api.md)
 - [The console](console.md)
+- [Outbreak alerts](outbreak-alerts.md)
+- [Reading a quarter](reading-a-quarter.md)
 
-## The cost of a check-in
+### The cost of a check-in
 - [Benchmarking the default deployment](benchmarking-the-default.md), and [the headline of version 0.1](the-headline-of-version-0-1.md)
 - [An honest benchmark](an-honest-benchmark.md)
-- [What a phone's connection costs the relay](a-phones-connection.md)
+- [What made the p99](what-made-the-p99.md)
+- [A connection that waits holds no buffer](a-lean-edge.md)
+- [ML-KEM for a round's handshakes at once](ml-kem-in-lanes.md)
+- [What a phone's connection costs the relay](a-phones-connection.md). Replaced in part (hyper, and closing a connection after its hello): see [a-lean-edge](a-lean-edge.md).
 - [What is left in a check-in, and what we could take out](what-is-left-in-a-check-in.md)
 - [What a batch costs a group, and what makes it late](rounds.md)
+- [What an idle deployment costs](idle-costs.md)
 - [A round's handshakes and writes are done together](working-in-rounds.md). Replaced in part (its rule for refusing): see [refusing-quickly](refusing-quickly.md).
 - [What limits a front on two cores](front-capacity.md)
-- [The front works on few threads, and wakes them seldom](front-threads.md)
+- [The front works on few threads, and wakes them seldom](front-threads.md). Replaced in part (how new connections reach a thread): see [a-lean-edge](a-lean-edge.md).
 - [Transport: one clock per connection](transport.md)
 - [A late leader's batches go to its followers](relieving-the-leader.md)
 - [Measuring scale](scaling.md)
 - [A million check-ins a second, and a whole day](a-million-a-second.md)
+- [Three regions and eight triples, on separate machines](regions-on-separate-machines.md)
 - [Making the benchmark able to fail](measuring-the-bars.md)
+- [The bars, as last measured](the-bars-as-last-measured.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
 
-## Overload and slow disks
+### Overload and slow disks
 - [Under overload, a thread refuses a share that follows its wait](refusing-quickly.md)
 - [Overload that ends with its cause](overload-that-ends.md)
 - [A stall is not an overload](stalls.md)
 - [Why a backlog of phones was sometimes not worked off](working-off-a-backlog.md)
 - [Telling a slow group from a dead replica](slow-disks.md)
 
-## Running it
+### Running it
 - [Metrics, logs and stopping](operating.md)
 - [Paging on every outage](paging-on-every-outage.md)
 - [Changing what is running](changing.md). Replaced in part (the directory): see [one-configuration](one-configuration.md).
 - [The configuration is one logged document](one-configuration.md)
+- [The fleet's size as a setting](the-fleets-size.md)
 - [Certificates, sign-in and results in Prometheus](fitting-into-a-company.md)
 - [A second binary for simulators, attackers and judges](a-second-binary.md)
 - [The demo: a clock that waits, and a cheat that is real](demo.md). Replaced in part (the demo that ended with its story): see [the-demo-as-a-sandbox](the-demo-as-a-sandbox.md).
 - [The demo as a sandbox](the-demo-as-a-sandbox.md)
+- [A short manual](a-short-manual.md)
 - [A newcomer's first hour](a-newcomers-first-hour.md)
 
-## Testing
+### Testing
 - [One pool of tests, and stages side by side](fast-ci.md)
+- [When a start is over](when-a-start-is-over.md)
 - [A quick build for the demo and daily work](quick-builds.md)
 - [Testing upgrades](testing-upgrades.md)
 - [Judging a run from outside](history-checker.md)
@@ -157,23 +189,32 @@ Where a later decision replaced part of a page, this index says so.
 - [A fleet on several machines](fleets-on-several-machines.md)
 - [Many clusters on one machine, and none left behind](running-clusters.md)
 - [A simulated kernel beneath unchanged code](a-kernel-beneath-the-code.md)
+- [Simulating nodes](simulating-nodes.md)
+- [What a seed's run depends on](what-a-seed-depends-on.md)
 - [A disk that loses writes](a-disk-that-loses-writes.md)
 - [A model that calls the real decisions](model-checking.md)
 - [Fuzzing](fuzzing.md)
 - [Attacking the whole system as its operator](attacks.md)
+- [Attacking the nodes](attacking-the-nodes.md)
+- [Races in the fault tests](races-in-the-fault-tests.md)
 - [Showing that the checks can fail](planted-bugs.md). Replaced in part (the rig for power cuts): see [a-disk-that-loses-writes](a-disk-that-loses-writes.md).
 - [Testing secrets, and sizes that no test reaches](testing-secrets-and-scale.md)
 - [Breaking the system at random](fault-campaign.md)
+- [Which of 0.1's caveats were faults, and what became of each](caveats-that-were-faults.md)
 - [Checking from outside](checking-from-outside.md)
 - [Checking the promises after 0.1](promise-checks.md), and [before it](promise-checks-of-0.1.md)
+- [Checking the promises before 0.2](promise-checks-of-0.2.md)
 - [An independent check under faults](an-independent-fault-check.md)
-- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by [the page on reliability](../docs/reliability.md).
+- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by the next.
+- [The fault check of Raft groups](the-fault-check-of-raft-groups.md)
+- [The accidents on nodes, and counting a running copy](the-accidents-on-nodes.md)
 - [A keyring that is older than its log](a-keyring-older-than-its-log.md)
 - [Earlier fault runs](earlier-fault-runs.md)
 
 ## Bugs
-Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are in [the README](../README.md#known-issues).
-A page says who found its bug: the review of `998b8ca`, an independent tester, or the check of the promises. A page that names nobody is of a bug that came up while a neighbouring fix was being written or reviewed, where that was not recorded.
+Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are in [the known issues](../docs/known-issues.md).
+A page says what found its bug: the review of `998b8ca`, an independent check, or the check of the promises. A language model made each of those, and *independent* means that it had not written the code in question.
+A page that names none is of a bug that came up beside a neighbouring fix.
 
 - [E1: in a long job, nearly all phones held back on the same day](bug-e1-worst-case-noise-and-the-pace.md)
 - [E3: a guest that allows debugging unsealed the keyring](bug-e3-debugged-guest-unsealed-the-keyring.md)
@@ -212,8 +253,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
 - [H1b: the day after an outage was released as a wave](bug-h1b-the-day-after-an-outage.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
 - [H1c: a long outage of part of the fleet became the usual thing](bug-h1c-a-long-outage-became-usual.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
-- [H1d: a lying front could hide a release's marks](bug-h1d-a-front-hid-the-marks.md)
-- [H1e: a release that had only just come out was shown without its marks](bug-h1e-marks-from-an-earlier-list.md)
+- [H1d: a lying front could hide a release's marks](bug-h1d-a-front-hid-the-marks.md). Replaced in part (`hours_uneven`): see [measuring-coverage](measuring-coverage.md).
+- [H1e: a release that had only just come out was shown without its marks](bug-h1e-marks-from-an-earlier-list.md). Its mechanism is gone: see [measuring-coverage](measuring-coverage.md).
 - [H1f: a job with a new name took an outage for the whole fleet](bug-h1f-a-new-name-hid-an-outage.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
 - [H1g: an outage of a young or growing fleet stopped being marked](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
 - [H1h: the console did not show that a job goes by a smaller fleet](bug-h1h-the-console-hid-a-smaller-fleet.md). Its marks are gone: see [measuring-coverage](measuring-coverage.md).
@@ -256,6 +297,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [H13d: a schema could list other values for `action`, and warnings then fell in no cohort](bug-h13d-other-values-for-action.md)
 - [H13e: a sum over a long list was never marked as outgrown](bug-h13e-a-long-list-was-never-outgrown.md)
 - [H13f: a schema could allow rows that a phone cannot hold](bug-h13f-rows-that-did-not-fit.md)
+- [H21: rates for each check-in read high after an outage, with no mark](bug-h21-rates-read-high-after-an-outage.md)
 - [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
 - [H14b: a rate chose the cohorts for which a count was kept](bug-h14b-a-rate-chose-the-cohorts-of-a-count.md)
 - [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
@@ -293,8 +335,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [S10: a phone that runs once a day skips the day on which it fetches a token](bug-s10-one-run-a-day.md)
 - [SG1: nodes reported hours lost after single restores](bug-sg1-hours-lost-after-single-restores.md)
 - [S11: a phone that stays away until its upload's key is gone loses that day](bug-s11-no-verdict-after-the-key.md)
-- [Which of 0.1's caveats were faults, and what became of each](caveats-that-were-faults.md)
-- [Letting the protocol grow](letting-the-protocol-grow.md)
+- [A phone's format changed without its number](bug-a-format-changed-without-its-number.md)
 - [K4d: a folder that had been closed stayed locked while the app started a child process](bug-k4d-a-closed-folder-stayed-locked.md)
 - [K4e: without times of creation, as on Android, many restored folders were not noticed](bug-k4e-android-missed-most-restores.md)
 - [K4f: without times of creation, a change of owner, mode or label looked like a restore](bug-k4f-a-relabel-looked-like-a-restore.md)
@@ -310,16 +351,16 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
 - [K7: one start with clocks a year ahead stopped a deployment for a year, and one early view a phone](bug-k7-a-start-with-wrong-clocks.md)
-- [K8, V7, X13: the issuer forgot whom it had served](bug-k8-the-issuer-forgets.md)
-- [K8b: an empty copy of the register counted towards the issuer's majority](bug-k8b-an-empty-copy-made-a-majority.md)
-- [K8c: the issuer waited for a machine that had been declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md)
-- [K8d: the issuer gave no tokens while the ledger was down](bug-k8d-no-tokens-while-the-ledger-was-down.md)
-- [K8e: one lying witness could get an account a second token, or keep the issuer from starting](bug-k8e-a-lying-witness-misled-the-issuer.md)
-- [K8f: after a power cut, the issuer waited for a replica that the ledger had dropped](bug-k8f-the-issuer-waits-for-a-dropped-replica.md)
-- [K8g: one witness could fill the issuer's log](bug-k8g-a-witness-filled-the-issuers-log.md)
-- [K8h: two issuers that ran at once gave an account two tokens](bug-k8h-two-issuers-give-two-tokens.md)
-- [K8i: a start that was cut short could outrank the next, and stop tokens](bug-k8i-a-start-that-was-cut-short-outranks-the-next.md)
-- [K8j: an issuer that died while it started left keepers refusing the one that served](bug-k8j-another-issuers-unfinished-start-stops-tokens.md)
+- [K8, V7, X13: the issuer forgot whom it had served](bug-k8-the-issuer-forgets.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8b: an empty copy of the register counted towards the issuer's majority](bug-k8b-an-empty-copy-made-a-majority.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8c: the issuer waited for a machine that had been declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8d: the issuer gave no tokens while the ledger was down](bug-k8d-no-tokens-while-the-ledger-was-down.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8e: one lying witness could get an account a second token, or keep the issuer from starting](bug-k8e-a-lying-witness-misled-the-issuer.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8f: after a power cut, the issuer waited for a replica that the ledger had dropped](bug-k8f-the-issuer-waits-for-a-dropped-replica.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8g: one witness could fill the issuer's log](bug-k8g-a-witness-filled-the-issuers-log.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8h: two issuers that ran at once gave an account two tokens](bug-k8h-two-issuers-give-two-tokens.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8i: a start that was cut short could outrank the next, and stop tokens](bug-k8i-a-start-that-was-cut-short-outranks-the-next.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
+- [K8j: an issuer that died while it started left keepers refusing the one that served](bug-k8j-another-issuers-unfinished-start-stops-tokens.md). Its mechanism is replaced: see [the-issuer-on-the-register](the-issuer-on-the-register.md).
 - [K8k: a witness's whole error went into the ledger's log file](bug-k8k-a-witness-could-fill-the-ledgers-log.md)
 - [K8l: a ballot that found no quorum logged the witnesses' whole errors](bug-k8l-a-lost-ballot-logged-whole-errors.md)
 - [K8m: witnesses that kept changing their complaints filled the ledger's log file](bug-k8m-changing-complaints-filled-the-ledgers-log.md)
@@ -391,7 +432,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O3: phones went on sending to a retired build](bug-o3-a-retired-build-stayed-on-offer.md)
 - [O3b: a silent front was taken to know of a retirement](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md)
 - [O3c: a retry reached a retired build](bug-o3c-a-retry-reached-a-retired-build.md)
-- [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md)
+- [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md). Replaced in part (the directory): see [one-configuration](one-configuration.md).
 - [O4b: two drains from two copies of `admin/` drained every group](bug-o4b-two-drains-from-two-folders.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O4c: two copies of `admin/` could make two groups with one number](bug-o4c-two-groups-with-one-number.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O4d: a group's number was given again after the directory was lost](bug-o4d-a-lost-directory-forgot-a-groups-number.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
@@ -419,7 +460,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [O7s: a gateway key that was never offered passed for the newest](bug-o7s-an-abandoned-gateway-key-passed-for-the-newest.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O7t: `tally gateway offer` from an old copy of the folder put a replaced key back on offer](bug-o7t-an-old-folder-offered-a-replaced-key.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
 - [O7u: a revocation whose entry was lost was never logged again](bug-o7u-a-revocation-was-not-logged-again.md). Its mechanism is replaced: see [one-configuration](one-configuration.md).
-- [O7v: an old copy of the folder can put an abandoned gateway key on offer](bug-o7v-an-old-folder-offers-an-abandoned-key.md)
+- [O7v: an old copy of the folder can put an abandoned gateway key on offer](bug-o7v-an-old-folder-offers-an-abandoned-key.md). Its mechanism is gone: see [one-configuration](one-configuration.md).
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -462,6 +503,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [R4d: a machine whose disk hangs could not be told that another was lost](bug-r4d-a-hung-disk-never-heard-of-a-loss.md)
 - [R4e: of two machines whose disks hang, one was never asked for its report](bug-r4e-a-hung-machine-was-never-asked.md)
 - [R4f: the issuer's hung disk went unnoticed, and `tally status` blamed the network for others](bug-r4f-the-issuers-hung-disk-went-unnoticed.md)
+- [An idle node did not notice that its disk hung](bug-an-idle-nodes-hung-disk.md)
 - [R4g: a front whose disk hung accepted a revoked token, and served no new release](bug-r4g-a-front-waited-for-its-hung-disk.md)
 - [R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
 - [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
@@ -528,9 +570,9 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [V6g: a leader that was slow to begin forgot the outage before it](bug-v6g-a-slow-leader-forgot-an-outage.md). Its mechanism is gone: see [probes](probes.md).
 - [V6h: after an outage of the ledger, phones that had just sealed got two seconds of grace](bug-v6h-no-grace-after-an-outage-of-the-ledger.md). Its mechanism is gone: see [probes](probes.md).
 - [V6i: a slot's grace ran while reminders passed and batches got no answer](bug-v6i-grace-ran-while-batches-got-no-answer.md). Its mechanism is gone: see [probes](probes.md).
-- [V6j: restarts hide a standstill of witnessed time](bug-v6j-restarts-hide-a-standstill.md)
-- [V6k: a slot's grace runs while every answer to the fronts is late](bug-v6k-late-answers-count-as-grace.md)
-- [V6l: one front whose batches get no answer holds up every release](bug-v6l-one-sick-front-holds-up-releases.md)
+- [V6j: restarts hide a standstill of witnessed time](bug-v6j-restarts-hide-a-standstill.md). Its mechanism is gone: see [probes](probes.md).
+- [V6k: a slot's grace runs while every answer to the fronts is late](bug-v6k-late-answers-count-as-grace.md). Its mechanism is gone: see [probes](probes.md).
+- [V6l: one front whose batches get no answer holds up every release](bug-v6l-one-sick-front-holds-up-releases.md). Its mechanism is gone: see [probes](probes.md).
 - [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)

@@ -10,6 +10,8 @@
 | One bad trial lowered the rate for good | A rate must fail twice, and then hold in four long runs of five | |
 | Releases were made only after the load | Each is read when it falls due | |
 | A late upload's refusal failed the run | It counts as refused, and the releases must lack it | |
+| Later found: a refusal in the grace hour passed too | It is judged by the clock that the servers follow | The generator's own reading of the ledger may lag, and would accuse honest servers |
+| Later found: whole phones' outcomes were only printed | A wrong one fails the run, and a rate holds only if 99% are saved | |
 
 The issuer calls itself unready throughout, since one run's key is not its own. It signs for the other all the same.
 
@@ -30,6 +32,8 @@ The change for speed hashes the handshake's transcript with RustCrypto's SHA-256
 But runs differ by more than that, and a prototype saved only 8 µs with buffered random numbers as well, so no gain in capacity is claimed.
 
 ## The distance to the limit
+
+This was before [the new loop](a-lean-edge.md).
 
 The hardware's limit is about 100 µs, and a check-in costs six times that. The relay's part of the limit is 59: 35 in the kernel, 13 for public keys in vector lanes, 10 for hashes and AES, and 1 for parsing. It costs about 290.
 I expected about 250 with the pause. There is no profile of this build to explain the rest. A likely cause is that thousands of idle connections, of about 33 KB each, leave every cache cold, and keep every thread above `CROWDED_TASKS`, so that handshakes are spread thinly.

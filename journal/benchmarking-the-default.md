@@ -36,7 +36,7 @@ The old floor was a bare hyper server that did its X25519 one at a time. Our ser
 flattered them. The floor is now a sum of parts that no design avoids, each timed alone with the fastest code that we have. It has no HTTP in it.
 
 ## The bars on a quiet machine
-`tools/bars` ran once on `0e669de`, on 32 idle cores of an EPYC without AVX-512 IFMA. [The manual](../docs/benchmarks.md#the-bars) has the verdicts.
+`tools/bars` ran once on `0e669de`, on 32 idle cores of an EPYC without AVX-512 IFMA. [The manual](the-bars-as-last-measured.md#the-bars) has the verdicts.
 
 - **Fronts.** The aggregators spent 127.0, 124.6 and 125.5 µs on a check-in behind twelve fronts, and 121.9, 119.3 and 113.3 behind one, in turn. All servers together spent 279 to 283, and 240 to 258.
 - **8,000 a second.** The simulator took 1,221 µs for each check-in and the servers 385. It began check-ins 6 ms late at the p99.

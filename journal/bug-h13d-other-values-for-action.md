@@ -1,6 +1,6 @@
 # H13d: a schema could list other values for `action`, and warnings then fell in no cohort
 
-**How it showed.** An independent tester of the clients made a deployment whose schema gave `action` the values `ignored`, `blocked` and `reported`, and grouped by it.
+**How it showed.** An independent check of the clients made a deployment whose schema gave `action` the values `ignored`, `blocked` and `reported`, and grouped by it.
 Three of a phone's four warnings were in no cohort. The SDK reported no error, and the release had no mark.
 
 **Cause.** The library fills in `action` itself, past the schema's check of values. The compiler took the declared values for all that there are.
@@ -13,4 +13,4 @@ Three of a phone's four warnings were in no cohort. The SDK reported no error, a
 
 ## The attempt to break it
 
-An independent tester found no way past the check, and showed that cost. The fronts of such a deployment no longer start, and if a schema was ever applied to it, no command mends it.
+An independent check found no way past the check, and showed that cost. The fronts of such a deployment no longer start, and if a schema was ever applied to it, no command mends it.

@@ -1,6 +1,6 @@
 # H13e: a sum over a long list was never marked as outgrown
 
-**How it showed.** A list of names that is too long for a job's entry is kept in a blob. When the schema gained names, the console did not mark a sum over such a dimension as outgrown. Found by an independent tester of the clients, by reading the code, and then reproduced.
+**How it showed.** A list of names that is too long for a job's entry is kept in a blob. When the schema gained names, the console did not mark a sum over such a dimension as outgrown. Found by an independent check of the clients, by reading the code, and then reproduced.
 
 **Cause.** The console compared the schema's names with those in the job, and took a job that shows none to lack none.
 
@@ -13,4 +13,4 @@ It goes by what the compiler lists, so a hand-written list with names that the c
 
 ## The attempt to break it
 
-An independent tester ran the console's check on seven real jobs over a list of 3,000 names, with filters, a rollup and a `CASE`. None was marked before the schema gained a name, and all were afterwards.
+An independent check ran the console's check on seven real jobs over a list of 3,000 names, with filters, a rollup and a `CASE`. None was marked before the schema gained a name, and all were afterwards.

@@ -1,6 +1,6 @@
 # H13f: a schema could allow rows that a phone cannot hold
 
-**How it showed.** `tally init` took a schema whose rows were over 1,024 bytes. Phones then kept such rows without their last columns. The SDK counted that as a recording error, unless the column held a domain. Found by an independent tester of the clients, by reading the code, and then reproduced.
+**How it showed.** `tally init` took a schema whose rows were over 1,024 bytes. Phones then kept such rows without their last columns. The SDK counted that as a recording error, unless the column held a domain. Found by an independent check of the clients, by reading the code, and then reproduced.
 
 **Cause.** Nothing compared a schema with the limit, and the check of a row skipped the test of size for a domain.
 
@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester applied a schema whose row would not fit to a running deployment, and it was refused. On a deployment that already has such a schema, `tally sdk generate` is now refused too.
+An independent check applied a schema whose row would not fit to a running deployment, and it was refused. On a deployment that already has such a schema, `tally sdk generate` is now refused too.

@@ -38,8 +38,8 @@ Of those from earlier outages about half are, and all the others have the caveat
 We modelled healthy fleets for 40 days, and left out the first. Even ones with 400 uploads an hour or more had the caveat on at most 0.6% of their hourly and six-hourly releases, with 30 on under 5%, and with 5 on under 20%.
 A fleet that is 20% busier by day, with 400 or more, has it on every such release that is not marked as uneven. It is true there too, since those counts follow when phones upload. A daily release never has it.
 
-An independent tester then attacked this fix on real processes, and found whole days that were too low with no caveat, which is [H1u](bug-h1u-an-evening-outage-lowered-whole-days.md).
-The tester found no changed test weaker: the former known issue's has the same input and demand, and must now pass.
+An independent check then attacked this fix on real processes, and found whole days that were too low with no caveat, which is [H1u](bug-h1u-an-evening-outage-lowered-whole-days.md).
+The check found no changed test weaker: the former known issue's has the same input and demand, and must now pass.
 
 ## What is left
 
@@ -51,4 +51,4 @@ To trust one day is the attempt above. Two were tried as well: a deployment that
 
 For an outage that has come every day since the first, no fix is possible. Any log whose days are all alike can come from a fleet with that rhythm and no outage, or from one with another rhythm and a daily outage.
 A mark follows from the log alone, so both get the same one, and that is the caveat. The same goes for an outage that worsens slowly, and a rhythm that drifts with the seasons.
-The tester found this argument sound. It does not cover an outage that begins on the second or third day, as in the test that is expected to fail. That case is open because the attempts failed.
+The check found this argument sound. It does not cover an outage that begins on the second or third day, as in the test that is expected to fail. That case is open because the attempts failed.

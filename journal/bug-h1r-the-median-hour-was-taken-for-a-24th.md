@@ -15,5 +15,5 @@ No day has shown the fleet's size on a deployment's first day. Those estimates c
 
 ## The attempt to break it
 
-An independent tester ran a week of a fleet with 20 quiet hours and 4 busy ones, on real processes. From the fifth day, the earlier programs left 19 quiet hours a day unmarked for a job that reads `hours_ago`.
+An independent check ran a week of a fleet with 20 quiet hours and 4 busy ones, on real processes. From the fifth day, the earlier programs left 19 quiet hours a day unmarked for a job that reads `hours_ago`.
 The fixed ones marked every hour after the first day, whose unmarked hours had `time_of_day`.

@@ -14,4 +14,4 @@ Found by reading the code, in a review of the fix of [H1q](bug-h1q-a-daily-outag
 
 ## The attempt to break it
 
-An independent tester read the fix and found no fault in it. It was not played on real processes.
+An independent check read the fix and found no fault in it. It was not played on real processes.

@@ -20,4 +20,4 @@ In healthy fleets, H1q's second fix, H1s and this added marks to at most 3% of r
 
 ## The attempt to break it
 
-An independent tester paused the only front from 19:00 to midnight on every day, with 960 phones on the SDK's schedule. When that began on the fifth day, all five daily releases that it touched were marked. When it began on the first, it showed H1u.
+An independent check paused the only front from 19:00 to midnight on every day, with 960 phones on the SDK's schedule. When that began on the fifth day, all five daily releases that it touched were marked. When it began on the first, it showed H1u.

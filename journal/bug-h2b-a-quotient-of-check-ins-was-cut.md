@@ -1,7 +1,7 @@
 # H2b: a quotient of check-ins was cut on each side alone
 
 **How it showed.** A job divided the sum of `warnings_seen` by that of `links_scanned_seen`, and bounded each at 5. On a real deployment it read 0.463 (0.421 to 0.510) for a true 0.111, and `tally release get` named neither bound.
-Found by an independent tester of the clients.
+Found by an independent check of the clients.
 
 **Cause.** [H2's fix](bug-h2-quotients-of-different-rows.md) refuses a quotient whose bounds cannot hold one row, but made an exception of `check_ins`. Each side was then cut to its own bound, and the larger lost more.
 
@@ -14,4 +14,4 @@ One case of [N3b's test](bug-n3b-a-trials-truth-was-cut-by-the-bounds.md) was su
 
 ## The attempt to break it
 
-An independent tester gave `tally job try` nine quotients of `check_ins`, with aliases, `SAFE_DIVIDE`, `IF` and a bound one short of the range. Five were refused, and the intervals of the other four held the truth.
+An independent check gave `tally job try` nine quotients of `check_ins`, with aliases, `SAFE_DIVIDE`, `IF` and a bound one short of the range. Five were refused, and the intervals of the other four held the truth.

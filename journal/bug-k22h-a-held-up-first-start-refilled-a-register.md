@@ -22,7 +22,7 @@ If it finds two registers empty, it waits for the fourth witness as any other do
 
 ## The attempts to break it
 
-There were two, by a reviewer and by an independent tester of rollbacks, both on real processes. Neither found a fault.
+There were two, by a review and by an independent check of rollbacks, both on real processes. Neither found a fault.
 
 - **Other ways to hold up a first start.** It was frozen when it had reached no witness, when it had reached two, and with its nonce held back. Each time it woke to two emptied registers, the restored copy waited for the fourth witness, and reported the hour lost.
 - **A rollback of the ledger.** Just before the first start woke, the ledger was emptied, or restored to before the copy's first watermark. In some of four cases the two witnesses lost their whole disks, or the fourth was silent.

@@ -71,7 +71,7 @@ P1, P5 and P6 promise nothing then, and [the threat model](../docs/threat-model.
 
 ## Later attempts
 
-**Two copies, under load.** An independent tester of rollbacks played eight rounds in which a later copy took over at three witnesses, while the earlier was still sent uploads and alone reached the fourth.
+**Two copies, under load.** An independent check of rollbacks played eight rounds in which a later copy took over at three witnesses, while the earlier was still sent uploads and alone reached the fourth.
 Some had an emptied witness, a killed leader, late answers or closing hours. No hour was lost or short. But with one witness down and another's answers 2.2 s late, the added round of calls outlasted the front's six seconds.
 Almost no receipt was given, and the group took that time for service. [V6f](bug-v6f-grace-ran-while-witnesses-were-slow.md) and [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md) have since mended that.
 

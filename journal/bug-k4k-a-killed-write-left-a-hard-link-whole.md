@@ -40,5 +40,5 @@ A copy of the *present* state that is put back beside its stamp is now believed.
 
 ## The attempt to break it
 
-An independent tester killed the Python SDK, or gave it `EIO`, at each of 14 successive syncs, truncations and removals of a check-in, on ext4, with times of creation and without. In all 56 cases its own folder was believed afterwards, and an older state that was put back answered no job.
+An independent check killed the Python SDK, or gave it `EIO`, at each of 14 successive syncs, truncations and removals of a check-in, on ext4, with times of creation and without. In all 56 cases its own folder was believed afterwards, and an older state that was put back answered no job.
 The attempt also showed a cost. This fix changed the folder's format, so a folder that an earlier SDK wrote is taken for a restore, and its uploads are empty for 28 days. No earlier SDK has been shipped.

@@ -14,4 +14,4 @@ Also, a failed write removed its own stamp without freeing its space, so a hard 
 
 ## The attempt to break it
 
-An independent tester's attempt on [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md) covered this fix too, and found nothing.
+An independent check's attempt on [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md) covered this fix too, and found nothing.

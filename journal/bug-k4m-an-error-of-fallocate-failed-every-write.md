@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester read it while attacking [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md), and found nothing. The error of `fallocate` was not played.
+An independent check read it while attacking [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md), and found nothing. The error of `fallocate` was not played.

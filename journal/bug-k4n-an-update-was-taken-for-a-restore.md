@@ -1,7 +1,7 @@
 # K4n: an update of the SDK was taken for a restore
 
 **How it showed.** An SDK from before the fix of [K4k](bug-k4k-a-killed-write-left-a-hard-link-whole.md) recorded warnings, and one from after it opened the folder and checked in. It took the state for a copy, answered no job and deleted the warnings, in four tries of four. Such a phone sends empty uploads for 28 days.
-Found by an independent tester, in an attempt to break that fix.
+Found by an independent check, in an attempt to break that fix.
 
 **Cause.** That fix changed what the identity at the end of a state means, and did not record the change of format. It had the state file's inode number, and now has the stamp's.
 
@@ -16,4 +16,4 @@ To believe such a state once is to believe it after every such restore, which gi
 
 ## The attempt to break it
 
-An independent tester read it, found no way to have a copy believed, and found the argument under "What cannot be kept" sound. One narrow case is inherited: a stamp that the earlier SDK unlinked but failed to empty lives on in a backup of hard links.
+An independent check read it, found no way to have a copy believed, and found the argument under "What cannot be kept" sound. One narrow case is inherited: a stamp that the earlier SDK unlinked but failed to empty lives on in a backup of hard links.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester kept a changing pair of witnesses down for 30 s, and the three ledger replicas logged 14 lines in all. By reading, the gaps start again with each new leader. Witnesses that choose their words were not played.
+An independent check kept a changing pair of witnesses down for 30 s, and the three ledger replicas logged 14 lines in all. By reading, the gaps start again with each new leader. Witnesses that choose their words were not played.

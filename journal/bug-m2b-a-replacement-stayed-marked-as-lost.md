@@ -1,7 +1,7 @@
 # M2b: a replacement that was marked as lost stayed so for good
 
 **How it showed.** The operator repeated `tally machine lost` after `tally machine replace`, as the guide allows, before the new machine had started. It joined, and `tally status` passed. Later another machine died and was dropped, the third restarted, and the group saved nothing until the dead one was back. Nothing was lost.
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 **Cause.** The repeat wrote [M2](bug-m2-a-lost-machine-came-back.md)'s mark again, and only the replacement of a silent machine took a mark out. A machine that had returned on its old disk was marked for good in the same way.
 
@@ -13,5 +13,5 @@ Found by an independent tester of the operator's tools.
 
 ## The attempt to break it
 
-An independent tester brought an aggregator and a ledger replica back on old disks, and cleared their marks as soon as the command allowed, just before a power cut in which another disk was lost. Nothing acknowledged was lost.
+An independent check brought an aggregator and a ledger replica back on old disks, and cleared their marks as soon as the command allowed, just before a power cut in which another disk was lost. Nothing acknowledged was lost.
 A leader that was paused, declared lost and woken while cut off kept its mark until it had rejoined.

@@ -1,6 +1,6 @@
 # N11b: an export left out an earlier job whose releases had another length
 
-**How it showed.** A job with releases of 12 hours was followed by one of the same name with releases of 6. From then on the name's export had nothing of the first, and did not say so. Found by an independent tester of the clients, by reading the code, and then reproduced.
+**How it showed.** A job with releases of 12 hours was followed by one of the same name with releases of 6. From then on the name's export had nothing of the first, and did not say so. Found by an independent check of the clients, by reading the code, and then reproduced.
 
 **Cause.** If no length was asked for, the shortest of the current job was applied to every job of the name.
 
@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester retired a job with 4-hour releases under load, and gave its name to one with hourly releases. The command and the API gave the same export, with both jobs, and `--hours` chose each alone.
+An independent check retired a job with 4-hour releases under load, and gave its name to one with hourly releases. The command and the API gave the same export, with both jobs, and `--hours` chose each alone.

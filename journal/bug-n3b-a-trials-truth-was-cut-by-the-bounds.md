@@ -1,7 +1,7 @@
 # N3b: a trial's true average was cut by the job's bounds
 
 **How it showed.** For `AVG(warnings_seen, contribution_bounds_per_row => (0, 5))` over rows whose average is 17.75, `tally job try` printed 2.75 as both the released and the true number. A quotient's truth was cut to its bounds too; such a quotient is now refused ([H2b](bug-h2b-a-quotient-of-check-ins-was-cut.md)).
-`tally job plan` named no cut for the average. So both said that a badly biased number was right. Found by an independent tester of the clients.
+`tally job plan` named no cut for the average. So both said that a badly biased number was right. Found by an independent check of the clients.
 
 **Cause.** The truth was counted with the same question and wider caps. But an average's bounds are in the question, and the estimate of a ratio keeps within them as well. The wider caps also cut a row's value at 65,535. The plan took the bounded values for the whole.
 
@@ -14,4 +14,4 @@ The table of `tally release get` had the same gap: it named the column's range, 
 
 ## The attempt to break it
 
-An independent tester had `tally job try` run 27 jobs: averages with bounds below, inside and above the values, negative and missing values, sums, quotients and a median. Every true number equalled the tester's own.
+An independent check had `tally job try` run 27 jobs: averages with bounds below, inside and above the values, negative and missing values, sums, quotients and a median. Every true number equalled the check's own.

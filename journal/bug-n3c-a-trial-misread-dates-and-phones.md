@@ -1,6 +1,6 @@
 # N3c: a trial misread dates without hyphens, and empty phones
 
-**How it showed.** `tally job try --events` took the time `20300131` for a day in August 1970, so that a month of events fell in one release. It also took all rows whose `phone` was empty for one phone's, which the bounds then cut. Found by an independent tester of the clients, by reading the code, and then reproduced.
+**How it showed.** `tally job try --events` took the time `20300131` for a day in August 1970, so that a month of events fell in one release. It also took all rows whose `phone` was empty for one phone's, which the bounds then cut. Found by an independent check of the clients, by reading the code, and then reproduced.
 
 **Cause.** Any integer was Unix time, and any text was a phone's name.
 
@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester tried 28 ways to write a time in a CSV file, and three of an empty phone. Each was read rightly or refused, except that `2030013109`, a date with its hour, is also a Unix time and is taken for one.
+An independent check tried 28 ways to write a time in a CSV file, and three of an empty phone. Each was read rightly or refused, except that `2030013109`, a date with its hour, is also a Unix time and is taken for one.

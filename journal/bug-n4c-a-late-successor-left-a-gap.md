@@ -1,7 +1,7 @@
 # N4c: a successor with a later start left a gap
 
 **How it showed.** A job renewed itself every day, and its next version was created under the same name, to start a month later. That was accepted. The first job then ended with its term, and nothing was collected for four weeks.
-No list or export had a line for those days. Found by an independent tester of the clients.
+No list or export had a line for those days. Found by an independent check of the clients.
 
 **Cause.** Only the last job of a name is renewed, however late it starts.
 
@@ -13,6 +13,6 @@ No list or export had a line for those days. Found by an independent tester of t
 
 ## The attempt to break it
 
-An independent tester brought the gap back by retiring a job between the two. That is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).
+An independent check brought the gap back by retiring a job between the two. That is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).
 
-An independent tester's successors that began a day or four weeks late were refused. But retiring the middle one of three jobs left a gap, which is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).
+An independent check's successors that began a day or four weeks late were refused. But retiring the middle one of three jobs left a gap, which is [N4g](bug-n4g-retiring-a-middle-job-left-a-gap.md).

@@ -1,6 +1,6 @@
 # N4e: a front that was behind retired a name, and a job of that name went on
 
-**How it showed.** One front was paused, a successor of a job was created through another, and the name was then retired through the first. The answer was 200, and the successor went on and renewed itself. That happened to 14 of 16 names. Found by an independent tester of the clients.
+**How it showed.** One front was paused, a successor of a job was created through another, and the name was then retired through the first. The answer was 200, and the successor went on and renewed itself. That happened to 14 of 16 names. Found by an independent check of the clients.
 
 **Cause.** A front turned the name into ids from its own copy of the log, however old, and amended the directory with no condition. The same had two more effects. A term that the planner logged just before the retirement was missed, and went on renewing. And a front that was behind answered 200 to the creation of a job that had been logged and retired meanwhile.
 
@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester retired 84 names through a front that had been paused while their successors were created, with a ledger replica paused, the ledger restarted, or witnesses paused. No name went on. With two witnesses paused the answer was 503, and the names were retired all the same.
+An independent check retired 84 names through a front that had been paused while their successors were created, with a ledger replica paused, the ledger restarted, or witnesses paused. No name went on. With two witnesses paused the answer was 503, and the names were retired all the same.

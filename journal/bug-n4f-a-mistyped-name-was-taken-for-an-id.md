@@ -1,6 +1,6 @@
 # N4f: a mistyped name was taken for the start of an id
 
-**How it showed.** `tally job retire 24` retired the job named `sites`, whose id began with those digits. Any mistyped name of a few hexadecimal digits, such as `a` or `b2`, could do the same. Found by an independent tester of the clients, by reading the code, and then reproduced.
+**How it showed.** `tally job retire 24` retired the job named `sites`, whose id began with those digits. Any mistyped name of a few hexadecimal digits, such as `a` or `b2`, could do the same. Found by an independent check of the clients, by reading the code, and then reproduced.
 
 **Cause.** What was no job's name was tried as the start of an id, however short.
 
@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-An independent tester gave `tally job retire` none, one and seven digits of an id. Each was refused.
+An independent check gave `tally job retire` none, one and seven digits of an id. Each was refused.

@@ -1,7 +1,7 @@
 # N4g: retiring the middle one of three jobs left a gap
 
 **How it showed.** A job renewed itself every two days. A successor of 28 days was scheduled from its end, and a third job of the name after that. The successor was then retired by its id, and the answer was 200.
-The first job ended with its term, and nothing was collected for 28 days, although `tally job show` said that it renewed. Found by an independent tester of the fix of [N4c](bug-n4c-a-late-successor-left-a-gap.md).
+The first job ended with its term, and nothing was collected for 28 days, although `tally job show` said that it renewed. Found by an independent check of the fix of [N4c](bug-n4c-a-late-successor-left-a-gap.md).
 
 **Cause.** The check for a gap was made only when a job was created. A retirement looked for renewals to resume in the last live job of the name, which was the third, and found none.
 A job's summary said that it renewed if any job of its name did, and `tally job show` also said so of any job that had once asked to.
@@ -17,4 +17,4 @@ Only the terms of a job that will be renewed are said to renew, in the API, the 
 
 ## The attempt to break it
 
-An independent tester gave 30 renewing jobs 270 random creations and retirements of successors, three at a time. Four names were left with a gap, and for each a retirement had answered 409 and said so. None was left so in silence.
+An independent check gave 30 renewing jobs 270 random creations and retirements of successors, three at a time. Four names were left with a gap, and for each a retirement had answered 409 and said so. None was left so in silence.

@@ -1,6 +1,6 @@
 # O22c: an old copy of `admin/` missed a drained group, and mending it changed a weight
 
-**How it showed.** An independent tester tried to break the fix of [O22](bug-o22-an-upgrade-missed-a-group.md). An upgrade from the old copy made a group on the ports of one that was drained but still needed, and waited for ever.
+**How it showed.** An independent check tried to break the fix of [O22](bug-o22-an-upgrade-missed-a-group.md). An upgrade from the old copy made a group on the ports of one that was drained but still needed, and waited for ever.
 After the topology was mended as the guide said, the next `tally group add` raised the mended group's weight from 5 to 50. By reading, `tally role-tokens switch` would have shut an unknown group out.
 
 **Cause.** The check took a drained group for gone. And each listing of the groups sent the topology's weights again, of which the greater held.
@@ -13,4 +13,4 @@ After the topology was mended as the guide said, the next `tally group add` rais
 
 ## The attempt to break it
 
-Another independent tester found that this fix had caused [O22e](bug-o22e-a-removed-group-held-up-upgrades.md).
+Another independent check found that this fix had caused [O22e](bug-o22e-a-removed-group-held-up-upgrades.md).

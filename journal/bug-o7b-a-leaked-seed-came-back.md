@@ -25,5 +25,5 @@ The issuer now reports its later seeds too, as older ones, for as long as they a
 could mark the new one as old for good. A true time now outranks that mark. A spare seed that is listed behind a new first one still counts as replaced.
 That is right, and [tokens.md](../docs/tokens.md#keys) says so: it cannot be told from a replaced seed that the directory has forgotten, and it leaks with the same file. Promoting one makes `tally status` fail, and a new seed mends that.
 
-The rule that a true time outranks zero was read by a second reviewer. It gives the same result in any order. But it let a stale read revive a seed, which is fixed as [O7f](bug-o7f-a-stale-read-revived-a-seed.md).
+The rule that a true time outranks zero was read by a second review. It gives the same result in any order. But it let a stale read revive a seed, which is fixed as [O7f](bug-o7f-a-stale-read-revived-a-seed.md).
 By reading, a seed that is marked with zero also becomes the newest if it is started first while the directory is lost a second time and no front has given it back. The operator must then put a new seed first.

@@ -1,6 +1,6 @@
 # O7u: a revocation whose entry was lost was never logged again
 
-**How it showed.** The check of the promises found it, in `powers-1`, played by an independent tester. A grant was taken out, and the ledger's disks were rolled back 0.2 s later. Four rounds on, the ledger and both fronts lost their disks, and the token worked again.
+**How it showed.** The check of the promises found it, in `powers-1`, played by an independent check. A grant was taken out, and the ledger's disks were rolled back 0.2 s later. Four rounds on, the ledger and both fronts lost their disks, and the token worked again.
 
 **Cause.** The revocation's entry was lost before it was witnessed. A front gave the revocation back with its copy of the directory, but nothing logged it again. The last round lost every copy.
 
@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Another independent tester played seven stories without the race, with witnesses down, old or empty disks, late fronts, and crashes during the recovery. The token stayed revoked in all. Three of them were also played before the fix, and each took the token. Lost drains and retirements were not played.
+Another independent check played seven stories without the race, with witnesses down, old or empty disks, late fronts, and crashes during the recovery. The token stayed revoked in all. Three of them were also played before the fix, and each took the token. Lost drains and retirements were not played.

@@ -1,6 +1,6 @@
 # O7v: an old copy of the folder can put an abandoned gateway key on offer
 
-Found by an independent tester, in the attempt to break the fix of [O7t](bug-o7t-an-old-folder-offered-a-replaced-key.md).
+Found by an independent check, in the attempt to break the fix of [O7t](bug-o7t-an-old-folder-offered-a-replaced-key.md).
 
 **How it showed.** A key was added, and the folder was copied. Another key was added and offered in its place. `tally gateway offer` in the copy then succeeded, and once the ledger had its files, it offered the abandoned key. Uploads were still saved.
 

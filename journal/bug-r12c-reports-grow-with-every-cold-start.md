@@ -21,4 +21,4 @@ The first two risk lost data in order to cure a stop that takes days of neglect,
 
 **Test.** `known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_starts`, in `replica`, gives a real store 600,000 cold starts. It is expected to fail.
 
-An independent tester read these arguments, and found that they hold. A growing pause between cold starts would put the stop off a long way without curing it, and has not been built.
+An independent check read these arguments, and found that they hold. A growing pause between cold starts would put the stop off a long way without curing it, and has not been built.

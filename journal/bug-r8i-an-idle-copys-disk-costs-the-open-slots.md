@@ -35,7 +35,7 @@ The new test of `cold_start` fails with the planted bug. The test on real proces
 
 ## The attempts to break it
 
-There were two, by a reviewer and by an independent tester of rollbacks. Neither found a short release within the README's conditions. The tester found the fix incomplete, which became [R8j](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md).
+There were two, by a review and by an independent check of rollbacks. Neither found a short release within the README's conditions. The check found the fix incomplete, which became [R8j](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md).
 
 **On real processes, under load.** An idle copy's disks replaced a minority of a group's in ten cases: of three and five replicas, with and without the ledger, and with cold starts before and after. No hour was lost.
 In four rollbacks of which only one disk knew, and no witness, each loss was still reported.

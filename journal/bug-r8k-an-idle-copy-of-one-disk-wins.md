@@ -1,6 +1,6 @@
 # R8k: an idle copy that was started from one backup won a cold start
 
-Found by an independent tester, in the attempt to break [R8j](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md).
+Found by an independent check, in the attempt to break [R8j](bug-r8j-an-idle-copy-won-beside-a-disk-that-was-behind.md).
 
 **How it showed.** As R8j did, if the copy was started from the backup of one replica and two empty disks, as in a trial of a restore. It takes no upload. One of its disks then replaces one of the group's, while another of those is behind.
 The copy wins, and the open hours are reported lost, although one good disk holds every upload. That is against P1. No release is short.

@@ -48,6 +48,8 @@ so that run sends the same bytes again. Few uploads are in both windows. `s10_an
 | Share the run, and give up the pending upload | Worse: the account's upload is then the one that is not sent again |
 | Share at most one run for each token | It leaks no such bit, but any one failure of the issuer then costs a day's check-in |
 
+That bit is the known issue S10b. The last option would trade it for a loss that needs no attacker. To hold the pending upload back for the fetch's sake would skip that day's check-in, and name the upload by its absence.
+
 Two designs would end the match, and neither is the phone's alone. We built neither.
 
 | Option | Why not now |

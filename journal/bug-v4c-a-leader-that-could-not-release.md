@@ -1,7 +1,7 @@
 # V4c: a leader that alone could not reach another group kept leading, and its releases never came
 
 **How it showed.** With two groups, one's leader was cut off from the other. Its followers reached everything. It still led 18 hours later, and about half of the releases were overdue.
-Found by an independent tester of replication and failover.
+Found by an independent check of replication and failover.
 
 **Cause.** The fix of [V4](bug-v4-a-leader-that-could-not-work.md) did not make releasing one of a leader's duties.
 
@@ -13,5 +13,5 @@ Found by an independent tester of replication and failover.
 
 ## The attempt to break it
 
-Under load, an independent tester cut one, and then two, of a group's replicas off from the other group, and also cut the groups apart while leaders were killed, paused and wiped. Every total was right.
+Under load, an independent check cut one, and then two, of a group's replicas off from the other group, and also cut the groups apart while leaders were killed, paused and wiped. Every total was right.
 With two replicas cut off, the releases took 144 s. The attempt found [V4d](bug-v4d-a-leader-tried-every-large-release-first.md).

@@ -18,4 +18,4 @@ Short breaks with as much service between them still count as grace, by design: 
 
 ## The attempt to break it
 
-With the real minute as an outage, an independent tester cut the fronts off for 20 s of every 23. The outage was logged, and all 20 waiting phones were saved. But service that is only too slow was missed, which is [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).
+With the real minute as an outage, an independent check cut the fronts off for 20 s of every 23. The outage was logged, and all 20 waiting phones were saved. But service that is only too slow was missed, which is [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).

@@ -13,4 +13,4 @@ Found by reading the code, in a review of the fix of [V6c](bug-v6c-a-stall-ended
 
 ## The attempt to break it
 
-An independent tester cut the fronts off, and restarted the whole group every 15 s, and in another run only its leader. Both times the outage was logged, and all 20 waiting phones were saved.
+An independent check cut the fronts off, and restarted the whole group every 15 s, and in another run only its leader. Both times the outage was logged, and all 20 waiting phones were saved.

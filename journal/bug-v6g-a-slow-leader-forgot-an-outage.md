@@ -1,7 +1,7 @@
 # V6g: a leader that was slow to begin forgot the outage before it
 
 **How it showed.** A group's replicas were cut off from each other for six hours. Two were joined again, and their first syncs took 3.5 s. The outage's slots closed at once, and all 20 phones that had waited were told `closed`.
-Found by an independent tester of replication and failover.
+Found by an independent check of replication and failover.
 
 **Cause.** Without a quorum no outage can be recorded, so the next leader must do it. That leader looked back only three seconds from its first commit. Heartbeats, which need no disk, had ended the outage before that.
 
@@ -13,4 +13,4 @@ Found by an independent tester of replication and failover.
 
 ## The attempt to break it
 
-An independent tester played the first script again, and also hung the syncs of both followers for two minutes. All 20 waiting phones were saved each time.
+An independent check played the first script again, and also hung the syncs of both followers for two minutes. All 20 waiting phones were saved each time.

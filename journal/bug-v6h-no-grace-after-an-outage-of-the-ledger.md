@@ -1,7 +1,7 @@
 # V6h: after an outage of the ledger, phones that had just sealed got two seconds of grace
 
 **How it showed.** The ledger was down for three hours. As it returned, the fronts were cut off from the group for 16 s. All 20 phones that sealed in that time were told `closed` when they retried. No acknowledged upload was lost.
-Found by an independent tester of replication and failover.
+Found by an independent check of replication and failover.
 
 **Cause.** Phones seal for the slot of the witnessed time, which stood still. When it leapt, the group counted the leap as service since that slot's end, although for phones the slot had only just ended.
 
@@ -14,4 +14,4 @@ A shorter standstill leaves phones at least 49 minutes, and they retry within 15
 
 ## The attempt to break it
 
-An independent tester found that replicas which keep restarting never notice the standstill. That is [V6j](bug-v6j-restarts-hide-a-standstill.md), which is open.
+An independent check found that replicas which keep restarting never notice the standstill. That is [V6j](bug-v6j-restarts-hide-a-standstill.md), which is open.

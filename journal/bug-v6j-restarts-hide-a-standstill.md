@@ -3,7 +3,7 @@
 **Fixed by [probes](probes.md)**, and not in the way that is sketched below.
 
 **How it showed.** The ledger was down for three hours, and meanwhile the aggregators restarted in turn, each sooner than it could notice the standstill. Twenty phones whose first try failed just as the ledger returned were told `closed`, as in [V6h](bug-v6h-no-grace-after-an-outage-of-the-ledger.md). No acknowledged upload was lost.
-With the usual settings, every replica that leads must restart at least every eleven minutes throughout the outage. Found by an independent tester, in an attempt to break the fix of V6h.
+With the usual settings, every replica that leads must restart at least every eleven minutes throughout the outage. Found by an independent check, in an attempt to break the fix of V6h.
 
 **Cause.** For how long witnessed time has stood still is known only to each process.
 

@@ -1,6 +1,6 @@
 # V6k: a slot's grace runs while every answer to the fronts is late
 
-**Fixed by [probes](probes.md)**, and not in the way that is sketched below. Found by an independent tester, in the attempt to break the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).
+**Fixed by [probes](probes.md)**, and not in the way that is sketched below. Found by an independent check, in the attempt to break the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md).
 
 **How it showed.** Everything from the aggregators to the fronts came two seconds late, for three hours. No upload got a receipt, no outage was recorded, and all 20 waiting phones were then told `closed`. No acknowledged upload was lost.
 

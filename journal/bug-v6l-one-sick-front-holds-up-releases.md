@@ -1,6 +1,6 @@
 # V6l: one front whose batches get no answer holds up every release
 
-**Fixed by [probes](probes.md)**, and not in the way that is sketched below. It came with the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md). Found by an independent tester, in the attempt to break that fix.
+**Fixed by [probes](probes.md)**, and not in the way that is sketched below. It came with the fix of [V6i](bug-v6i-grace-ran-while-batches-got-no-answer.md). Found by an independent check, in the attempt to break that fix.
 
 **How it showed.** One of two fronts had links to the group that stalled at large packets. The other saved hundreds of uploads. No release came in the 4.5 hours that were played, and the sick front's `/readyz` passed. `tally status` failed.
 

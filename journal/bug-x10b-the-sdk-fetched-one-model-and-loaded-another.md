@@ -13,4 +13,4 @@ It takes an offer that is logged by hand, since the ledger offers only one ([X10
 
 ## The attempt to break it
 
-An independent tester read it, and found no way round it. It was not played on the shipped SDK.
+An independent check read it, and found no way round it. It was not played on the shipped SDK.

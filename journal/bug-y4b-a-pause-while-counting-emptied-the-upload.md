@@ -1,7 +1,7 @@
 # Y4b: a pause of the app while it counted destroyed its warnings
 
 **How it showed.** A phone with the Python SDK was stopped for five seconds, about 150 ms after its view arrived. In 5 of 32 tries its upload was `saved` with every section empty, its rows were deleted, and its history said that it had nothing to say.
-Found by an independent tester of the clients.
+Found by an independent check of the clients.
 
 **Cause.** Since [K20b](bug-k20b-a-stall-showed-the-work.md) a fixed time is measured on the processor, but the cutoff at which counting is abandoned still went by the clock.
 
@@ -14,4 +14,4 @@ It does not keep its rows, since they would be as many the next day, and it woul
 
 ## The attempt to break it
 
-An independent tester stopped 40 phones with the Python SDK, and 3 or 1,000 rows, around the moment of counting, once for five seconds or twelve times in a row. Each was saved, and answered as many jobs as one that was not stopped.
+An independent check stopped 40 phones with the Python SDK, and 3 or 1,000 rows, around the moment of counting, once for five seconds or twelve times in a row. Each was saved, and answered as many jobs as one that was not stopped.

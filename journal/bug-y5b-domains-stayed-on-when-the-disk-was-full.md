@@ -1,6 +1,6 @@
 # Y5b: domains stayed on when the disk was full
 
-**How it showed.** On a full disk `name_domains(false)` threw, and the phone went on keeping domains, and named them once there was room. Found by an independent tester of the clients, by reading the code, and then reproduced.
+**How it showed.** On a full disk `name_domains(false)` threw, and the phone went on keeping domains, and named them once there was room. Found by an independent check of the clients, by reading the code, and then reproduced.
 
 **Cause.** The setting was believed only once the whole state had been written. That is right for consent, and wrong for its withdrawal.
 
@@ -13,4 +13,4 @@ The call still throws on a full disk, since the old domains stay there, unsent, 
 
 ## The attempt to break it
 
-An independent tester turned domains off in the Python SDK on a full disk, restarted it, turned them on again, and killed it or failed a sync at 18 points of each call. No domain was sent once the call to turn them off had returned or thrown.
+An independent check turned domains off in the Python SDK on a full disk, restarted it, turned them on again, and killed it or failed a sync at 18 points of each call. No domain was sent once the call to turn them off had returned or thrown.

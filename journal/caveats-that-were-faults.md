@@ -13,10 +13,10 @@ Version 0.1's manual had a note for each of these. We tried them under default s
 | A new phone takes part | Fixed: [consent first](consent-and-formats.md) |
 | A link's host must be in ASCII | [Fixed](carrying-forward.md#domains) |
 | A phone keeps 1,000 events of a table | Fixed for equal events. Beyond 1,000 different ones it reports `STORE_FULL`. That is no fault: P7 needs a bound, and a job takes at most 64 cohorts of a phone |
-| Links between servers are plain HTTP | **Still a fault** |
+| Links between servers are plain HTTP | Fixed: [TLS between servers](tls-between-servers.md) |
 | One busy day marks all later ones (H1j) | A fault, of guessing outages from the number of uploads. It ends with that guess |
 | `older_apps` is set whether or not the schema has changed | No number is wrong, and [each narrower rule](bug-h12h-a-cohort-lacked-old-apps.md) left a short count unmarked. It still says too little: a job does not know the age of its columns |
-| A running job keeps its values | No fault: its cohorts are part of what phones verified. Its releases say `outgrown` once the schema has more. But `tally model publish` still gives no warning of a version beyond the schema's range |
+| A running job keeps its values | No fault: its cohorts are part of what phones verified. Its releases say `outgrown` once the schema has more. `tally model publish` warns of a version beyond the schema's range |
 | A token is a pseudonym for 16 days | [No fault](the-recovery-secret.md#what-it-costs) |
 | Outages that count as grace lose no acknowledged upload | Fixed by [probes](probes.md) |
 | Without `time`, all of a file's rows are in one release | Fixed: [such a file is refused if it has dates](reading-event-files.md) |

@@ -3,7 +3,7 @@
 ## The problem
 A Raft group counts each upload on three replicas before its receipt, and its leader carries closes and drafts in replicated state. Nodes have no leader and no shared state: they have
 sealed segments, and the ledger. Something has to count each slot once, make each release, refill disks and empty them, while any node may be dead, slow, or a restored copy.
-Every mistake here comes after the receipts have left. [The manual](../docs/counting.md) says what was built.
+Every mistake here comes after the receipts have left. [The manual](../services/node/README.md) says what was built.
 
 ## One agenda, and no handover
 All decisions are one function of the witnessed log and the configuration. It lists the tasks, and the checkpoints that are needed. A node starts the tasks that are new, and cancels those that are gone.
@@ -59,6 +59,7 @@ Both were `tally bench --core segments --ids 3000000 --rate 300 --tokens off --r
 
 ## What is left
 - Each shard's counter reads and hashes every batch of its slot, other shards' sections included. That grows with the number of shards. Stores would have to serve single sections.
-- A count rebuilds the day's id table each hour. Keeping it in memory would save that, but the path that restores it would then be the rare one.
+- A count rebuilds the day's id table each hour. Keeping it in memory would save that, but the path that restores it would then be the rare one. [It is kept now](counting-beside-receipts.md).
 - A Raft group erases a job's exact counts at its release. A day's last checkpoint keeps, sealed, whatever was unreleased at midnight, until the longest release of that day is out.
 - A section that matches its hash and still cannot be counted stops its shard's closes until a person acts. To log it lost would give up uploads that a mended host could count.
+  So only `tally group give-up` does that, and only for the slot whose count is due. To skip just the section would release short numbers.

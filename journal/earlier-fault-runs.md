@@ -8,7 +8,7 @@ included. `make faults` and `make outside` repeat the largest part.
 
 ## What is promised, and what checks it
 
-[The judge](../docs/promises.md) reads what clients sent and got back. A cluster that refuses everything would satisfy much of
+[The judge](../lab/checker/README.md) reads what clients sent and got back. A cluster that refuses everything would satisfy much of
 it, so these runs also demand **recovery** (`--recover-within 10`): with no fault in force, no group may go 10 s without
 a receipt; no node may crash; and in the end every node must serve and vote again.
 
@@ -26,7 +26,7 @@ runs were on virtual machines (AMD EPYC), whose speed differs by up to a factor 
 | P3: phones use only logged builds, jobs and models | Each upload against the final ledger. The fleet adds models and false views; the second phone, signatures and quotes | Held. No view had to be refused as false | |
 | P4: one checkpoint for each size | Every checkpoint that a client accepted | Held for 6,402 signed notes | One that no client was shown |
 | P5: never wrong in a partition | The same checks, through pauses and cut links | Held for 108,099 uploads sent meanwhile | |
-| P6: old and empty disks catch up first; a power cut loses nothing | The same checks, through bad disks and killing everything. The fleet adds real power loss | Held for 135,538 uploads unreleased at a bad disk, and 117,986 when all was killed | An early vote that happens to do no harm: see F1 in [the accidents](../docs/accidents.md) |
+| P6: old and empty disks catch up first; a power cut loses nothing | The same checks, through bad disks and killing everything. The fleet adds real power loss | Held for 135,538 uploads unreleased at a bad disk, and 117,986 when all was killed | An early vote that happens to do no harm: see F1 in [the accidents](../ops/cli/tests/accidents/README.md) |
 | P7: nothing outside depends on one phone's counts | The size of uploads. From outside, a planted count is also sought in every file, log and link | Held; it was never found | Metrics, and sizes between servers: see [the attacks](../docs/threat-model.md) |
 | A lost majority is reported, never released short | Whole groups, or the ledger, wiped or rolled back | Held in the 9 runs that lost a group's disks | A rollback of under ten minutes' uploads, with every front restarted too: it is only marked unconfirmed |
 | An account gets one token a day, and it counts once | Tokens that are spent, raced or forged | Held for 17,325 tokens used again, and 8,655 second requests | Whether the issuer can link one |
@@ -44,7 +44,7 @@ Seeds 1000 to 1024 [strike while leaders are late, fronts overloaded or weights 
 | New weights take effect when promised, through faults, upgrades and the loss of the ledger's disks | Held for 128 slots' offers, with tokens and without | Losing the fronts as well |
 | With tokens, a group's weight holds all day | Held for 119 days of a group | |
 
-[accidents.md](../docs/accidents.md) tells the stories F1 to F12 with their tests, and the planted bugs that show that the judge
+[accidents.md](../ops/cli/tests/accidents/README.md) tells the stories F1 to F12 with their tests, and the planted bugs that show that the judge
 can fail.
 
 ## Random schedules
@@ -92,7 +92,7 @@ One run of `tally fleet --workload workloads/failovers.toml`, at 3,000 a second.
 ## On separate machines
 
 Three servers of 4 cores (a ledger replica, an aggregator and a front on each) and four witnesses, set up as in
-[workloads.md](../docs/workloads.md#on-other-machines) with `workloads/steady.toml`: 3,000 a second for 120 s, from one generator of 8 cores.
+[workloads.md](../workloads/README.md#on-other-machines) with `workloads/steady.toml`: 3,000 a second for 120 s, from one generator of 8 cores.
 Faults came from outside, by the machines' host. **No run broke a promise, and all 135 releases came in each.** In the first four rows the generator
 held retries back for up to 2 to 5 s, and all but 285 of the phones without a `saved` were told that their slot had closed: an hour passes in 5 s.
 
@@ -118,7 +118,7 @@ ask for a token, and 8 s later for another and for the first again. The second m
 
 The fleet's judge passed that control. Its attackers ask for a second token less than once a second, and the probe is not in this
 repository. So `make test` now cuts the real issuer's power itself, just after a signature, and puts its folder back as it was last synced.
-Three [planted bugs](../docs/accidents.md#planted-bugs) show that this can fail.
+Three [planted bugs](../planted-bugs/README.md) show that this can fail.
 
 ## Thirty minutes at 3,000 a second
 

@@ -76,3 +76,11 @@ At a load of 250, on 14 cores, six more tests failed and the enclave under Valgr
 - `tools/check-oblivious` ran a plain `cargo build --workspace`. Beside the tests, that would have replaced the programs under them with ones of other features.
 - Three examples were called `cost`, and two `speed`. One build of all targets links them to the same path.
 - The first order put the simulator's seeds first, at four places each. They ran three at a time while the longest tests, which mostly wait, had not begun.
+
+## With the fault tests on nodes
+Three runs in fresh clones, each beside other work, all failed. The last took 866 s, of which the 2,152 tests took 566, with 41 at once and a load of 100 or more. Each run showed one or two races in tests that the others had not
+([five, and later two more](the-accidents-on-nodes.md#three-races-in-whole-runs-of-ci)). Those are mended, but more probably remain. CI now runs 17 at once, which gives up the aim of 12 minutes. `TESTS_AT_ONCE=41 make test` is the way to look for the rest.
+
+## The taint check runs last
+The enclave under Valgrind missed its five seconds a second time, at a load of about 100. Its two tests ran twelve enclaves at once, on the same eight cores as the `outside` stage, while three other stages compiled.
+The five seconds are the product's own limit, so they stay. The stage now waits for all the others, and its tests take turns, which gives each of the six enclaves a core. The two took 75 s that way, and CI is longer by about that much.

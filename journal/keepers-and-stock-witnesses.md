@@ -101,3 +101,16 @@ behind stock witnesses is the time to the next turn, so it depends on when the l
 witness but `litewitness`.
 
 Three planted bugs show that the tests can fail: no pause, a witness's size ignored, and an old cosignature accepted.
+
+## The placements, measured again
+With the witnesses 80 ms away and everything else on one machine:
+
+| Placement | A new phone's token and check-in | One of 20 appends a second, until it is witnessed |
+|---|---|---|
+| The default, with no distance | 109 to 125 ms | 18 to 23 ms |
+| The default | 273 to 279 ms | 644 to 663 ms |
+| Watermarks at keepers | 104 to 112 ms | 646 to 651 ms |
+| Stock witnesses, one of them down | 109 to 113 ms | 657 to 663 ms |
+
+These are the lowest and highest median of two runs of `make one IN=commands NAME=how_long_each FLAGS='--run-ignored all --no-capture'`. The last row was measured on the ledger with Raft, and all of them before tokens had to wait for the register. They used the
+test profile on a few cores of a busy machine, so they show proportions and are no benchmark.

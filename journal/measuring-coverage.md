@@ -65,3 +65,15 @@ eighth would. The day's phone-days are left out with it, so rates stay right. An
 
 In the last case the release is the same whether those phones had 25 warnings or 1,000, so no finite interval is honest. That is why such a count says "at least", and its lower end was below the truth in all 40 releases.
 With 400 such phones the row was marked in only 4 releases of 40. That is the limit that privacy sets.
+
+## Four numbers that were wrong with no mark
+
+| Number | Why | Options | Chosen |
+|---|---|---|---|
+| A rate for each 1,000 phone-days | An app that runs only with a network counts an offline day only if it had an event | Noting each start of the app misses days on which it is not opened, and adds a write whose time could show. Widening the interval by the worst case, seven days for each upload with no sign of yesterday, takes 41% off its lower end when a tenth of phones skip a day (reckoned) | The census already shows how many uploads have no sign of yesterday. Over 1%, the rate says "at most" |
+| A day's total of actions, 2% and 5.4% low above | A weekly phone keeps Saturday until it is too old | An eighth instalment needs a seventeenth counter. Not waiting after a long absence loses late actions instead | The two sets of day counters differ by exactly those phones. The difference counts as a withheld instalment, and the interval now holds the truth in both fleets |
+| `40 ± 15`, for 38 to 55 | Four places printed the upper side | Always both ends, which doubles a table's width | ± the longer side if the shorter is 90% of it, and otherwise both ends |
+| `5000 - COUNT(*)` on a lower bound | Only the table's footer said so | | `api/bounds.rs` marks it for every format |
+
+The console had its own copy of the test for values that a job lacks. Only that copy knew of columns that had become optional, so exports missed them. It is gone, and its cases are now the compiler's tests.
+A count for each 1,000 *check-ins* still rises after an outage. Nothing measures the time in an hour's uploads, so [it is marked](bug-h21-rates-read-high-after-an-outage.md).

@@ -34,13 +34,15 @@ A small simulation, which ran none of the product's code, compared three rules. 
 **V6l needed one more thing.** With probes, a sick front delays a close by under an hour, and no longer by a day. But it still drew phones. Now, when a batch gets no answer, the front sends 16 KiB of junk to each replica, and is not ready until one answers.
 Padding the reminders instead would need no new mechanism, but a host of 0.1 refuses long ones, and it would miss a proxy that fails by route.
 
-**Under a test's clock** an hour may last a second or be skipped. Probes then go every 250 ms, and fewer are needed. A clock that is moved by hand gives no hint of how long an hour should be, so it is a second, unless `probe_hour_ms` says otherwise.
+**Under a test's clock** an hour may last a second or be skipped. Probes then go every 250 ms, and as many are needed as span the hour. A clock that is moved by hand gives no hint of how long an hour should be, so it is three probes, unless `probe_hour_ms` says otherwise.
 
 ## What went wrong on the way
 
 - I first meant to make the three old commands do nothing. But the end of an outage moved the watermark, and a close's mark is a hash of that. A replica that replayed a log of 0.1 would have closed its slots under other marks than the ledger's, and reported them lost. `state/outages.rs` keeps that one effect.
 - The V6 tests moved the clock at the very end of their outages. Under probes they would then pass even if every probe were answered, so each outage that a probe must notice now goes on for a whole grace after the move.
 - Probes at first ran from a deployment's first minute. They then shared a record of the log with a batch, and a test of P7 saw two sizes. A group is now probed only while it has an earlier slot open.
+- **A short hour at first gave too little grace.** An hour of 4 s needed 55/60 of its 16 probes, rounded down to 14. But after an outage the first answer is to a probe that a front has held, and the second may follow at once. So 14 answers span as little as 45 minutes, where a real hour's 55 span 53. The phones of `six-hour-outage.toml` retry after up to 51, and one run refused 6 of 709.
+  I first suspected its "slowest recovery" of 5.9 s, which was only a gap between sparse arrivals. Such an hour now needs 18 answers, which delays each close by a second. In one run the last retry came 0.85 s before the floor was seen to rise. A node that has just started also calls uploads unknown for about 0.1 s, which costs those phones a retry and no grace, since it fails probes alike.
 
 ## Cost
 

@@ -27,15 +27,15 @@ The log has no entry for that revocation. By reading, the first round lost the e
 
 `power` caught all 16 of its spoiled records. Its faults lie so close that `receipts-resume` had only 6 cases, so this run says little about how soon receipts resume. In `pages`, each of the four faults paged within 75 to 150 s.
 
-After those two fixes, at `19953156`, another tester played 38 runs once each, at a load of 14 to 85. **37 held, and V8 waited.** They were all of `findings`; `powers` 1 and 2; `revisions` 2 and 3; `ledger-ends-2`; `ballots` 2 to 4; `issuer-starts` 1 to 4;
+After those two fixes, at `19953156`, another check played 38 runs once each, at a load of 14 to 85. **37 held, and V8 waited.** They were all of `findings`; `powers` 1 and 2; `revisions` 2 and 3; `ledger-ends-2`; `ballots` 2 to 4; `issuer-starts` 1 to 4;
 `two-issuers` 1 and 2; `numbers-lost-for-good`; `storm` and `tempest` 1 and 2; `site-restore`, `called-off`, `remove-after-restore` and `ledger-disks`.
 
 ## At `7d861b97`
 
-An independent tester played 60 runs at a load of 41 to 116, and **all held**. Of these, 36 were of this list: the rest of `play`, storms and tempests, `long`, `power`, and eleven new seeds. The other 24 were new orders of faults, aimed at K2l, R8i and K22h, and are not in this repository.
-A second checker, the tester's own, agreed on the 59 records that it read.
+An independent check played 60 runs at a load of 41 to 116, and **all held**. Of these, 36 were of this list: the rest of `play`, storms and tempests, `long`, `power`, and eleven new seeds. The other 24 were new orders of faults, aimed at K2l, R8i and K22h, and are not in this repository.
+A second checker, written for that occasion, agreed on the 59 records that it read.
 
-At the same time other testers tried to break the core, the clients and the operator's tools, with scripts of their own. **They found 20 bugs that no run of this list shows**, and about as many again in the fixes of those.
+At the same time other checks tried to break the core, the clients and the operator's tools, with scripts of their own. **They found 20 bugs that no run of this list shows**, and about as many again in the fixes of those.
 Two left saved uploads unreleased for good ([O21](bug-o21-a-needed-group-was-removed.md)), and one released a wrong quotient ([H2b](bug-h2b-a-quotient-of-check-ins-was-cut.md)). [The journal](README.md#bugs) has each. So a list that holds is no proof that the promises do.
 
 ## At `7c7b7c74`

@@ -1,6 +1,6 @@
 # Checking the promises after 0.1
 
-Release 0.1 was followed by verdicts on late retries, carried events, sampled jobs, probes, keepers and one logged configuration. A tester who wrote none of them added their
+Release 0.1 was followed by verdicts on late retries, carried events, sampled jobs, probes, keepers and one logged configuration. An independent check added their
 promises to [the list](../promises/README.md) as D42 to D57, and played it. [An earlier page](promise-checks-of-0.1.md) has the checks before 0.1.
 
 ## What was found
@@ -50,7 +50,7 @@ disks, and most of `findings`. Probes were played only under a fast clock. The s
 
 ## The ledger without Raft, and nodes
 
-Later that day, a tester who wrote neither added D58 to D64, and made this folder play either core. The 28 records hold 166,000 uploads. None shows a short release, a wrong total or a fork.
+Later that day, an independent check added D58 to D64, and made this folder play either core. The 28 records hold 166,000 uploads. None shows a short release, a wrong total or a fork.
 
 **D47 was broken on nodes, and is fixed.** In `retries-after-a-rollback-34`, two saved uploads were later told `closed`, though their slot was not lost. Most stores had gone back to before its digests, and no release
 needed the slot any more, so no loss was logged. `retries-after-the-last-release` was written to repeat that, and all its 12 retries broke the rule. Since `8fb7e25e` they get no receipt.
@@ -78,3 +78,50 @@ The programs were of the `dev` profile, two runs at a time on four shared cores 
 In it and in `drawn-9702`, the fleet's faults for a leader struck the last node, and not the writer.
 
 No other run was played, so nothing here is above 250 check-ins a second. That also leaves out distant sites, `clocks`, keepers apart, stock witnesses, an operator's changes, and `retries-after-a-rollback-34` after the fix.
+
+## Restores in turn, late verdicts and the issuer's register
+
+That evening, an independent check added D65 to D70, and played only nodes. No record shows a short release, a wrong total, a fork or a second token.
+
+**D67 was broken, and is fixed.** In `week-away-1`, a front that had just restarted said twice that there would never be a proof for a saved upload. It had the log, but not yet the configuration, and took the unknown shard for a Raft group.
+A phone erases its upload on that answer, so the events of one that had not counted were lost. A front now says so only of a group that its configuration names as Raft's or as removed. The test in `nodes/verdicts.rs` failed before that.
+A node that knew of no store would have answered alike. That was found by reading, and its guard has no test.
+
+**D65 was broken for the issuer's chunks, and is fixed.** A keeper with an empty disk copied the registers from its peers and said that it was ready, but only an issuer refilled its chunks. Four keepers in turn, and then the issuer, left no copy, whether or not the issuer had been running.
+It then signed nothing, for good. A keeper now [copies them from its peers](the-issuer-on-the-register.md) first. The first drafts held, wrongly: they struck once a chunk lay on the keepers' disks, and before the register named it.
+
+**D53 has narrowed.** With keepers apart, the issuer's register is still at the witnesses, so that no restore of the operator's disks gives a second token. While they are down, a new phone gets none, where the ledger's replicas used to suffice.
+
+**A backlog clears slowly.** `outages` and `keepers-apart-1` have had no late release since waiting tasks share one poll of each node. `storm-1` still fell behind, and was stopped with 74 releases overdue. A shard's slots are closed one after another, and a count took 0.3 to 3 s on average
+before the first deadline was missed. That deadline gives a day's slots 60 s. The proxy that carries every link had waited for a core for 674 of 800 s, so the run cannot tell a fault from starvation.
+It held at a later commit, where a cancelled call keeps its connection. But the load was then between 30 and 100, so either may be the reason.
+
+| Change to the checks | Why |
+|---|---|
+| `issuer-copies` also wipes each keeper, and `issuer-and-one-copy` strikes keepers in place of replicas. `issuer-copies` and `two-issuers` use small chunks | The register has moved |
+| `two-issuers` demands tokens with the ledger down, and none with two keepers down. It used to demand them with two keepers down | The promise has changed (D69) |
+| While Tally's own witnesses are down, `keepers-apart` sends 40 uploads that were sealed before, in place of new phones' | D53 has narrowed |
+| While a mate is down, the other nodes and proposers must say that they serve | The port to nodes had demanded only receipts |
+| A retry that is saved during a standstill must have a logged close | The port had excused any that was two hours old |
+| `ledger-restores` runs on nodes | It had been left on Raft |
+
+D12 and D34 gained conditions with nodes. D12 promises as much as before of the survivors, but a machine that was declared lost now needs a command to return.
+D34's readiness means more than it did, at the cost that a rolling restart cannot wait for it while a mate is down.
+
+The programs were of the `dev` profile, on four shared cores for each run, with disks in memory and a load between 30 and 310.
+
+| Programs of | Held | Broken |
+|---|---|---|
+| `1b5204fa` | `disks-in-turn-1`, `disks-in-turn-4` (five nodes), `running-copy-1`, `issuer-copies`, `issuer-and-one-copy`, `issuer-dies-starting`, `two-issuers-41` | `week-away-1`, `power` |
+| `54dc86d5`, with the shared poll | `outages`, `gone-for-good`, `keepers-forget-43` | `keepers-in-turn-3`, `keepers-without-issuer-3`, `keepers-apart-1`, `storm-1`, `power-2` |
+| `f910584a`, and the fix of D67 | `week-away-1`, `standby-1`, `keepers-apart-1` as changed, `churn-44`, `storm-1` | |
+| `a4285d4a`, as its author built it just before the commit | `keepers-without-issuer-3`, `keepers-in-turn-3`, `standby-42` | |
+
+`power` passed both judges, and 20 of its 21 spoiled records were caught, five of them by a separate script. As before, its last cuts took 4 to 5 s, which left no late second in which to plant a stall.
+`power-2` was written with a new seed and a quiet end. At a load of 270 it broke only `receipts-resume`, in two seconds that lie between when its last cut was due and when that was recorded. The fleet records a fault only once it has struck, so that cut had probably begun. It was not played again.
+
+Three first tries failed by their own fault: `keepers-in-turn-1` looked for chunks under a wrong name, `running-copy-1` had its copies stopped as removed machines, and `standby-1` gave each issuer an account service of its own.
+The standby took over in 3.3 to 3.6 s. No other run was played, so nothing here is above 250 check-ins a second. That also leaves out `ledger-restores`, `findings`, `tangle`, `drawn`, distant sites, clocks, stock witnesses, the SDK's phones and Raft.
+
+**The sample after the last change to a server.** Five runs held. `running-copy-1` was not judged in any of three tries, since the harness ran out of its 20,000 files. In the third, the copy's nodes held 2,000 files each and the proposers 3,000 to 5,700,
+some ten seconds after they began to climb. It had held at `1b5204fa`, before calls that are given up kept their connections. A guess: the copy repeats each put every 750 ms, and `ledger/src/forwarding.rs` has no bound on the calls that it holds. [Both are now bounded](races-in-the-fault-tests.md#connections-to-a-silent-store).

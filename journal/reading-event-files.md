@@ -71,9 +71,22 @@ A parser of its own for the commonest form of time, a quicker hash for cohorts a
 That change was taken out. The final code was then timed on three cores of a busy machine: CSV again took 2.05 times DuckDB's time, and Parquet took 9.38, 5.01 and 5.46 s against 1.13, 1.74 and 0.92. Its cells still go through text on one thread.
 
 By estimate, memory is no limit: the file is about 270 MB, or 0.03 s at 10 GB/s. At 4 cycles a byte to parse, and 200 a row to hash, sort and count, four cores at 3 GHz would need 0.2 s. So the trial is 15 times from that,
-and DuckDB 7. What is left to try: each Parquet column with a file position and a type of its own, and evaluating each distinct row once, since the phones' code looks up every column and counter by name.
+and DuckDB 7. What is left to try: each Parquet column with a type of its own, and evaluating each distinct row once, since the phones' code looks up every column and counter by name.
 
 36 million rows of one day, all in one release, took 1.3 GB and 77 s as Parquet, in the `dev` build on three busy cores, with the address space limited to 4 GiB.
+
+### Columns in parallel, again
+
+We guessed that the one thread which decodes Parquet was the limit. So each column's reader got a position of its own in the file, and they ran in parallel. The answers were right, but no gain could be measured, so it was not kept.
+These are release builds on four cores of a machine whose load was 90 to 150 on 32.
+
+| Median, in seconds | CSV, of 3 runs | of 5 more | Parquet, of 3 runs | of 5 more |
+|---|---|---|---|---|
+| DuckDB | 3.12 | 1.87 | 1.20 | 0.96 |
+| Columns in turn | 3.95 | 3.68 | 4.12 | 4.12 |
+| In parallel, which changes nothing for CSV | 4.64 | 3.98 | 4.14 | 4.46 |
+
+The profile is flat. Its largest parts are comparing bytes (9%), `Question::touched` (5%) and `Expr::value` (5%). An idle machine might still show a gain.
 
 ## The check
 

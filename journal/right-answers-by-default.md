@@ -81,6 +81,23 @@ The aims were 93%, 85%, 95%, 15% and 6%.
 **Misses.** On *groups*, a large `SUM(score)` was 15.5% off once, and their half-width was 6.3%. In the small fleet of `lib/query/tests/defaults.rs`, plain counts have 6.1%, a sum 7.8% and a `ROLLUP` 6.9%.
 I took that test's first failure for the `ROLLUP`'s, and it was the sum's. The job by region releases only 82% to 86% of the events of the two smallest fleets, and the other five jobs make up the mean.
 
+## Checked again
+
+At fa707eaf, the simulation's seven fleets went through the same six jobs ten times each. No constant had changed.
+
+| Fleet | Hold | In large cohorts | Released | Worst large count | Their half-width |
+|---|---|---|---|---|---|
+| *groups* | 98.1% | 97.1% | 97.6% | 5.9% | 4.8% |
+| *heavy* | 96.6% | 94.6% | 99.1% | 11.1% | 2.9% |
+| *clumps* | 96.9% | 98.7% | 100.0% | 6.3% | 2.9% |
+| *guess* | 97.5% | 99.1% | 99.7% | 4.8% | 2.6% |
+| *tail* | 97.9% | 99.7% | 99.7% | 5.1% | 2.6% |
+| *wave* | 97.2% | 99.4% | 99.8% | 3.5% | 2.1% |
+| *trial* | 97.7% | 99.7% | 99.7% | 3.3% | 2.5% |
+
+The privacy proof was also read against `meter.rs`, `price.rs` and `check_tariff`, by a model that had written none of them. It found no gap: the meter prices the cells that are sent, after the draw and after any zeroing,
+narrow counters pay m times their price from what the others' worst case leaves, and a new installation has none of that.
+
 ## What it costs
 
 - Large counts have intervals of about ±2.6%, where 0.1 claimed ±0.2% around a lower number.

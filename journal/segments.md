@@ -13,7 +13,7 @@ But sums commute, and retries are known by their ids, so uploads need no order. 
 | Segments sealed from the keepers alone | Two restored keepers would shorten a release, though all three stores are good |
 | **Segments that name keepers' processes, and turn to the stores only if those have ended** | Chosen. A receipt takes two round trips, and no promise about old disks gets weaker |
 
-[The manual](../docs/segments.md) has the rules. They came with an abstract model of 83 million states, which left out marks and progress. Building them changed these things.
+[The manual](../lib/segment/README.md) has the rules. They came with an abstract model of 83 million states, which left out marks and progress. Building them changed these things.
 
 ## Faults in the first design
 - **A mark was only a length.** An outbid writer can leave three batches on one store, while its successor commits and marks a chain of two. If two keepers and two stores then forget, the seal is the *longer*

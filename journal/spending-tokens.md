@@ -44,3 +44,5 @@ the auditor notes such days.
 One run on the busy Xeon, in the `dev` profile: a set of 40 million ids took **958 MB** resident, and 610 frozen parts of 1 MiB in a checkpoint.
 Rebuilding its index from those parts took 18 s, while a build ran on the same cores. A replica that restarts late in the day pays that, where
 without tokens it holds only two hours of ids. An upload grows by 354 bytes, and an offer by 774.
+
+**A second reading** of `enclave/rsa-batch`, by a model that ran nothing, found no fault in its arithmetic, padding, `unsafe` code or fallback; but at `e104465d` nothing measured its time on tokens, and its fuzzing compared only verdicts under one key.

@@ -13,7 +13,8 @@ A real job is tuned for 40 million phones, and withholds cohorts of under 150 to
 | Skip TLS and tokens, to run more phones | It would no longer show the default deployment, and a hundredfold would still be missing |
 | Make events common | Chosen. About 75% of phones are warned each day in place of 2%, so 12,000 phones weigh as much as 450,000 |
 
-Common events wear out the meter: a job's default noise pays for about six answers in 28 days. So each phone lives each day as a fresh copy of itself, which keeps only its tokens.
+Common events wear out the meter: a job's default noise pays for about six answers in 28 days. So each phone's meter is emptied each day.
+At first a phone lived each day as a fresh copy of itself. That also threw away the events which wait for their day to end, so a job by `event_date` counted 5,183 of 9,600 links.
 The demo says both things, in the terminal and on every page of the console.
 
 Our first try kept the schema's 250 regions. The largest cohort had 571 ± 42 warnings in six hours, and 246 regions were withheld. The phones now live in twelve.

@@ -1,6 +1,6 @@
 # The fault check before the split
 
-This was the page on reliability until [the present one](../docs/reliability.md) replaced it. Its figures are from before the aggregator was
+This was the page on reliability until [the next check](the-fault-check-of-raft-groups.md) replaced it. Its figures are from before the aggregator was
 [split into an enclave and a host](an-enclave-without-io.md).
 
 A fault may cost time, but never a right answer. This page describes one check of that, on a release build of `b857bea`, by someone
@@ -13,7 +13,7 @@ Simulated phones, attackers and engineers recorded all that they sent and got ba
 given old or empty disks, and had their power cut. The deployment was the default, with a relay and tokens; only the second phone's schedules
 sometimes turn those off. The machines were virtual (AMD EPYC), and their fsync takes under a millisecond.
 
-Records from `tally fleet` were read by [its judge](../docs/promises.md), and recounted by a separate script. [The second phone](../outside) has a judge of its own.
+Records from `tally fleet` were read by [its judge](../lab/checker/README.md), and recounted by a separate script. [The second phone](../outside) has a judge of its own.
 To show that the judges can fail, twelve records were doctored, such as by dropping an upload or adding one to a total. All twelve were rejected.
 
 The workloads were written for this check, and are not in the repository. `make faults` and `make outside` play schedules of the same kind.

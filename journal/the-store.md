@@ -31,7 +31,7 @@ Reusing old files would save about 100 µs on a batch of 650 uploads, which is 0
 `O_DIRECT` gains too little for its aligned buffers. fjall costs twice as much, and would also copy each batch again when it compacts, which runs this short hardly show.
 
 ## What the real store adds
-`examples/speed.rs`, at 12.4 KB, with each change alone. The variants ran in turn, twice, at a load of 48. That doubled the first row against [the quieter runs](../docs/segments.md#the-store).
+`examples/speed.rs`, at 12.4 KB, with each change alone. The variants ran in turn, twice, at a load of 48. That doubled the first row against [the quieter runs](../lib/segment/README.md#the-store).
 
 | µs | Direct | Over HTTP |
 |---|---|---|

@@ -175,6 +175,23 @@ def churn(s: changes.Play) -> None:
     s.say(f"{steps}")
 
 
+def keepers_restart_without_the_ledger(s: changes.Play) -> None:
+    """Keepers restart one at a time, with their disks whole. After the second, nodes may wait for the ledger."""
+    first, second = s.all("witness")[:2]
+    s.clock.set(s.clock.now(), speed=1)
+    s.kill(*(down := s.all("ledger")))
+    s.saves("while the ledger is down", "ledger-outage-saves")
+    s.restart(first)
+    s.saves(f"once {first.name} has restarted", "ledger-outage-saves")
+    s.restart(second)
+    if play.CORE == "raft":
+        s.saves(f"once {second.name} has restarted too", "ledger-outage-saves")
+    s.hold(5)
+    s.start(*down)
+    s.clock.set(s.clock.now())
+    s.well("once the ledger is back")
+
+
 STEPS: dict[str, list[Callable[[changes.Play], None]]] = {
     "sites": [one_site_fails, old_site_beside_an_absent_one, restarts_without_the_ledger],
     "keepers-forget": [keepers_forget_beside_a_bad_store, keepers_forget_beside_a_bad_store, two_keepers_return_empty],
@@ -182,9 +199,10 @@ STEPS: dict[str, list[Callable[[changes.Play], None]]] = {
     "stores-fill": [stores_fill],
     "churn": [churn] * 3,
 }
-SCENARIOS = {
+SCENARIOS: dict[str, Any] = {
     f"{name}-{seed}": (partial(in_turn, steps=steps), {"start_hour": seed * 5 % 23, "tmpfs": stores_fill in steps})
     for seed in range(1, 49)
     for name, steps in STEPS.items()
     if play.CORE == "segments"
 }
+SCENARIOS["keepers-restart-without-the-ledger"] = keepers_restart_without_the_ledger, {}

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import changes
 import play
+import retries
 from harness import machines
 from harness.clock import SPEED
 from stock_witness import StockWitness
@@ -41,14 +42,25 @@ class Play(changes.Play):
 
 
 def witnesses_down(s: Play) -> None:
+    """Tally's own witnesses hold the issuer's register, so without them only phones that have tokens can upload."""
+    s.clock.set(s.clock.now(), speed=20)
+    waiting = retries.sealed_unsent(s, 120)
+    s.clock.set(s.clock.now())
+
+    def saves(when: str) -> None:
+        if s.stock:
+            s.saves(when, "receipts-need-only-keepers")
+        retries.are_told(s, [waiting.pop() for _ in range(40)], "saved", "receipts-need-only-keepers", when)
+
     s.leave_down(4)
     s.hold(2)
-    s.saves("while every witness is down", "receipts-need-only-keepers")
+    saves("while every witness is down")
     s.restart(s.ranked("aggregator")[0])
-    s.saves("under a new leader while every witness is down", "receipts-need-only-keepers")
+    saves("under a new leader while every witness is down")
     # A cold start reads its own nonce in a witnessed checkpoint before it counts.
     s.restart(*s.all("aggregator"))
     s.saves_nothing("after a cold start while every witness is down", "no-receipt-without-witnesses")
+    s.expect("no-receipt-without-witnesses", "nor with a token", lambda: retries.verdicts(s, waiting) == {"none"})
     s.alarms("while every witness is down")
     s.leave_down(1)
     s.saves("with three witnesses", "three-witnesses-suffice")

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use aggregator::api::{Sealed, SealingKeyId};
 use bytes::Bytes;
+use digests::Page;
 use futures_util::FutureExt;
 use protocol::{Day, GroupId, Hash, Header, PublicKey, Slot};
 use segment::{Ballot, Batch, BatchName, Digest, ProcessId, Section, SegmentId};
@@ -13,7 +14,7 @@ use store::FileName;
 
 use super::{
     chain::{Chain, Link},
-    files::{Kind, Label, Part, Root, decode_draft, encode_draft, page_holds, pages},
+    files::{Kind, Label, Part, Root, decode_draft, encode_draft, list},
 };
 
 const SEGMENT: SegmentId = SegmentId { first_slot: Slot(0), nonce: [1; 16] };
@@ -26,10 +27,10 @@ pub fn files(input: &[u8]) -> bool {
     let draft = decode_draft(input).inspect(|draft| assert_eq!(encode_draft(draft), input));
     let root = Root::decode(input).inspect(|root| assert_eq!(root.encode(), input));
     let digests = Vec::from_iter(input.as_chunks().0.iter().copied().map(Digest));
-    let sorted = pages(digests.clone());
+    let sorted = list(Slot(0), digests.clone());
     for digest in digests {
-        assert!(page_holds(&sorted[0].1, digest));
-        _ = (page_holds(input, digest), root.as_ref().map(|root| root.page_of(digest)));
+        assert!(Page(sorted[0].1.clone()).holds(digest));
+        _ = (Page(name.label.clone()).holds(digest), root.as_ref().map(|root| root.page_of(digest)));
     }
     label.is_some() || draft.is_ok() || root.is_ok()
 }

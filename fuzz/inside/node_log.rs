@@ -10,7 +10,7 @@ use super::{VERSION, header, parse};
 pub fn file(input: &[u8]) -> bool {
     let check = |bytes: &[u8]| {
         let Ok(Some((length, update))) = parse(bytes) else { return false };
-        assert_eq!(update.size, update.entries.len() as u64);
+        assert!(update.size >= update.entries.len() as u64);
         assert_eq!(encode(&parse(&bytes[..length]).unwrap()), encode(&Some((length, update))));
         true
     };

@@ -4,11 +4,12 @@ use std::{fs, path::Path, sync::LazyLock};
 
 use bytes::Bytes;
 use keeper::EntryStore;
-use log_copy::{TilePath, decode_bundle, encode_bundle};
+use log_copy::{LogCopy, TilePath, decode_bundle, encode_bundle};
+use merkle_tree::Tree;
 use protocol::encode;
 use tlog::*;
 use witness::Judge;
-use witness_client::{AddEntries, Ballot, LogKey, Proposal};
+use witness_client::{AddCheckpoint, AddEntries, Ballot, LogKey, Proposal};
 
 use crate::{
     numbered,
@@ -43,7 +44,7 @@ pub fn files(input: &[u8]) -> bool {
         0 => Checkpoint::parse(text).map(|head| assert_eq!(head.text(), text)).is_ok(),
         1 => Policy::parse(text).map(|policy| assert_eq!(Policy::parse(&policy.text()), Ok(policy))).is_ok(),
         2 => text.parse::<VerifierKey>().map(|key| assert_eq!(key.to_string().parse(), Ok(key))).is_ok(),
-        3 => text.parse().map(|(TilePath::Hashes(id) | TilePath::Entries(id))| TREES[0].tile(id)).is_ok(),
+        3 => text.parse().map(|(TilePath::Hashes(id) | TilePath::Entries(id))| id.hashes(&TREES[0])).is_ok(),
         _ => decode_bundle(bytes).map(|entries| assert_eq!(encode_bundle(entries).unwrap(), bytes)).is_ok(),
     }
 }
@@ -186,4 +187,30 @@ pub fn entry_seeds() -> Vec<Vec<u8>> {
     };
     let replacement = write_script(&[request((0, 6, 8)), page(6, 8), page(8, 9)]);
     scripts.map(|requests| write_script(&requests.map(request))).into_iter().chain([replacement]).collect()
+}
+
+/// The input is a volume's index and a snapshot, each under its right hash, and then the volume's bundles.
+pub fn volumes(input: &[u8]) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let (head, bundles) = input.split_at(input.len().min(INDEX_BYTES));
+    let file =
+        [&b"tally log\n\x01\xfe"[..], &(head.len() as u64).to_le_bytes(), &Hash::of(head).0, head, bundles]
+            .concat();
+    ["snapshot", "volume-000000"].iter().for_each(|name| fs::write(folder.path().join(name), &file).unwrap());
+    assert!(
+        LogCopy::open::<()>(folder.path(), &TRUST)
+            .unwrap()
+            .is_none_or(|(log, ())| log.require_sound().is_ok())
+    );
+    let entries = LogCopy::salvage(folder.path()).unwrap();
+    assert!(entries.len().is_multiple_of(256));
+    !entries.is_empty()
+}
+
+/// Of a volume that has one tile.
+const INDEX_BYTES: usize = 39;
+
+pub fn volume_seeds() -> Vec<Vec<u8>> {
+    let bundle = encode_bundle((0..256).map(|n| entry(0, n))).unwrap();
+    vec![[encode(&(vec![(TREES[0].root(256).unwrap(), [0u8; 3], bundle.len())], 0u8)), bundle].concat()]
 }

@@ -7,6 +7,7 @@
 
 mod config;
 mod disks;
+mod edge;
 mod entries;
 mod gateway;
 mod hardware;
@@ -15,11 +16,13 @@ mod nodes;
 mod operator;
 mod phones;
 mod registers;
+mod rsa_lanes;
 mod segments;
 mod state_machine;
 mod text;
 mod tokens;
 mod uploads;
+mod verdicts;
 
 use std::{
     env, fs,
@@ -29,6 +32,7 @@ use std::{
     },
 };
 
+use rsa_lanes::Number;
 use serde::de::DeserializeOwned;
 
 /// A name, inputs to start from, and what to do with each input.
@@ -50,11 +54,16 @@ const TARGETS: &[Target] = &[
     ("phone-views", phones::view_seeds, phones::views),
     ("phone-offers", operator::script_seeds, phones::offers),
     ("phone-files", phones::file_seeds, phones::files),
+    ("verdict-proofs", verdicts::seeds, verdicts::proofs),
     ("links", text::link_seeds, text::links),
     ("pem", text::pem_seeds, text::pem),
+    ("tls-hello", edge::hello_seeds, edge::hello),
+    ("http1", edge::http1_seeds, edge::http1),
+    ("ml-kem", edge::ml_kem_seeds, edge::ml_kem),
     ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),
+    ("rsa-lanes", rsa_lanes::seeds, rsa_lanes::powers),
     ("node-requests", nodes::request_seeds, nodes::requests),
     ("node-counts", nodes::count_seeds, nodes::counts),
     ("records", uploads::record_seeds, uploads::records),
@@ -65,6 +74,7 @@ const TARGETS: &[Target] = &[
     ("replica-records", replica::fuzzing::record_seeds, replica::fuzzing::decode_record),
     ("register-requests", registers::request_seeds, registers::requests),
     ("register-answers", registers::answer_seeds, registers::answers),
+    ("issuer-entries", registers::issuer_seeds, registers::issuer_entries),
     ("register-file", registers::file_seeds, registers::file),
     ("segment-batches", segments::batch_seeds, segments::batches),
     ("segment-rounds", segments::round_seeds, segments::rounds),
@@ -72,6 +82,7 @@ const TARGETS: &[Target] = &[
     ("store-files", disks::damage_seeds, segments::files),
     ("counter-files", node::fuzzing::file_seeds, node::fuzzing::files),
     ("counter-chains", node::fuzzing::chain_seeds, node::fuzzing::chains),
+    ("log-volumes", log::volume_seeds, log::volumes),
     ("node-log", node::log_fuzzing::seeds, node::log_fuzzing::file),
     ("state-machine", state_machine::seeds, state_machine::run),
 ];

@@ -7,12 +7,13 @@ use std::sync::{Arc, LazyLock};
 
 use attest::{Identity, Quote};
 use bytes::Bytes;
+use merkle_tree::Tree;
 use phone::{Expr, Question};
 use privacy::{Budget, Fraction};
 use protocol::*;
 use serde::{Deserialize, Serialize};
 use tee_emulator::{Chip, Vendor};
-use tlog::{Checkpoint, Policy, Signer, Tree};
+use tlog::{Checkpoint, Policy, Signer};
 
 use crate::{pick, write_script};
 

@@ -3,9 +3,9 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use merkle_tree::Tree;
 use phone::*;
 use protocol::{Hash, ProvenEntry, Upload, View, encode};
-use tlog::Tree;
 
 use crate::{
     numbered,

@@ -122,7 +122,8 @@ pub fn file(input: &[u8]) -> bool {
     static WRITTEN: LazyLock<(Vec<u8>, Vec<Stored>)> = LazyLock::new(|| {
         let ((state, page), folder) = (voted(), Path::new("keeper"));
         fs::create_dir_all(folder).unwrap();
-        let (mut disk, mut states) = (Disk::create(folder, &[]).unwrap(), vec![Stored::default()]);
+        let (mut disk, mut states) =
+            (Disk::create(folder, &Stored::default()).unwrap(), vec![Stored::default()]);
         let promise = Change::Promise(Name::Head, KEYS.sign_ballot(Name::Head, Ballot::FENCE));
         for change in [Change::Vote(Name::Log, state.vote.unwrap(), page), promise, Change::CaughtUp] {
             let mut stored = states.last().unwrap().clone();
@@ -149,4 +150,18 @@ impl Scheme for Gullible {
     fn verify(&self, _: Owner, _: &[u8], _: &Signature) -> bool {
         true
     }
+}
+
+/// Whatever the issuer reads in its register, a snapshot says the same.
+pub fn issuer_entries(input: &[u8]) -> bool {
+    issuer::Contents::of(&Vec::from_iter(script::<bytes::Bytes>(input))).is_ok_and(|contents| {
+        assert_eq!(issuer::Contents::of(&contents.entries()).unwrap(), contents);
+        contents.lines().len() > 0
+    })
+}
+
+pub fn issuer_seeds() -> Vec<Vec<u8>> {
+    let (line, chunk) =
+        ([&[1, 3, 0, 1, 5][..], &[7; 14]].concat(), [&[1, 4, 1, 5, 15][..], &[7; 32], &[0]].concat());
+    vec![write_script::<Vec<u8>>(&[line, chunk])]
 }

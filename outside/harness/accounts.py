@@ -2,6 +2,7 @@
 
 import re
 import threading
+from functools import cache
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 PREFIX = "account-of-a-person-"
@@ -29,9 +30,16 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
-def serve_for(issuer):
-    service = Service((issuer.address, 0), Handler)
+@cache
+def service_at(address: str) -> Service:
+    """An issuer and its standby must name the same one."""
+    service = Service((address, 0), Handler)
     threading.Thread(target=service.serve_forever, daemon=True).start()
+    return service
+
+
+def serve_for(issuer):
+    service = service_at(issuer.address)
     config = issuer.folder / "issuer.toml"
     section = '[accounts.service]\naddress = "{}:{}"'.format(*service.server_address)
     config.write_text(re.sub(r'\[accounts\.signed]\nseed = "\w+"', section, config.read_text()))

@@ -78,7 +78,10 @@ def issuer(site, account, device="phone"):
     """The issuer, as one of an account's devices calls it."""
 
     def ask(day, request):
-        began, (address,) = time.monotonic(), site.addresses("issuer")
+        return next(filter(None, (ask_at(address, day, request) for address in site.addresses("issuer"))), None)
+
+    def ask_at(address: str, day: int, request: bytes) -> bytes | None:
+        began = time.monotonic()
         with site.connect(address) as connection:
             credential, content_type = f"{account}/{device}", "application/private-token-request"
             status, body = connection.ask(f"/v1/tokens/{day}", request, credential, content_type)

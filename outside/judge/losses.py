@@ -6,16 +6,16 @@ def due(end):
     return (end + 1) * 3600
 
 
-def reports(record, group, slots, by):
-    """Where the group logged as lost one of these slots, if that had begun when it recovered from a disaster."""
-    keys = {key.value.terms.public for key in record.entries("key") if key.value.terms.group == group}
-    held = {slot for d in record.disasters if d.group == group and d.began < by for slot in slots if slot <= d.slot}
+def reports(record, slots, by, shard=None):
+    """Where any shard, or that one, logged as lost one of these slots that had begun at a recovery from a disaster."""
+    keys = {key.value.terms.public for key in record.entries("key") if shard in (None, key.value.terms.group)}
+    held = {slot for d in record.lost_triples if d.began < by for slot in slots if slot <= d.slot}
     lost = (close for close in record.entries("close") if close.value.closing.kind == "lost")
     return [close.index for close in lost if close.value.key in keys and not held.isdisjoint(close.value.slots)]
 
 
-def took_slot(record, group, slot, by):
-    return bool(reports(record, group, [slot], by))
+def took_slot(record, shard, slot, by):
+    return bool(reports(record, [slot], by, shard))
 
 
 def first_entry(record, window):
@@ -25,17 +25,11 @@ def first_entry(record, window):
 
 
 def took_release(record, window, by):
-    """Whether a group's disaster took the counts of one of its slots before it was charged."""
-    groups, entry = {d.group for d in record.disasters if d.group is not None}, first_entry(record, window)
-    return any(index < entry for group in groups for index in reports(record, group, window.slots, by))
+    """Whether a disaster took the counts of one of its slots before it was charged."""
+    return any(index < first_entry(record, window) for index in reports(record, window.slots, by))
 
 
 def took_numbers(record, window, by):
     """Whether a disaster took its slots, and was first reported after the charge. It may then stay pending."""
-    struck = (d for d in record.disasters if d.group is not None and due(window.slots.stop) <= d.clock and d.began < by)
-    return any(reports(record, d.group, window.slots, by) for d in struck) and not took_release(record, window, by)
-
-
-def took_noise(record, window):
-    """Whether a group may have forgotten that it had drawn the release's noise."""
-    return any(d.group is not None and due(window.slots.stop) <= d.clock for d in record.disasters)
+    was_struck = any(due(window.slots.stop) <= d.clock and d.began < by for d in record.lost_triples)
+    return was_struck and bool(reports(record, window.slots, by)) and not took_release(record, window, by)

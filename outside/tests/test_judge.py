@@ -236,10 +236,12 @@ def other_group(f, struck):
     return next(key.value.terms.group for key in f.good.entries("key") if key.value.terms.group != struck.group)
 
 
-@breaks("releases-arrive")
-def a_stuck_release_is_blamed_on_a_disaster_of_one_group_and_a_report_of_another(f):
+def test_a_lost_triple_excuses_the_report_of_another_shard(tour, good):
+    f = Forgery(tour, good)
     struck = disaster(f, "aggregator", "group")
     log_as_lost(f, strand(f, struck), other_group(f, struck))
+    verdict = judge(f.record(), "releases-arrive")
+    assert verdict.word == "held" and len(verdict.excused) == 1
 
 
 @breaks("releases-arrive")
@@ -482,7 +484,41 @@ def counts_are_on_a_disk(f):
 
 @breaks("a-token-counts-once")
 def a_spent_token_counts(f):
-    f.recount(f.one("sealed", kind="spent-token").upload, 1)
+    f.recount(beaten(f), 1)
+
+
+def beaten(f):
+    """An upload that was told `saved`, and whose token paid for another."""
+    saved = (name for name in f.good.uploads if "saved" in f.good.receipts[name])
+    return next(name for name in saved if set(f.good.counts[name]) == {0})
+
+
+@breaks("saved-counts-once")
+def neither_use_of_a_token_counts(f):
+    f.recount(next(rival for rival in f.good.rivals[beaten(f)] if any(f.good.counts[rival])), 0)
+
+
+def drop_records(f, kind):
+    f.relog("segments", lambda entry: setattr(entry, "records", [it for it in entry.records if it.kind != kind]))
+
+
+@breaks("slots-finish-before-their-count")
+def segments_are_never_sealed(f):
+    drop_records(f, "seal")
+
+
+@breaks("slots-finish-before-their-count")
+def the_floor_never_rises(f):
+    drop_records(f, "floor")
+
+
+@breaks("seals-cover-their-marks")
+def seals_are_a_batch_short(f):
+    def shorten(entry):
+        for seal in (it.value for it in entry.records if it.kind == "seal"):
+            seal.tip.length -= 1
+
+    f.relog("segments", shorten)
 
 
 @breaks("an-unspent-token-is-taken")

@@ -67,6 +67,39 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/fleet:
+    get:
+      operationId: getFleet
+      summary: The guesses that plans go by, with the size that the fleet is set to
+      responses:
+        "200":
+          description: As this front knows them
+          content: { application/json: { schema: { $ref: "#/components/schemas/Fleet" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/alerts:
+    get:
+      operationId: listAlerts
+      summary: Each job that is watched for outbreaks, with its alerts of the last week
+      responses:
+        "200":
+          description: By the jobs' names
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Watched" } } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/budget:
+    get:
+      operationId: getBudget
+      summary: Who holds the budget that a phone allows all jobs, and what is free
+      responses:
+        "200":
+          description: Each share is at its worst from the next midnight on, with scheduled jobs and renewals
+          content: { application/json: { schema: { $ref: "#/components/schemas/BudgetReport" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/files:
     post:
       operationId: storeFile
@@ -155,6 +188,135 @@ paths:
         "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/candidates:
+    post:
+      operationId: publishCandidate
+      summary: Log a model that only a rollout can give to phones
+      description: Needs a publisher.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Model" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Published" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`version_taken` or `retired`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/rollouts:
+    post:
+      operationId: startRollout
+      summary: Give a candidate to some phones, from the next midnight
+      description: Needs a publisher.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, sql, model, percent]
+              additionalProperties: false
+              properties:
+                name: { type: string }
+                sql: { type: string, description: It selects the one rate by which the candidate is judged }
+                model: { type: integer, minimum: 0, maximum: 4294967295 }
+                percent: { $ref: "#/components/schemas/Percent" }
+                higher_is_better: { type: boolean }
+      responses:
+        "200": { $ref: "#/components/responses/RolloutReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`cannot_roll_out`, or any reason for which a job is refused"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/rollouts/{job}:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    get:
+      operationId: getRollout
+      summary: The verdict of the rollout with this name, and each day's numbers
+      responses:
+        "200": { $ref: "#/components/responses/RolloutReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "502": { $ref: "#/components/responses/Unfit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/rollouts/{job}/stages:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    post:
+      operationId: widenRollout
+      summary: Begin a stage with another share of phones, at the next midnight
+      description: Needs a publisher.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [percent]
+              additionalProperties: false
+              properties: { percent: { $ref: "#/components/schemas/Percent" } }
+      responses:
+        "200": { $ref: "#/components/responses/RolloutReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409":
+          description: "`cannot_roll_out`, or any reason for which a job is refused"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/rollouts/{job}/promote:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    post:
+      operationId: promoteRollout
+      summary: Offer the candidate to all phones, and end the rollout
+      description: Needs a publisher.
+      responses:
+        "200": { $ref: "#/components/responses/RolloutReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409":
+          description: "`cannot_roll_out`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/rollouts/{job}/back:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    post:
+      operationId: rollBack
+      summary: Take the candidate from all phones, and end the rollout
+      description: Needs an engineer.
+      responses:
+        "200": { $ref: "#/components/responses/RolloutReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409":
+          description: "`cannot_roll_out`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/jobs:
     get:
       operationId: listJobs
@@ -179,7 +341,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`starts_in_past` or `retired`; or `name_taken`, `phones_would_refuse`, `too_costly` or `offer_too_large`, beside the jobs already logged"
+          description: "`starts_in_past` or `retired`; or `name_taken`, `over_quota`, `cannot_amend`, `phones_would_refuse`, `too_costly` or `offer_too_large`, beside the jobs already logged"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/QuotaUsed" }
@@ -222,6 +384,10 @@ paths:
     get:
       operationId: listReleases
       summary: The whole schedule of a job, or of every job with a name, by first slot and then by length
+      parameters:
+        - { name: last, in: query, schema: { $ref: "#/components/schemas/U32" }, description: "Only so many, up to `before` or else to the last that has begun" }
+        - { name: before, in: query, schema: { $ref: "#/components/schemas/U32" }, description: Only those with lower numbers }
+        - { name: hours, in: query, schema: { $ref: "#/components/schemas/U32" }, description: Only those of this length }
       responses:
         "200":
           description: Past and to come
@@ -251,6 +417,7 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/ReleaseReport" } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/NotYet" }
         "410": { $ref: "#/components/responses/Never" }
@@ -269,6 +436,7 @@ paths:
         "200": { description: The bytes, content: { application/octet-stream: {} } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/NotYet" }
         "410": { $ref: "#/components/responses/Never" }
@@ -302,6 +470,7 @@ paths:
                   is_large: { type: boolean }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/NotYet" }
         "502": { $ref: "#/components/responses/Unfit" }
@@ -323,6 +492,40 @@ paths:
         "200":
           description: The sum
           content: { application/json: { schema: { $ref: "#/components/schemas/ReleaseReport" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "502": { $ref: "#/components/responses/Unfit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{job}/sums/{period}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - { name: period, in: path, required: true, schema: { type: string, enum: [week, month] } }
+    get:
+      operationId: sumReleasesByPeriod
+      summary: That sum for each week from Monday, or each calendar month, in UTC
+      description: If the job groups by `event_date`, this puts each day's instalments together, and `from` and `to` choose those days.
+      parameters:
+        - { name: hours, in: query, description: As in an export, schema: { $ref: "#/components/schemas/U32" } }
+        - { name: from, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
+        - { name: to, in: query, description: As in an export, schema: { $ref: "#/components/schemas/Slot" } }
+        - { name: by, in: query, description: "The dimensions to keep, with commas between", schema: { type: string } }
+      responses:
+        "200":
+          description: One for each period in which a release that is out starts
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [period, is_whole, sum]
+                  properties:
+                    period: { $ref: "#/components/schemas/Slots" }
+                    is_whole: { type: boolean, description: Whether the sum has all the period's hours and no others }
+                    sum: { $ref: "#/components/schemas/ReleaseReport" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
@@ -362,6 +565,7 @@ paths:
           content: { text/csv: {}, application/x-ndjson: {}, application/vnd.apache.parquet: {} }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "502": { $ref: "#/components/responses/Unfit" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -397,8 +601,9 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Prospect" } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`name_taken`, `starts_in_past` or `offer_too_large`"
+          description: "`name_taken`, `over_quota`, `cannot_amend`, `starts_in_past` or `offer_too_large`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -435,7 +640,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`retired`, `name_taken`, `phones_would_refuse`, `too_costly`, `starts_in_past` or `offer_too_large`"
+          description: "`retired`, `name_taken`, `over_quota`, `cannot_amend`, `phones_would_refuse`, `too_costly`, `starts_in_past` or `offer_too_large`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/QuotaUsed" }
@@ -493,6 +698,7 @@ components:
               name: { type: string, minLength: 1, maxLength: 100 }
               sql: { type: string, description: See `docs/jobs.md` }
               fleet: { $ref: "#/components/schemas/Fleet" }
+              amend: { type: boolean, description: "Whether it takes the place of the running job of its name, from the next midnight" }
               after:
                 type: array
                 maxItems: 100
@@ -520,8 +726,11 @@ components:
     BadRequest:
       description: The request is malformed, breaks a rule, or names a file that is not stored
       content: &problem { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    RolloutReport:
+      description: The rollout
+      content: { application/json: { schema: { $ref: "#/components/schemas/RolloutReport" } } }
     Unauthorized: { description: "`no_token`, `wrong_token`, `revoked_token` or `expired_token`", content: *problem }
-    Forbidden: { description: "`wrong_role`", content: *problem }
+    Forbidden: { description: "`wrong_role`, `wrong_team` or `not_a_reader`", content: *problem }
     NotFound: { description: "There is no such job, release or format", content: *problem }
     TooLarge: { description: "`too_large`", content: *problem }
     NotYet: { description: "The release may yet come: `open` or `pending`", content: *problem }
@@ -683,6 +892,95 @@ components:
               gate: { $ref: "#/components/schemas/U64" }
               threshold: { $ref: "#/components/schemas/U64" }
 
+    Watched:
+      type: object
+      required: [job, until, has_baseline, alerts]
+      properties:
+        job: { type: string, description: Its name }
+        until: { type: [integer, "null"], description: The slot after its newest release that is out }
+        has_baseline: { type: boolean, description: Whether that release could have raised an alert }
+        alerts: { type: array, items: { $ref: "#/components/schemas/Alert" }, description: Newest first }
+    Alert:
+      type: object
+      description: It is also the body of a call to the webhook
+      required: [id, job, kind, dimensions, labels, slots, ended, observed, expected, text]
+      properties:
+        id: { $ref: "#/components/schemas/Hash", description: Every front gives the same }
+        job: { type: string }
+        kind: { enum: [rise, new_domain] }
+        dimensions: { type: array, items: { type: string } }
+        labels: { type: array, items: { type: object }, description: "The cohort, as in a release's row" }
+        slots: { $ref: "#/components/schemas/Slots", description: The release that raised it }
+        ended: { type: [integer, "null"], description: The slot after the first release by which it was over }
+        observed: { type: integer, description: About how many check-ins showed it until it was raised }
+        expected: { type: integer, description: "How many are usual, or the threshold that a domain used to be under" }
+        text: { type: string, description: All that in a sentence }
+    Percent: { type: integer, minimum: 1, maximum: 99, description: Of phones that run the candidate }
+    Verdict: { type: string, enum: [undecided, better, worse, unbalanced] }
+    RolloutReport:
+      type: object
+      required: [name, state, verdict, summary, stages]
+      properties:
+        name: { type: string }
+        state: { type: string, enum: [scheduled, running, ended, rolled_back, promoted] }
+        verdict: { $ref: "#/components/schemas/Verdict" }
+        summary: { type: string }
+        stages:
+          type: array
+          items:
+            type: object
+            required: [job, model, percent, rate, higher_is_better, slots, days]
+            properties:
+              job: { $ref: "#/components/schemas/Hash" }
+              model: { type: integer }
+              percent: { $ref: "#/components/schemas/Percent" }
+              rate: { type: string }
+              higher_is_better: { type: boolean }
+              slots: { $ref: "#/components/schemas/Slots" }
+              days:
+                type: array
+                items:
+                  type: object
+                  description: Each pair is the control's and then the candidate's. All but `check_ins` is over the stage's days so far
+                  required: [slots, verdict, check_ins, rates, difference]
+                  properties:
+                    slots: { $ref: "#/components/schemas/Slots" }
+                    verdict: { $ref: "#/components/schemas/Verdict" }
+                    check_ins: { type: array, items: { type: [integer, "null"] } }
+                    rates: { type: [array, "null"], items: { type: number } }
+                    difference:
+                      type: [object, "null"]
+                      properties: { value: { type: number }, low: { type: number }, high: { type: number } }
+    Share:
+      description: A part of each limit that a phone sets on all jobs together, where 1 is the whole
+      type: object
+      required: [privacy, delta, work]
+      properties: { privacy: { type: number }, delta: { type: number }, work: { type: number } }
+    BudgetReport:
+      type: object
+      required: [free, teams]
+      properties:
+        free: { $ref: "#/components/schemas/Share" }
+        teams:
+          type: array
+          items:
+            type: object
+            required: [team, quota, held, free, largest_epsilon, jobs]
+            properties:
+              team: { type: string, description: "Empty for the jobs that have none, which come last" }
+              quota: { type: number }
+              held: { $ref: "#/components/schemas/Share" }
+              free: { $ref: "#/components/schemas/Share" }
+              largest_epsilon: { type: number, description: "Of one more job of 28 days, with the default delta and noise" }
+              jobs:
+                type: array
+                items:
+                  type: object
+                  required: [name, epsilon, held]
+                  properties:
+                    name: { type: string }
+                    epsilon: { type: [number, "null"] }
+                    held: { $ref: "#/components/schemas/Share" }
     JobSummary:
       type: object
       required: [id, name, owner, description, renews, renewal_of, slots, state, releases_scheduled, releases_charged, spending]
@@ -692,8 +990,11 @@ components:
         owner: { type: string, description: "For a job in SQL that names nobody, the token that created it" }
         description: { type: string }
         renews: { type: boolean, description: Whether the last job of its name will be followed by another term }
+        alerts: { type: boolean, description: Whether it is watched for outbreaks }
         renewal_of: { type: [string, "null"], description: "The id of the term before, if this one is a renewal" }
         slots: { $ref: "#/components/schemas/Slots" }
+        team: { type: string, description: Empty if it has none }
+        amended_at: { type: [integer, "null"], description: The slot from which an amendment takes its place }
         state: { type: string, enum: [scheduled, running, ended, retired] }
         releases_scheduled: { $ref: "#/components/schemas/U64" }
         releases_charged: { $ref: "#/components/schemas/U64" }
@@ -721,6 +1022,7 @@ components:
       type: object
       required: [job, slots, share, standing, hours_missed]
       properties:
+        number: { type: integer, description: "Its place in the whole list, from 1" }
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         share: { $ref: "#/components/schemas/Fraction" }
@@ -744,6 +1046,7 @@ components:
           properties:
             check_ins: { $ref: "#/components/schemas/U64", description: All the uploads of its hours }
             check_ins_before: { $ref: "#/components/schemas/U64", description: Those of the same hours one period of whole days earlier }
+            extra_hours: { type: number, description: About how many more hours than usual each check-in holds after an outage }
             phone_days: { $ref: "#/components/schemas/Measured", description: The time that the uploads of phones that can answer cover }
             denominator: { enum: [check_ins, phone_days], description: What each row's `base` counts }
             has_schema: { $ref: "#/components/schemas/Measured", description: The share of those phones whose app has the job's schema }
@@ -754,7 +1057,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, older_apps, may_be_outgrown, outgrown, unlisted] }
+              kind: { enum: [bounded, older_sdks, may_hold_back, shared_limit, after_outage, older_apps, may_be_outgrown, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
@@ -816,10 +1119,13 @@ components:
         rows: { $ref: "#/components/schemas/Rows" }
         totals:
           $ref: "#/components/schemas/Rows"
-          description: The subtotals of a `ROLLUP`, which include withheld cohorts. Each has only its first few labels
+          description: The subtotals of a `ROLLUP`, which include withheld cohorts. Each has only its first few labels, unless it has `grouped_by`
+        rest:
+          $ref: "#/components/schemas/Rows"
+          description: For each subtotal, what is left of its counts after the rows under it. It has that subtotal's labels, and no measures
         left_out:
           $ref: "#/components/schemas/Rows"
-          description: The released rows and subtotals that the job's `HAVING` or `LIMIT` leaves out of the other two lists, if any
+          description: The released rows and subtotals that the job's `GROUPING SETS`, `HAVING` or `LIMIT` leave out of the other lists, if any
     Measured:
       type: [object, "null"]
       description: A number with a 95% interval. Null if it is not measured
@@ -833,6 +1139,8 @@ components:
         properties:
           cohort: { type: [integer, "null"], description: Its number in the raw release. Null for a domain }
           labels: { $ref: "#/components/schemas/Values" }
+          grouped_by: { type: array, items: { type: integer }, description: "The places of the labels' dimensions, unless they are the first few. Such a row is a sum of released cohorts" }
+          rest_of: { type: array, items: { type: integer }, description: "In `rest`, the places of the dimensions by which the rows beside it differ" }
           estimates:
             type: array
             description: One for each column, with a 95% interval. Noise can make them negative
@@ -851,8 +1159,12 @@ components:
             items:
               type: object
               required: [value, low, high, at_least]
-              properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean } }
+              properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean }, bound: { enum: [at_least, at_most, of_lower_bounds] } }
           beyond_bounds: { type: integer, description: "About how many uploads were over even the wide caps, if there surely were some" }
+          measures_of_lower_bounds:
+            type: array
+            description: The places of the measures that are worked out from lower bounds, and may be too high or too low
+            items: { type: integer }
           measures_at_least:
             type: array
             description: The places, from 0, of the measures that are only lower bounds. Absent if none is
@@ -898,7 +1210,7 @@ components:
       description: The guesses behind a plan. They are no part of the job
       additionalProperties: false
       properties:
-        phones: { $ref: "#/components/schemas/U64", description: That check in each day }
+        phones: { $ref: "#/components/schemas/U64", description: "That check in each day. By default, the deployment's `phones`" }
         warned: { type: number, description: The share of them that saw a warning }
         warnings_each: { type: number, description: The mean on a phone that saw any }
         skew: { type: number, description: A column's nth value is 1/n^skew as common as its first }
@@ -941,8 +1253,20 @@ components:
         share_with_rows: { type: number, description: The share of phones that the plan takes to have rows in the table on a day }
         rows_each: { type: number, description: How many each of those has }
         share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
+        remedies:
+          type: array
+          description: Only if the job would release too little. Each is a change that would work at the same epsilon
+          items:
+            type: object
+            required: [release_days, without, cohorts_released, share_released]
+            properties:
+              release_days: { type: [integer, "null"], description: Null if the releases stay as they are }
+              without: { type: array, items: { type: string }, description: What is no longer grouped by }
+              cohorts_released: { type: number }
+              share_released: { type: number }
         most_cut: { type: [string, "null"], description: That counter }
         is_sampled: { type: boolean, description: "Whether phones draw their cohort, which those with version 0.1 of the SDK cannot" }
+        needs_newer_sdk: { type: boolean, description: Whether phones with version 0.1 of the SDK skip the job }
         releases:
           type: array
           items:
@@ -968,7 +1292,7 @@ components:
               share_released: { type: number }
         servers:
           type: object
-          description: What it costs the aggregators, with 40 million uploads a day
+          description: What it costs the aggregators, with the phones of the plan's `fleet`
           required: [cpu_seconds, disk_bytes, share_of_work, share_of_disk, refusal]
           properties:
             cpu_seconds: { type: integer, description: Each day }
@@ -1087,7 +1411,7 @@ components:
         required: [address, state]
         properties:
           address: { type: string }
-          state: { type: string, enum: [leader, follower, catching_up, cut_off, down] }
+          state: { type: string, enum: [leader, follower, serving, catching_up, cut_off, down] }
           log_size: { type: [integer, "null"] }
           witnessed_time: { type: [integer, "null"] }
           measurement: { type: [string, "null"] }

@@ -64,18 +64,25 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   await rowOf(page, /^IN$/).waitFor();
 
   const [old, young] = [warnings("IN", 3), warnings("IN", 4)];
-  const margins = [old, young].map(({ value, high }) => high - value);
+  const words = ({ value, low, high }, plus = "") => {
+    const [shorter, longer] = [value - low, high - value].sort((a, b) => a - b);
+    const interval = shorter + 1 >= 0.9 * longer ? `± ${grouped(longer)}` : `(${grouped(low)}\u00a0to\u00a0${grouped(high)})`;
+    return `${grouped(value)}${plus} ${interval}`;
+  };
   const [first, second, change] = await rowOf(page, /^IN$/).getByRole("cell").allInnerTexts();
   assert.deepEqual(
     [first.trim(), second.trim()],
-    [old, young].map(({ value }, at) => `${grouped(value)} ± ${grouped(margins[at])}`),
+    [words(old), words(young)],
   );
-  assert.ok(change.includes(`${grouped(young.value - old.value)} ± ${grouped(Math.ceil(Math.hypot(...margins)))}`), change);
+  const value = young.value - old.value;
+  const low = Math.floor(value - Math.hypot(young.value - young.low, old.high - old.value));
+  const high = Math.ceil(value + Math.hypot(young.high - young.value, old.value - old.low));
+  assert.ok(change.includes(words({ value, low, high })), change);
 
   await page.getByText("As a table").click();
   const byModel = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}?by=model_version`);
-  const { value: sum, high } = byModel.rows.find(({ labels }) => labels[0].integer === 4).estimates[1];
-  await see(page, `${grouped(sum)}+ ± ${grouped(high - sum)}`);
+  const sum = byModel.rows.find(({ labels }) => labels[0].integer === 4).estimates[1];
+  await see(page, words(sum, "+"));
   await see(page, /of phones \(.*\) can answer this job/);
 
   const csv = await download(page);
@@ -105,7 +112,7 @@ browse("models are compared by rate, with the front's own intervals", async (pag
   await see(page, "Overruled in one release");
   await see(page, /So far it has cost a phone at most ε \d/);
   const shown = await rowOf(page, "All phones").getByRole("cell").allInnerTexts();
-  const [old, young, change] = shown.map((text) => text.replaceAll("−", "-").match(/-?[\d.]+(?=%)/g).map(Number));
+  const [old, young, change] = shown.map((text) => text.replaceAll("−", "-").match(/-?[\d.]+/g).map(Number));
   for (const [at, numbers] of [old, young].entries()) {
     const { value, low, high } = rows[at].measures[0];
     [value, low, high].forEach((rate, end) => assert.ok(Math.abs(100 * rate - numbers[end]) <= 0.051, shown));
@@ -135,6 +142,7 @@ browse("anyone can read the public record", async (page) => {
   ]) {
     await see(page, words);
   }
+  assert.doesNotMatch(await page.locator("main").textContent(), /δ = [\d.]{5}/);
   await inspect(page, "transparency");
 });
 

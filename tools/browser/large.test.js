@@ -45,12 +45,11 @@ function report(start) {
 }
 
 /** Has the API answer with the made-up `job`, and with its `report` for each release. */
-async function serve(page, job, report, columns = []) {
-  await page.route("**/api/schema", (route) => route.fulfill({ json: { columns } }));
+async function serve(page, job, report) {
   const summary = { id: "large", name: "large" };
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
   await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job } }));
-  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json: releases }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: releases }));
   const earlier = { ...job, slots: { start: START, end: START + 6 * 80 } };
   await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier } }));
   await page.route("**/api/jobs/*/releases/*/*", (route) =>
@@ -155,72 +154,22 @@ browse("a partial release is marked, and one that missed every hour was not coll
 });
 
 browse("a sum of cohorts is marked once the schema has values that the job lacks", async (page) => {
-  const platform = (names, optional = false) => ({ name: "platform", values: { names }, optional });
-  const filtered = { ...job, question: '{"from":"warnings","where":{"not":{"in":[{"column":"platform"},[{"name":"web"}]]}}}' };
-  const isMarked = async (job, column, address = "") => {
-    await serve(page, job, report, [column]);
+  const isMarked = async (caveats, address = "") => {
+    await serve(page, job, (start) => ({ ...report(start), caveats }));
     await page.goto("about:blank");
     await page.goto(link);
     await page.locator(".chart svg").waitFor();
     if (address) await page.getByLabel("platform", { exact: true }).selectOption(address);
     await page.locator("[aria-busy=true]").waitFor({ state: "detached" });
-    return (await page.locator(".legend").textContent()).includes("outgrown");
+    const [legend, table] = await Promise.all([".legend", ".breakdown"].map((it) => page.locator(it).textContent()));
+    assert.equal(table.includes("at least"), legend.includes("outgrown"));
+    return legend.includes("outgrown");
   };
-  assert.equal(await isMarked(job, platform(["android", "ios"])), false);
-  assert.equal(await isMarked(filtered, platform(["android", "ios", "web"], true)), false);
-  assert.equal(await isMarked(job, platform(["android", "ios", "web"]), "ios"), false);
-  assert.equal(await isMarked(job, platform(["android", "ios"], true)), true);
-  assert.equal(await isMarked(filtered, platform(["android", "ios", "web", "watch"])), true);
+  const unlisted = [{ kind: "unlisted", column: "platform" }];
+  assert.equal(await isMarked([]), false);
+  assert.equal(await isMarked(unlisted, "ios"), false);
+  assert.equal(await isMarked(unlisted), true);
   await inspect(page, "outgrown");
-});
-
-browse("a sum over a list that is too long for the job's entry is marked once the schema has more names", async (page) => {
-  const isMarked = async (names, question) => {
-    const dimensions = job.dimensions.with(2, { column: "platform", domain: { listed: { count: 2 } } });
-    const listed = { ...job, dimensions, question: JSON.stringify({ from: "warnings", ...question }) };
-    await serve(page, listed, report, [{ name: "os", values: { names } }, { name: "platform", values: { names } }]);
-    await page.goto("about:blank");
-    await page.goto(link);
-    await page.locator(".chart svg").waitFor();
-    return (await page.locator(".legend").textContent()).includes("outgrown");
-  };
-  const where = { not: { in: [{ column: "platform" }, [{ name: "web" }]] } };
-  const isLow = { between: [{ column: "score" }, null, 8] };
-  const select = { platform: { case: [[isLow, { column: "os" }], [{ value: { integer: 1 } }, { value: { name: "ios" } }]] } };
-  assert.equal(await isMarked(["android", "ios"]), false);
-  assert.equal(await isMarked(["android", "ios", "web"]), true);
-  assert.equal(await isMarked(["android", "ios", "web"], { where }), false);
-  assert.equal(await isMarked(["android", "ios", "web", "watch"], { where }), true);
-  assert.equal(await isMarked(["android"], { select }), false);
-  assert.equal(await isMarked(["android", "web"], { select }), true);
-});
-
-browse("a sum over a CASE or a test is marked once the schema lets it come out as something that the job lacks", async (page) => {
-  const [platform, score, always] = [{ column: "platform" }, { column: "score" }, { value: { integer: 1 } }];
-  const named = (...names) => ({ name: "platform", values: { names } });
-  const upTo = (to, optional = false) => ({ name: "score", values: { range: { from: 5, to } }, optional });
-  const isMarked = async (bucket, domain, columns, where) => {
-    const question = JSON.stringify({ from: "warnings", where, select: { bucket } });
-    await serve(page, { ...job, question, dimensions: job.dimensions.with(2, { column: "bucket", domain }) }, report, columns);
-    await page.goto("about:blank");
-    await page.goto(link);
-    await page.locator(".chart svg").waitFor();
-    return (await page.locator(".legend").textContent()).includes("outgrown");
-  };
-  const choice = (test, result, otherwise) => ({ case: [[test, result], [always, otherwise]] });
-  const [isHigh, other] = [{ between: [score, 8, null] }, { value: { name: "other" } }];
-  const [names, numbers] = [{ names: ["android", "ios", "other"] }, { range: { first: 0, count: 10 } }];
-  const wider = [named("android", "ios", "web"), upTo(20)];
-  assert.equal(await isMarked(choice(isHigh, platform, other), names, [named("android", "ios"), upTo(20, true)]), false);
-  assert.equal(await isMarked(choice(isHigh, platform, other), names, wider), true);
-  assert.equal(await isMarked(choice(isHigh, other, choice(always, platform, other)), names, wider), true);
-  assert.equal(await isMarked(choice({ in: [platform, [{ name: "ios" }]] }, platform, other), names, wider), false);
-  assert.equal(await isMarked(choice(isHigh, always, score), numbers, wider), false);
-  assert.equal(await isMarked(choice(isHigh, always, score), numbers, [upTo(9, true)]), true);
-  assert.equal(await isMarked(isHigh, numbers, wider), false);
-  assert.equal(await isMarked(isHigh, numbers, [upTo(9, true)]), true);
-  // Neither end of the new values passes this filter, but some between them do.
-  assert.equal(await isMarked(score, numbers, wider, { or: [{ not: isHigh }, { between: [score, 12, 13] }] }), true);
 });
 
 browse("each of a release's caveats is shown", async (page) => {
@@ -247,7 +196,7 @@ browse("a term's last week is marked if it is short", async (page) => {
   await serve(page, weekly, report);
   const week = (start, end) => ({ job: "large", slots: { start, end }, standing: "released" });
   const json = [week(START, START + 168), week(START + 168, START + 192)];
-  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json }));
   await page.goto(link);
   await see(page, "short, 24 h");
   await page.locator(".chart svg").waitFor();
@@ -276,9 +225,10 @@ browse("equal models are not shown as different because one has more cohorts, or
   await serve(page, rated, (start) => ({ ...report(start), columns, measures, rows }));
   await page.goto(link);
   const [android, ios] = [/android/, /ios/].map((name) => page.getByRole("row", { name }));
-  await see(android, /^[+−]?0\.0% .*over the 2 cohorts that both have, within noise/);
+  await see(android, /^[+−]?0\.0\spoints .*over the 2 cohorts that both have, within noise/);
   await see(android, "30.0%*");
-  await see(ios.locator("strong"), "+5.0%");
+  await see(ios.locator("strong"), "+5.0 points");
+  await see(page.locator(".answer"), "+2.5 points");
   await inspect(page, "rates");
 });
 
@@ -325,4 +275,19 @@ browse("arithmetic on a lower bound says so", async (page) => {
   await page.getByText("As a table").click();
   await see(page.locator("details"), "at least 700");
   assert.equal(await page.getByText("at least 900").count(), 0);
+});
+
+browse("labels in a chart do not overlap, and a long name does not widen the page", async (page) => {
+  await serve(page, { ...job, name: "w".repeat(100) }, report);
+  const absent = releases.slice(0, 8).map((release) => ({ ...release, standing: "not_collected" }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: absent }));
+  await page.goto(link);
+  await page.locator(".chart .state text").first().waitFor();
+  for (let width = 500; width <= 1200; width += 50) {
+    await page.setViewportSize({ width, height: 800 });
+    await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done))));
+    const boxes = await page.evaluate(() => [...document.querySelectorAll(".chart .state text")].map((it) => it.getBoundingClientRect().toJSON()));
+    assert.ok(boxes.every(({ left }, at) => at === 0 || boxes[at - 1].right <= left), `at ${width} px`);
+  }
+  await inspect(page, "long-name");
 });

@@ -29,6 +29,7 @@ browse("a job is tried, created and charted, with no reload", async (page) => {
   } while (await trial.getByText("too little time").count());
   await see(trial, "from 40,000,000 simulated phones");
   const cells = await trial.getByRole("row").filter({ hasText: "android" }).getByRole("cell").allInnerTexts();
+  assert.match(cells[0], /^[\d,]+ (± [\d,]+|\([\d,]+\sto\s[\d,]+\))$/);
   const [released, truth, rate, trueRate] = cells.map((text) => Number.parseFloat(text.replaceAll(",", "")));
   // 40 million phones, 2% warned, 1.5 warnings each, 75% on Android. The schema expects a fifth to be blocked.
   assert.ok(Math.abs(truth / 900_000 - 1) < 0.25 && Math.abs(released / truth - 1) < 0.03, cells);

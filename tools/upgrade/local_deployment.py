@@ -1,7 +1,10 @@
 """A deployment on this machine, each of whose machines may run another release."""
 
+import contextlib
 import json
 import os
+import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -14,6 +17,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 # Where `build-old` leaves release 0.1.
 OLD = REPOSITORY / "target/released/0.1"
 OLD_TALLY = OLD / "target/debug/tally"
+NEW = REPOSITORY / "target/debug"
 PATIENCE_S = 180
 
 T = TypeVar("T")
@@ -40,10 +44,11 @@ def demand(is_so: object, complaint: str) -> None:
 
 
 class LocalDeployment:
-    """`folder` holds `tally-local`, `clock.json` and the machines' logs."""
+    """`folder` holds `tally-local`, `clock.json` and the machines' logs. They run from folders in `installed`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, installed: str = "tally-local/machines") -> None:
         self.folder, self.program = folder, OLD_TALLY
+        self.installed = folder / installed
         self.running: dict[str, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> "LocalDeployment":
@@ -52,22 +57,36 @@ class LocalDeployment:
     def __exit__(self, *_: object) -> None:
         self.stop(*self.running)
 
-    def tally(self, line: str) -> bytes:
+    def tally(self, line: str, life_s: float = PATIENCE_S) -> bytes:
         """Runs a command of `self.program`, and starts any machine that it adds and waits for."""
         output, errors = self.folder / "command.out", self.folder / "command.err"
         with output.open("wb") as out, errors.open("wb") as err:
             command = subprocess.Popen([self.program, *line.split()], cwd=self.folder, stdout=out, stderr=err)
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + life_s
         while command.poll() is None and time.monotonic() < deadline:
-            if self.running:
+            time.sleep(min(0.05, life_s))
+            if self.running and time.monotonic() < deadline:
                 self.start()
-            time.sleep(0.05)
         command.kill()
         demand(command.wait() == 0, f"tally {line}: {errors.read_text()}{output.read_text(errors='replace')}")
         return output.read_bytes()
 
     def insist(self, line: str) -> bytes:
         return eventually(lambda: self.tally(line))
+
+    def interrupt(self, line: str) -> None:
+        """Kills a command ever later, until it has had the time to finish."""
+        life_s, kills = 0.004, 0
+        while True:
+            try:
+                self.tally(line, life_s)
+            except Failed:
+                if life_s > PATIENCE_S / 4:
+                    raise
+                life_s, kills = life_s * 1.5, kills + 1
+            else:
+                print(f"`tally {line.split()[0]}` has finished, after {kills} kills.")
+                return
 
     def machines(self) -> list[str]:
         topology = tomllib.loads((self.folder / "tally-local/admin/topology.toml").read_text())
@@ -76,8 +95,10 @@ class LocalDeployment:
     def start(self) -> None:
         """Starts `self.program` on each machine that is not running."""
         for name in self.machines():
-            machine = self.folder / "tally-local/machines" / name
-            if name not in self.running and (machine / "machine.toml").exists():
+            source, machine = self.folder / "tally-local/machines" / name, self.installed / name
+            if name not in self.running and (source / "machine.toml").exists():
+                if not machine.exists():
+                    shutil.copytree(source, machine)
                 with (self.folder / f"{name}.log").open("ab") as log:
                     self.running[name] = subprocess.Popen(
                         [self.program, "up", "--dir", machine], stdout=log, stderr=log
@@ -88,6 +109,22 @@ class LocalDeployment:
             self.running[name].terminate()
         for name in names:
             self.running.pop(name).wait()
+
+    def kill(self, *names: str) -> None:
+        """As in a crash."""
+        for name in names:
+            up = self.running.pop(name)
+            up.send_signal(signal.SIGSTOP)
+            for children in Path(f"/proc/{up.pid}/task").glob("*/children"):
+                with contextlib.suppress(OSError):
+                    for child in children.read_text().split():
+                        os.kill(int(child), signal.SIGKILL)
+            up.kill()
+            up.wait()
+
+    def update(self, *names: str) -> None:
+        for name in names:
+            self.tally(f"machine update --dir {self.installed / name} tally-local/machines/{name}")
 
     def restart(self, *names: str) -> None:
         """One at a time, waiting for `tally status` to pass in between."""

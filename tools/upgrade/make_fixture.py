@@ -159,12 +159,11 @@ def restart_until_logged(site: LocalDeployment, machine: str) -> None:
     eventually(lambda: demand(withdrawals() > before, f"the change on {machine} is not logged"))
 
 
-def pack() -> None:
+def pack(archive: Path) -> None:
     """Each aggregator's folder has the same build, and each phone's files are padded, so the window must be long."""
     contents = ["clock.json", "seen", "tokens", "tally-local"]
     contents += [f"phones/{name}{suffix}" for name in KEPT_PHONES for suffix in ("", ".credential")]
     tar = ["tar", "--create", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "--sparse"]
-    archive = REPOSITORY / "fixtures/0.1.tar.xz"
     subprocess.run([*tar, "-I", "xz -9", "--file", archive, *contents], cwd=FOLDER, check=True)
     print(f"{archive} has {archive.stat().st_size:,} bytes")
 
@@ -194,7 +193,7 @@ def main() -> None:
         keep_releases(site)
         change_access(site)
         (SEEN / "entries.json").write_bytes(site.insist("audit entries --json"))
-    pack()
+    pack(REPOSITORY / "fixtures/0.1.tar.xz")
     shutil.rmtree(FOLDER)
 
 

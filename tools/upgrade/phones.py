@@ -70,6 +70,7 @@ def play(public: Path, task: str, folder: str) -> dict[str, object]:
             tally.opt_in()
             tally.describe(columns(PHONE))
             tally.name_domains(True)
+            tally.test_backdate_installation()
             code = persist(lambda: tally.fetch_tokens(account), lambda result: result.code == "stocked")
             tally.update_model()
         case "warn-and-check-in":

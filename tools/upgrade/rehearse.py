@@ -1,4 +1,4 @@
-"""Upgrades release 0.1 to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
+"""Takes release 0.1 to the nodes in target/debug, under load, and removes its group. This is `make upgrade-test`.
 
 The phones, the analysts and the judge of the run are 0.1's own. The folder stays if a check fails.
 """
@@ -12,40 +12,65 @@ import time
 from pathlib import Path
 from typing import Any
 
-from local_deployment import OLD_TALLY, REPOSITORY, LocalDeployment, demand
+import migration
+from accounts import Accounts
+from local_deployment import OLD_TALLY, Failed, LocalDeployment, demand, eventually
 
-NEW = REPOSITORY / "target/debug"
 WORKLOAD = Path(__file__).with_name("workload.toml")
 # For the fleet to log its jobs and sign its phones' tokens.
 SET_UP_S = 45
 
 
-def upgrade(site: LocalDeployment) -> None:
-    """The steps of "Upgrade" in docs/changing.md, and those of CHANGELOG.md."""
-    site.insist("status")
-    witnesses, ledgers = ([it for it in site.machines() if it.startswith(role)] for role in ("witness", "ledger"))
-    for witness in witnesses:
-        site.stop(witness)
-        site.program = NEW / "tally"
-        site.start()
-        site.program = OLD_TALLY
-        site.insist("status")
-    site.program = NEW / "tally"
-    deployment = site.folder / "tally-local"
-    for ledger in deployment.glob("machines/ledger-*"):
-        shutil.copy(deployment / "public/relays.txt", ledger / "probes.txt")
-        shutil.copy(deployment / "public/ca.pem", ledger / "probes-ca.pem")
-    site.stop(*ledgers)
-    site.start()
-    site.insist("status")
-    others = [name for name in site.machines() if name not in witnesses + ledgers]
-    site.restart(*sorted(others, key=lambda name: not name.startswith("aggregator")))
-    print("Every machine runs the new `tally`.")
-    site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
-    print("The new build's group is ready.")
+class Memory:
+    """What release 0.1 had logged, released, charged and revoked before the upgrade."""
+
+    def __init__(self, site: LocalDeployment) -> None:
+        self.tokens = {name: site.insist(f"token create {name} --role reader").decode() for name in ("kept", "gone")}
+        site.insist("token revoke gone")
+        self.jobs = eventually(lambda: self.charged_jobs(site))
+        self.releases = {
+            line: site.insist(line)
+            for job in self.jobs
+            for line in (f"release get {job['id']} {it + 1} --format raw" for it in range(job["releases_charged"]))
+        }
+        self.entries = self.log(site)
+
+    @staticmethod
+    def charged_jobs(site: LocalDeployment) -> list[dict[str, Any]]:
+        jobs: list[dict[str, Any]] = json.loads(site.tally("job list --json"))
+        demand(any(job["spending"] and job["spending"]["epsilon_spent"] for job in jobs), "no budget is spent yet")
+        return jobs
+
+    @staticmethod
+    def log(site: LocalDeployment) -> list[str]:
+        return [entry["id"] for entry in json.loads(site.insist("audit entries --json"))["entries"]]
+
+    def check(self, site: LocalDeployment) -> None:
+        demand(self.log(site)[: len(self.entries)] == self.entries, "the log has changed")
+        for line, raw in self.releases.items():
+            demand(site.insist(line) == raw, f"`tally {line}` gives other bytes")
+        jobs = {job["id"]: job for job in json.loads(site.insist(f"job list --json --token {self.tokens['kept']}"))}
+        for before in self.jobs:
+            now = jobs[before["id"]]
+            if before["state"] == "ended":
+                terms = ("state", "releases_charged", "spending")
+                demand(all(now[it] == before[it] for it in terms), f"a job has changed from {before} to {now}")
+                continue
+            demand(now["releases_charged"] == before["releases_scheduled"], f"a release is not charged once: {now}")
+            if was := before["spending"]:
+                spent, budget = now["spending"]["epsilon_spent"], now["spending"]["budget"]
+                is_intact = budget == was["budget"] and was["epsilon_spent"] < spent <= budget["epsilon"] + 1e-9
+                demand(is_intact, f"a budget has changed from {before} to {now}")
+        try:
+            site.tally(f"job list --token {self.tokens['gone']}")
+        except Failed as refusal:
+            demand("token" in str(refusal).partition(": ")[2], str(refusal))
+        else:
+            raise Failed("a revoked token works again")
+        print(f"0.1's {len(self.releases)} releases are identical, and its log, budgets and revocation are intact.")
 
 
-def upgrade_under_load(site: LocalDeployment) -> None:
+def upgrade_under_load(site: LocalDeployment) -> Memory:
     start_s = int(time.time()) + SET_UP_S
     fleet = f"fleet --workload {WORKLOAD} --start-at {start_s}"
     site.tally(f"{fleet} --write-clock clock.json")
@@ -58,13 +83,18 @@ def upgrade_under_load(site: LocalDeployment) -> None:
     with (site.folder / "fleet.log").open("wb") as log:
         load = subprocess.Popen(command, cwd=site.folder, stdout=log, stderr=log)
     try:
-        # Until 0.1 has closed some slots and made a release.
-        time.sleep(max(0, start_s + 20 - time.time()))
+        time.sleep(max(0, start_s - time.time()))
         demand(load.poll() is None, "the fleet has ended early; see fleet.log")
-        upgrade(site)
+        with Accounts(site) as accounts:
+            memory = Memory(site)
+            migration.restart_everything(site, before_the_issuer=accounts.lose_the_issuers_disk)
+            accounts.start_a_copy_of_the_old_issuer()
+            accounts.ask_all_again()
+            migration.make_nodes(site)
         demand(load.wait() == 0, "the fleet's judge has found a broken promise; see fleet.log")
     finally:
         load.kill()
+    return memory
 
 
 def check_the_run(folder: Path) -> None:
@@ -104,15 +134,21 @@ def check_in_with_the_old_sdk(site: LocalDeployment) -> None:
     site.install_phones(["old"])
     site.phones("warn", ["old"])
     site.phones("check-in", ["old"], expect="saved")
-    print("0.1's SDK gets `saved`.")
+    print("0.1's SDK gets `saved` from nodes.")
 
 
 def main() -> None:
     folder = Path(tempfile.mkdtemp(prefix="tally-upgrade-"))
-    print(f"Upgrading a deployment in {folder}, which takes about six minutes.")
-    with LocalDeployment(folder) as site:
-        upgrade_under_load(site)
+    print(f"Upgrading a deployment in {folder}, which takes about ten minutes.")
+    with LocalDeployment(folder, installed="installed") as site:
+        memory = upgrade_under_load(site)
         check_the_run(folder)
+        # After the load, since 0.1's judge reads the ledger with the operator's first token.
+        migration.rotate_role_tokens(site)
+        migration.remove_old_groups(site)
+        migration.finish(site)
+        site.restart(*site.machines())
+        memory.check(site)
         check_in_with_the_old_sdk(site)
         site.insist("audit entries")
     set_aside = list(folder.rglob("*aside*"))

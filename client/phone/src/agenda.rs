@@ -55,6 +55,12 @@ pub(crate) enum Skip {
         "it began before the app was installed, and an earlier installation may have used up its privacy budget"
     )]
     Installed,
+    #[error(
+        "its privacy budget needs a meter, and this device cannot tell whether a backup has set that back"
+    )]
+    Meter,
+    #[error("it compares two models, and this device loads none")]
+    Rollout,
     #[error("its narrow counters do not agree with its other counters or with its budget")]
     Sample,
 }
@@ -72,7 +78,8 @@ impl<'a> Agenda<'a> {
                 let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
                 check_needs(job, question, config, state.names_domains)?;
                 question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
-                let tariff = Tariff::of(job, verified.slot).map(|it| check_tariff(it, state.installed));
+                let tariff =
+                    Tariff::of(job, verified.slot).map(|it| check_tariff(it, config, state.installed));
                 answered.push(Answered {
                     item: items.len(),
                     section,
@@ -92,8 +99,8 @@ impl<'a> Agenda<'a> {
 }
 
 /// The terms that keep a job to its budget, whatever an earlier installation on this phone told it up to the slot
-/// `installed`. The meter knows nothing of that (P2).
-fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip> {
+/// `installed`. The meter knows nothing of that, nor of what an unnoticed restore has made it forget (P2).
+fn check_tariff(tariff: Tariff, config: &Config, installed: Option<Slot>) -> Result<Tariff, Skip> {
     match installed {
         _ if tariff.is_overdrawn() => Err(Skip::Sample),
         Some(installed) if tariff.runs.start <= installed => {
@@ -101,17 +108,21 @@ fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip>
             let is_later = tariff.slot.day() > installed.day();
             tariff.for_new_installation().filter(|_| is_later).ok_or(Skip::Installed)
         }
+        _ if !config.notices_restores() => tariff.for_new_installation().ok_or(Skip::Meter),
         _ => Ok(tariff),
     }
 }
 
 /// Whether the app records all that the job reads.
-fn check_needs(
+pub(crate) fn check_needs(
     job: &CheckedJob,
     question: &Question,
     config: &Config,
     names_domains: bool,
 ) -> Result<(), Skip> {
+    if question.rollout.is_some() && !config.loads_models() {
+        return Err(Skip::Rollout);
+    }
     let mut reads_domains = job.is_opaque();
     if let Some(schema) = config.schema() {
         let (table, columns) = (&question.from, question.columns(job));

@@ -8,6 +8,8 @@
 //!   └────────────▶ resend ────┘ or an earlier day's
 //! ```
 //!
+//! If the view shows that the pending upload's key is gone, the phone asks for a proof of its verdict, and then begins again.
+//!
 //! An upload that gets no receipt is sent again at once, since the system may put off the app's next turn for a day.
 //!
 //! A refresh stops once all is proven. A fetch of tokens goes straight to the issuer, unless the phone has to
@@ -19,8 +21,9 @@ use ohttp_codec::Exchange;
 use protocol::{Day, Offer, Slot, Verdict, View, decode};
 
 use crate::{
-    Clock, Config, Fate, File, Phone, Refusal, Request, Response, Storage, StorageError,
-    reading::{Reading, Want},
+    Clock, Config, Fate, File, Phone, Preview, Refusal, Request, Response, Storage, StorageError,
+    inquiry::{Answer, Inquiry},
+    reading::{Reading, Verified, Want},
     relayed::{self, Wrapped},
     request::bounded,
 };
@@ -71,6 +74,17 @@ enum Stage {
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
     Issue { runs: Vec<Day> },
     Send { exchange: Option<Exchange>, attempt: Attempt },
+    Inquire { exchange: Option<Exchange>, asking: Asking },
+    Previewing(Box<Verified>),
+}
+
+/// One request for a proof.
+#[derive(Clone, Copy)]
+struct Asking {
+    inquiry: Inquiry,
+    began: Began,
+    /// How many came before it in this check-in.
+    retries: usize,
 }
 
 /// One sending of the pending upload.
@@ -88,6 +102,7 @@ struct Attempt {
 #[derive(Clone, Copy)]
 enum Goal {
     Refresh,
+    Preview,
     Tokens,
     Upload(Began),
 }
@@ -148,6 +163,20 @@ impl<S: Storage> Phone<S> {
         Ok(self.ask_for_view(Goal::Refresh, now))
     }
 
+    /// Begins a [`refresh`](Self::refresh), after which [`take_preview`](Self::take_preview) says what an upload would hold.
+    pub fn begin_preview(&mut self, now: u64) -> Result<Step, Refusal> {
+        (self.waiting, self.fates) = (None, Vec::new());
+        if self.state.opted_out { Err(Refusal::OptedOut) } else { Ok(self.ask_for_view(Goal::Preview, now)) }
+    }
+
+    /// It counts in a fixed time, as a check-in does.
+    pub fn take_preview(&mut self, now: u64) -> Result<Preview, Refusal> {
+        match self.waiting.take().map(|waiting| waiting.stage) {
+            Some(Stage::Previewing(verified)) => self.preview(&verified, Slot::at(now)),
+            _ => Err(Refusal::OutOfStep),
+        }
+    }
+
     /// Begins to fetch the tokens that are due. Call it daily, at a random time that has nothing to do with the
     /// check-in's. On most days none is due, and it makes no request.
     pub fn fetch_tokens(&mut self, now: u64) -> Result<Step, Refusal> {
@@ -178,6 +207,7 @@ impl<S: Storage> Phone<S> {
                 }
                 self.read_on(reading, goal)
             }
+            Stage::Previewing(_) => Err(Refusal::OutOfStep),
             Stage::Issue { runs } => self.take_tokens(runs.into_iter().zip(responses)).map(Step::Done),
             Stage::Send { exchange, attempt } => match self.take_receipt(relayed::unwrap(exchange, next())) {
                 Ok((slot, verdict)) => Ok(self.after_receipt(slot, verdict, attempt)),
@@ -186,6 +216,7 @@ impl<S: Storage> Phone<S> {
                 }
                 Err(other) => Err(other),
             },
+            Stage::Inquire { exchange, asking } => self.take_proof(relayed::unwrap(exchange, next()), asking),
         }
     }
 
@@ -207,6 +238,11 @@ impl<S: Storage> Phone<S> {
             Stage::Send { exchange, .. } => exchange.as_ref()?.open(sealed),
             _ => None,
         }
+    }
+
+    /// Whether the request that is out asks for a proof. It may have a body, but it holds no upload.
+    pub fn awaits_proof(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|waiting| matches!(waiting.stage, Stage::Inquire { .. }))
     }
 
     /// A whole [`check_in`](Self::check_in), for an app that can block on `https`.
@@ -294,6 +330,36 @@ impl<S: Storage> Phone<S> {
         if is_left_over { Ok(self.ask_for_view(Goal::Upload(began), began.now)) } else { Err(why) }
     }
 
+    fn inquire(&mut self, asking: Asking, pause: Duration) -> Result<Step, Refusal> {
+        match asking.inquiry.request(&self.config) {
+            Ok((request, exchange)) => {
+                Ok(self.ask(vec![Request { pause, ..request }], Stage::Inquire { exchange, asking }))
+            }
+            Err(_) => self.take_proof(None, asking),
+        }
+    }
+
+    fn take_proof(&mut self, response: Response, asking: Asking) -> Result<Step, Refusal> {
+        let (head, pending) =
+            self.head.as_ref().zip(self.state.pending.as_ref()).ok_or(Refusal::OutOfStep)?;
+        match asking.inquiry.read(response, head) {
+            Ok(Answer::Part { log_size, next }) => {
+                self.commit(|state| state.pending.iter_mut().for_each(|it| it.log_size = log_size))?;
+                let inquiry = next.ok_or(Refusal::Unanswered)?;
+                return self.inquire(Asking { inquiry, ..asking }, Duration::ZERO);
+            }
+            Ok(Answer::Verdict(verdict)) => self.end_upload(pending.slot, Fate::Answered(verdict))?,
+            Ok(Answer::Never) => self.give_up_upload()?,
+            Err(why) => {
+                if let Some(&pause) = PAUSES.get(asking.retries).filter(|_| self.config.is_persistent()) {
+                    return self.inquire(Asking { retries: asking.retries + 1, ..asking }, pause);
+                }
+                return Err(why);
+            }
+        }
+        Ok(self.ask_for_view(Goal::Upload(asking.began), asking.began.now))
+    }
+
     fn note_may_have_left(&mut self, may: bool) -> Result<(), StorageError> {
         self.commit(|state| state.pending.iter_mut().for_each(|pending| pending.may_have_left = may))
     }
@@ -318,9 +384,11 @@ impl<S: Storage> Phone<S> {
         let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
         let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
         let head = self.advance(&view, now)?;
-        if is_upload {
-            // Only now, when it has just been sent once more in vain.
-            self.discard_if_hopeless(&view, &head)?;
+        // Only now, when it has just been sent once more in vain.
+        if let Goal::Upload(began) = goal
+            && let Some(inquiry) = self.review_pending(&view, &head)?
+        {
+            return self.inquire(Asking { inquiry, began, retries: 0 }, Duration::ZERO);
         }
         if blocked(self) {
             return Err(Refusal::Unanswered);
@@ -343,7 +411,7 @@ impl<S: Storage> Phone<S> {
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {
             Goal::Upload(_) => self.token_for(offer).ok()?.map(|(_, lot)| lot),
-            Goal::Refresh | Goal::Tokens => None,
+            Goal::Refresh | Goal::Preview | Goal::Tokens => None,
         };
         let reading = Reading::begin(view, head, self.known.clone(), lot)?;
         self.read_on(Box::new(reading), goal)
@@ -361,8 +429,16 @@ impl<S: Storage> Phone<S> {
             self.known = verified.known.clone();
         }
         self.note_issuer_keys(verified.offer.offer())?;
+        self.enrol(&verified)?;
         match goal {
             Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
+            Goal::Preview => {
+                self.waiting = Some(Box::new(Waiting {
+                    requests: Vec::new(),
+                    stage: Stage::Previewing(Box::new(verified)),
+                }));
+                Ok(Step::Done(Outcome::Refreshed))
+            }
             Goal::Tokens => self.ask_issuer(verified.slot.time()),
             Goal::Upload(began) => {
                 let attempt = Attempt { began, is_left_over: false, retries: 0, is_first_to_leave: true };

@@ -1,6 +1,6 @@
 //! What ships inside the app, and so is beyond the operator's reach.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use protocol::{Endorsers, Trust};
 use tlog::Hash;
@@ -16,6 +16,8 @@ pub struct Config {
     is_persistent: bool,
     /// Only a simulated phone can know that.
     is_first_installation: bool,
+    notices_restores: bool,
+    loads_models: bool,
     schema: Option<Arc<Schema>>,
     /// What hides the time that private work takes. Without one, the sizes of files are not hidden either.
     clock: Option<Arc<dyn Clock>>,
@@ -66,6 +68,17 @@ impl Config {
     /// Its user has opted in.
     pub fn first_installation(self) -> Self {
         Self { is_first_installation: true, ..self }
+    }
+
+    /// For storage that cannot tell whether it [holds a copy](crate::Storage::holds_a_copy), as in a browser. Its meter may
+    /// have gone back at any time, so the phone sends only what a job's budget pays for on every day.
+    pub fn blind_to_restores(self) -> Self {
+        Self { notices_restores: false, ..self }
+    }
+
+    /// For an app that cannot load a logged model. It skips rollouts, since it would run the same model in either arm.
+    pub fn without_models(self) -> Self {
+        Self { loads_models: false, ..self }
     }
 
     /// For a simulated phone that keeps a [`Disclosure`](crate::Disclosure) too.
@@ -138,6 +151,14 @@ impl Config {
         self.is_first_installation
     }
 
+    pub(crate) fn notices_restores(&self) -> bool {
+        self.notices_restores
+    }
+
+    pub(crate) fn loads_models(&self) -> bool {
+        self.loads_models
+    }
+
     pub(crate) fn clock(&self) -> Option<&dyn Clock> {
         self.clock.as_deref()
     }
@@ -154,8 +175,10 @@ impl Config {
             discloses,
             is_persistent: true,
             is_first_installation: false,
+            notices_restores: true,
+            loads_models: true,
             schema: None,
-            clock: Some(Arc::new(SystemClock(Instant::now()))),
+            clock: Some(Arc::new(SystemClock::default())),
         }
     }
 }

@@ -4,7 +4,7 @@ use protocol::Hash;
 use zeroize::Zeroizing;
 
 use crate::{
-    Cutoff,
+    Cutoff, Phone,
     agenda::{Agenda, Answered},
     reading::Verified,
     tables::Tables,
@@ -13,16 +13,22 @@ use crate::{
 /// The record for all the offer's jobs. Those that the phone does not answer get empty sections. If counting is not done
 /// by the cutoff, every section is empty: the upload must leave on time, and part of a count would be a wrong count.
 /// With the record comes whether it was done in time.
-pub(crate) fn record(
+pub(crate) fn record<S>(
+    phone: &Phone<S>,
     verified: &Verified,
     agenda: &Agenda<'_>,
     tables: &Tables<'_>,
     cutoff: &Cutoff<'_>,
 ) -> (Zeroizing<Vec<u8>>, bool) {
     let (mut sections, mut coins) = (Vec::new(), coins());
-    for Answered { section, job, question, cursor, .. } in &agenda.answered {
+    for item @ Answered { section, job, question, cursor, .. } in &agenda.answered {
         let in_time = tables.rows(*cursor, &question.from).take_while(|_| !cutoff.has_passed());
-        sections.push((*section, question.cells(job, in_time, &*verified.known, &mut coins)));
+        let cells = match (question.rollout, &phone.enrolment) {
+            (None, _) => question.cells(job, in_time, &*verified.known, &mut coins),
+            (Some(_), Some(it)) => Vec::from_iter(it.cell(item, verified, in_time, &phone.state.meter)),
+            (Some(_), None) => Vec::new(),
+        };
+        sections.push((*section, cells));
     }
     let is_in_time = !cutoff.has_passed();
     if !is_in_time {
@@ -32,7 +38,7 @@ pub(crate) fn record(
 }
 
 /// Secret random numbers, all from one seed, so the system is asked for the same whatever the phone has recorded.
-fn coins() -> impl FnMut() -> u64 {
+pub(crate) fn coins() -> impl FnMut() -> u64 {
     let (mut seed, mut drawn) = (crate::random::<40>(), 0u64);
     move || {
         drawn += 1;

@@ -159,7 +159,13 @@ impl PaddedDisclosure {
 }
 
 impl Cohort {
-    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, rollup: bool) -> Self {
+    pub(crate) fn of(
+        job: &CheckedJob,
+        cohort: CohortKey,
+        counts: &[u64],
+        known: &Known,
+        rollup: bool,
+    ) -> Self {
         let positions = job.positions(cohort.number().unwrap_or_default());
         let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
             let value = match dimension.domain {

@@ -30,6 +30,7 @@
 //! For the same reason, a real phone's steps take fixed times, so they may block for a few seconds.
 
 mod agenda;
+mod arm;
 mod attachments;
 mod blinding;
 mod cache;
@@ -44,6 +45,7 @@ mod endorsements;
 mod event;
 mod evidence;
 mod head;
+mod inquiry;
 mod known;
 mod limits;
 mod list;
@@ -54,6 +56,7 @@ mod model;
 mod pace;
 mod padding;
 mod phone;
+mod preview;
 mod price;
 mod reading;
 mod recovery;
@@ -66,6 +69,7 @@ mod state;
 mod storage;
 mod tables;
 mod tokens;
+mod trial;
 mod upload;
 mod validation;
 
@@ -76,7 +80,7 @@ pub use config::Config;
 pub use disclosure::{Answer, Cohort, Disclosure, PaddedDisclosure};
 pub use event::{
     Action, Columns, Event, HOURS_AGO, MAX_COLUMNS_BYTES, MAX_HOURS_AGO, MAX_WARNINGS, MAX_WARNINGS_BYTES,
-    WARNINGS_SEEN, Warning, WarningId,
+    RECENT_HOURS, WARNINGS_RECENT, WARNINGS_SEEN, Warning, WarningId,
 };
 pub use evidence::{Evidence, Finding};
 pub use limits::{Excess, Limits, work};
@@ -84,6 +88,7 @@ pub use meter::{Admitted, HeldBack, Meter};
 pub use model::{CheckedModel, ModelError};
 pub use pace::{Clock, Cutoff};
 pub use phone::Phone;
+pub use preview::Preview;
 pub use price::{Squares, Tariff};
 pub use protocol::Verdict;
 pub use question::{CHECK_INS, Expr, Question, Value, WARNINGS};

@@ -161,6 +161,13 @@ impl Meter {
         Ok(charge as u64)
     }
 
+    /// On how many of the last 28 days the job was charged more than `section` costs.
+    pub(crate) fn days_dearer_than(&self, tariff: &Tariff, section: &Squares) -> u32 {
+        let (days, (price, _)) =
+            (self.account(tariff.job).map_or(&[][..], |it| &it.recent.0), charge(tariff, section, &[]));
+        days.iter().filter(|(_, paid)| u128::from(*paid) > price).count() as u32
+    }
+
     /// Forgets what can no longer limit anything at `slot`, so that the phone keeps no old trace of its warnings.
     pub fn forget_before(&mut self, slot: Slot) {
         self.accounts.retain(|account| account.ends > slot);

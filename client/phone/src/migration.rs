@@ -33,6 +33,14 @@ pub(crate) struct Pending1 {
     disclosure: Option<PaddedDisclosure>,
 }
 
+/// The pending upload of format 2, whose state is otherwise today's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pending2 {
+    upload: Pending1,
+    sealed_at: u64,
+    may_have_left: bool,
+}
+
 impl From<State1> for State {
     fn from(old: State1) -> Self {
         let mut rows = Rows::default();
@@ -54,7 +62,14 @@ impl From<State1> for State {
 }
 
 impl From<Pending1> for Pending {
-    fn from(Pending1 { slot, upload, receipt_key, gateway, disclosure }: Pending1) -> Self {
-        Self { slot, upload, receipt_key, gateway, disclosure, sealed_at: slot.time(), may_have_left: true }
+    fn from(upload: Pending1) -> Self {
+        Pending2 { sealed_at: upload.slot.time(), may_have_left: true, upload }.into()
+    }
+}
+
+impl From<Pending2> for Pending {
+    fn from(Pending2 { upload, sealed_at, may_have_left }: Pending2) -> Self {
+        let Pending1 { slot, upload, receipt_key, gateway, disclosure } = upload;
+        Self { slot, upload, receipt_key, gateway, disclosure, sealed_at, may_have_left, log_size: 0 }
     }
 }

@@ -7,7 +7,7 @@ use tlog::Hash;
 
 use crate::{Phone, Storage};
 
-/// A model's files, each just hashed and found in a manifest that the verified offer names.
+/// A model's files, each just hashed and found in a manifest that the verified offer names, or that its rollout attaches.
 pub struct CheckedModel {
     version: u32,
     files: BTreeMap<String, Vec<u8>>,
@@ -26,6 +26,22 @@ pub enum ModelError {
 }
 
 impl CheckedModel {
+    /// `manifest` must have been proven to be in the log.
+    pub(crate) fn of(
+        manifest: &Model,
+        mut read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
+    ) -> Result<Self, ModelError> {
+        let mut files = BTreeMap::new();
+        for (name, hash) in &manifest.files {
+            let bytes = read(name, hash).ok_or_else(|| ModelError::Missing(name.clone()))?;
+            if Hash::of(&bytes) != *hash {
+                return Err(ModelError::Altered(name.clone()));
+            }
+            files.insert(name.clone(), bytes);
+        }
+        Ok(Self { version: manifest.version, files })
+    }
+
     /// What warnings should give as `model_version`.
     pub fn version(&self) -> u32 {
         self.version
@@ -34,6 +50,11 @@ impl CheckedModel {
     /// The bytes that were hashed, by name. Run these, and do not read the files again.
     pub fn files(&self) -> &BTreeMap<String, Vec<u8>> {
         &self.files
+    }
+
+    /// The same, without a copy.
+    pub fn into_files(self) -> BTreeMap<String, Vec<u8>> {
+        self.files
     }
 }
 
@@ -58,7 +79,7 @@ impl<S: Storage> Phone<S> {
         models
     }
 
-    /// The manifests that its jobs attach. They cannot be loaded, but download their files with the others, as a later version will.
+    /// The manifests that its jobs attach. Download their files after the others, whether or not the phone is to [run one](Self::load_candidate).
     pub fn attached_models(&self) -> Vec<Model> {
         let entries = self.known.sources.attached.values().filter_map(|entry| decode(entry).ok());
         entries.filter_map(|entry| if let Entry::Model(model) = entry { Some(model) } else { None }).collect()
@@ -69,17 +90,9 @@ impl<S: Storage> Phone<S> {
     pub fn load_model(
         &self,
         version: u32,
-        mut read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
+        read: impl FnMut(&str, &Hash) -> Option<Vec<u8>>,
     ) -> Result<CheckedModel, ModelError> {
         let manifest = self.models().into_iter().find(|model| model.version == version);
-        let mut files = BTreeMap::new();
-        for (name, hash) in &manifest.ok_or(ModelError::NotOffered(version))?.files {
-            let bytes = read(name, hash).ok_or_else(|| ModelError::Missing(name.clone()))?;
-            if Hash::of(&bytes) != *hash {
-                return Err(ModelError::Altered(name.clone()));
-            }
-            files.insert(name.clone(), bytes);
-        }
-        Ok(CheckedModel { version, files })
+        CheckedModel::of(manifest.ok_or(ModelError::NotOffered(version))?, read)
     }
 }

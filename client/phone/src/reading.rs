@@ -58,6 +58,7 @@ pub(crate) enum Want {
 /// An offer that passed every check. Nothing else can be sealed to.
 pub(crate) struct Verified {
     pub slot: Slot,
+    pub log_size: u64,
     pub offer: CheckedOffer,
     pub known: Arc<Known>,
 }
@@ -170,7 +171,7 @@ impl Reading {
         let job = |id: &Hash| known.jobs.get(id).map(|(job, _)| job.clone());
         let offer = self.offer.check(Vec::from_iter(key.clone()), |id| known.builds.get(id).cloned(), job)?;
         key.iter().try_for_each(|key| endorsements::require(offer.offer(), key, &known, config))?;
-        Ok(Verified { slot: Slot::at(self.head.time), offer, known })
+        Ok(Verified { slot: Slot::at(self.head.time), log_size: self.head.checkpoint.size, offer, known })
     }
 
     /// The attachments that neither the phone nor the view holds.

@@ -23,7 +23,7 @@ pub const HOURS_TO_ACT: u32 = 3;
 /// How many later uploads may carry a row, so that a host which refuses them all cannot draw it into every one.
 const MAX_CARRIES: usize = 2;
 /// For how many days after the first upload that held a row they may do so.
-const MAX_DAYS_CARRIED: u32 = 7;
+const MAX_DAYS_CARRIED: u32 = digests::DAYS_KEPT;
 
 /// When a job sees a row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,7 +13,7 @@ use crate::{
     change_log::FreeBlocks,
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
-    migration::{Pending1, State1},
+    migration::{Pending1, Pending2, State1},
     pace::STATE_TIME,
     padding::{pad, unpad},
     recovery::Recovery,
@@ -78,6 +78,7 @@ impl State {
         };
         match File::State.open_frame(frame)? {
             (1, body) => Self::decode::<State1, Pending1>(body, config, log),
+            (2, body) => Self::decode::<Self, Pending2>(body, config, log),
             (_, body) => Self::decode::<Self, Pending>(body, config, log),
         }
     }

@@ -49,11 +49,13 @@ pub enum File {
     /// The recovery secret. Keep it where it outlasts a reinstall, and where **neither the operator nor any other device** can
     /// ever read it. Storage that has no such place may forget it at once.
     Secret,
+    /// The seed that picks its arm in a rollout. Private. A phone has none until it joins one.
+    Arm,
 }
 
 /// Storage for simulated phones. A clone shares the bytes of every file until it rewrites them.
 #[derive(Clone, Default)]
-pub struct MemoryStorage([Option<Bytes>; 8]);
+pub struct MemoryStorage([Option<Bytes>; 9]);
 
 /// The phone's storage let it down.
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +99,7 @@ impl File {
             Self::OptOut => "opt-out",
             Self::NoDomains => "no-domains",
             Self::Secret => "secret",
+            Self::Arm => "arm",
         }
     }
 
@@ -119,7 +122,11 @@ impl File {
 
     /// The format in which the file is written. The state's stands for the whole folder, so raise it when any file changes.
     fn format(self) -> u8 {
-        if matches!(self, Self::State | Self::Entries) { 2 } else { 1 }
+        match self {
+            Self::State => 3,
+            Self::Entries => 2,
+            _ => 1,
+        }
     }
 
     /// The file's bytes: a format number, `value` and a checksum. **No format may change this frame**, since it is how an older

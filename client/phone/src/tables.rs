@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use protocol::Slot;
-use question::{CHECK_INS, Value};
+use question::{CHECK_INS, Value, WARNINGS};
 
 use crate::{
-    Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
+    Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS, RECENT_HOURS, WARNINGS_RECENT,
     coverage::{Covered, EVENT_DATE, HOURS_COVERED, MAX_DAYS_AGO, Moment, SCHEMA_SIZE, day_column},
     rows::{self, Cursor},
     state::State,
@@ -42,7 +42,7 @@ impl<'a> Tables<'a> {
         let mut tables = BTreeMap::<_, Vec<_>>::new();
         let covered = state.rows.covered(moment);
         for cursor in Cursor::ALL {
-            let mut seen = BTreeMap::<_, i64>::new();
+            let (mut seen, mut recent) = (BTreeMap::<_, i64>::new(), 0);
             for row in state.rows.due(cursor, moment) {
                 let days_ago = match row.event.hour.and_then(|hour| covered.days_ago(hour.day())) {
                     _ if !cursor.is_by_day() => None,
@@ -58,11 +58,16 @@ impl<'a> Tables<'a> {
                     ever,
                 });
                 *seen.entry(table).or_default() += i64::from(row.times);
+                let is_recent = row.event.hour.is_some_and(|hour| now <= hour.plus(RECENT_HOURS));
+                recent += i64::from(table == WARNINGS && is_recent) * i64::from(row.times);
             }
             if cursor.is_by_day() {
                 continue;
             }
-            let coverage = coverage_columns(&covered, config);
+            let mut coverage = coverage_columns(&covered, config);
+            if config.fills_in(WARNINGS_RECENT) {
+                coverage.insert(WARNINGS_RECENT.into(), Value::Integer(recent.min(MAX_WARNINGS as i64)));
+            }
             let seen = seen
                 .into_iter()
                 .map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64))))

@@ -56,6 +56,17 @@ impl<S: Storage> Phone<S> {
         }
     }
 
+    /// How a [fetch](Self::fetch_tokens) at `now` would end, if it would make no request.
+    pub fn idle_fetch(&self, now: u64) -> Option<Outcome> {
+        let can_wait = |(_, progress): &(_, Progress)| match progress {
+            Progress::Due(day) => *day > self.today(now),
+            Progress::Asked(_) => false,
+            Progress::Signed(_) => true,
+        };
+        let is_informed = self.knows_issuer_keys(now) && !self.state.has_doubts();
+        (is_informed && self.state.tokens.values().all(can_wait)).then(|| self.stocked())
+    }
+
     /// Begins a fetch of tokens that can go on beside a check-in, so that neither waits for the other's server. It asks for nothing
     /// if it would have to read the ledger first. The issuer learns roughly when that check-in was, so prefer
     /// [`fetch_tokens`](Self::fetch_tokens) at another time.

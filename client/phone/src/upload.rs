@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Disclosure, PaddedDisclosure, Phone, Refusal, Response, Storage, StorageError,
+    Disclosure, Meter, PaddedDisclosure, Phone, Refusal, Response, Storage, StorageError,
     agenda::Agenda,
     check_in::Began,
     count,
     coverage::Moment,
     head::Head,
+    inquiry::Inquiry,
     metering::Metered,
     random,
     reading::Verified,
@@ -28,11 +29,11 @@ use crate::{
 /// What became of an upload. None of it depends on what the phone counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// It got a receipt.
+    /// It got a receipt, or a proof of what that would have said.
     Answered(Verdict),
     /// No byte of it left the phone while its slot was open.
     Unsent,
-    /// It can no longer get a receipt. It may have counted.
+    /// It can no longer get a verdict. It may have counted.
     Expired,
     /// It did not count, and its events will not be carried any further.
     Abandoned,
@@ -63,6 +64,9 @@ pub(crate) struct Pending {
     pub sealed_at: u64,
     /// It is set durably before each attempt, and is cleared only if the app is certain that no attempt left.
     pub may_have_left: bool,
+    /// No close among so many first entries can have counted it. At first this is the size of the checkpoint that it was sealed
+    /// under. Each part of a proof moves it on.
+    pub log_size: u64,
 }
 
 impl Pending {
@@ -75,7 +79,7 @@ impl Pending {
         !self.may_have_left && now.abs_diff(self.sealed_at) > GRACE_SECONDS
     }
 
-    /// Whether its key is gone at this witnessed time, and with it any verdict.
+    /// Whether its key is gone at this witnessed time, and with it any receipt.
     fn has_expired(&self, time: u64) -> bool {
         Slot::at(time).day().0 > self.slot.day().0.saturating_add(1)
     }
@@ -102,19 +106,7 @@ impl<S: Storage> Phone<S> {
         let gateway = verified.offer.offer().gateway;
         let key = verified.offer.keys().first().ok_or(Refusal::NoGroup)?;
         let header = Header { offer: verified.offer.id(), key: key.public, slot };
-        let agenda = Agenda::of(verified, &self.config, &self.state);
-        let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
-        let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
-            let tables = Tables::of(&self.state, Moment { slot, now }, &self.config);
-            let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
-            let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
-            meter.read_clock(now.day());
-            let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());
-            if let Some(disclosure) = &mut disclosure {
-                disclosure.fill(&metered, is_in_time, verified, &agenda);
-            }
-            (metered.record, metered.meter)
-        });
+        let (record, meter, disclosure) = self.count(verified, now, self.config.discloses());
         let plaintext = Zeroizing::new([&record, token].concat());
         let sealed = protocol::seal(self.config.digest(), &header, &key.ml_kem, &plaintext, &random());
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
@@ -126,6 +118,7 @@ impl<S: Storage> Phone<S> {
             disclosure,
             sealed_at: began.now,
             may_have_left: true,
+            log_size: verified.log_size,
         };
         let first_try = relayed::wrap(&self.config, &pending)?;
         let length = self.run_length();
@@ -144,6 +137,30 @@ impl<S: Storage> Phone<S> {
             },
         )?;
         Ok(first_try)
+    }
+
+    /// The record of the rows that are due, the meter once that is paid for, and what it says. This changes nothing.
+    pub(crate) fn count(
+        &self,
+        verified: &Verified,
+        now: Slot,
+        discloses: bool,
+    ) -> (Zeroizing<Vec<u8>>, Meter, Option<PaddedDisclosure>) {
+        let slot = verified.slot;
+        let agenda = Agenda::of(verified, &self.config, &self.state);
+        let mut disclosure = discloses.then(|| Disclosure::blank(verified, &agenda));
+        let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
+            let tables = Tables::of(&self.state, Moment { slot, now }, &self.config);
+            let (counted, is_in_time) = count::record(self, verified, &agenda, &tables, cutoff);
+            let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
+            meter.read_clock(now.day());
+            let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());
+            if let Some(disclosure) = &mut disclosure {
+                disclosure.fill(&metered, is_in_time, verified, &agenda);
+            }
+            (metered.record, metered.meter)
+        });
+        (record, meter, disclosure)
     }
 
     /// What has become of uploads in the latest check-in, in order, until a refresh or a fetch of tokens begins.
@@ -169,13 +186,21 @@ impl<S: Storage> Phone<S> {
         Ok((slot, verdict))
     }
 
-    /// Gives up the pending upload if no verdict can come any more.
-    pub(crate) fn discard_if_hopeless(&mut self, view: &View, head: &Head) -> Result<(), StorageError> {
-        let is_hopeless = self.state.pending.as_ref().is_some_and(|pending| {
-            let mut closes = view.entries.iter().filter(|it| pending.is_lost_by(&it.entry));
-            pending.has_expired(head.time) || closes.any(|close| head.includes(close).is_ok())
-        });
-        if is_hopeless { self.give_up_upload() } else { Ok(()) }
+    /// Gives up the pending upload if no verdict can come any more. Returns what to ask if only a proof can give one.
+    pub(crate) fn review_pending(&mut self, view: &View, head: &Head) -> Result<Option<Inquiry>, Refusal> {
+        let Some(pending) = &self.state.pending else { return Ok(None) };
+        let mut closes = view.entries.iter().filter(|it| pending.is_lost_by(&it.entry));
+        if !closes.any(|close| head.includes(close).is_ok()) {
+            if !pending.has_expired(head.time) {
+                return Ok(None);
+            }
+            let is_in_doubt = pending.may_have_left && self.held_uploads().contains(&pending.slot);
+            if is_in_doubt && let Some(inquiry) = Inquiry::about(pending, view, head)? {
+                return Ok(Some(inquiry));
+            }
+        }
+        self.give_up_upload()?;
+        Ok(None)
     }
 
     /// Ends the pending upload, if there is one, without a receipt.
@@ -184,7 +209,7 @@ impl<S: Storage> Phone<S> {
         self.end_upload(pending.slot, pending.fate_if_given_up())
     }
 
-    fn end_upload(&mut self, slot: Slot, fate: Fate) -> Result<(), StorageError> {
+    pub(crate) fn end_upload(&mut self, slot: Slot, fate: Fate) -> Result<(), StorageError> {
         let mut held = self.held_uploads().to_vec();
         // Commit point. The bytes are destroyed as the cursors move back, so no row can be in two uploads that both count.
         self.commit(|state| state.end_upload(fate))?;

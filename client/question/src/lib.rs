@@ -19,6 +19,7 @@ mod count;
 pub mod domain_name;
 mod expr;
 mod notes;
+mod rollout;
 mod sample;
 mod term;
 mod words;
@@ -28,14 +29,15 @@ use std::{
     str::FromStr,
 };
 
-use protocol::Job;
+use protocol::{Hash, Job};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
     attachments::attachments,
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
-    notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    notes::{Formula, MAX_ORDER, MAX_SETS, Measure, Notes, Order, Pair},
+    rollout::{Aim, Rollout, Stage},
     sample::Sample,
     term::{Operation, Term},
 };
@@ -72,6 +74,12 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// With this, the job is a [`Stage`], whose candidate is the one entry that it attaches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<Rollout>,
+    /// See [`attachments`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attach: Vec<Hash>,
 }
 
 impl Question {
@@ -85,6 +93,8 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            rollout: None,
+            attach: Vec::new(),
         }
     }
 

@@ -8,7 +8,7 @@ use std::{
 use protocol::{Hash, Job};
 use serde::{Deserialize, Serialize};
 
-use crate::{Question, Term};
+use crate::{Aim, Question, Term};
 
 /// A front works out every measure for every row, so these bound what one job can make it do.
 const MAX_MEASURES: usize = 48;
@@ -21,6 +21,8 @@ const MAX_AGES: usize = 49;
 const MAX_NODES: usize = 256;
 /// The most terms of an order that count.
 pub const MAX_ORDER: usize = 8;
+/// The most grouping sets of a job: a `CUBE` of three columns.
+pub const MAX_SETS: usize = 8;
 
 /// Whose a job is, whether it renews itself, and what is worked out from its totals.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,15 +31,33 @@ pub struct Notes {
     /// Whom to ask about it.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub owner: String,
+    /// The team that may change it, and whose quota it draws on.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub team: String,
+    /// The other teams that may read its results, or `*` for all. `None` leaves that as it was under its name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub readers: Option<BTreeSet<String>>,
     /// What it is for.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub description: String,
     /// Whether the same job follows it when it ends, until it is retired.
     #[serde(skip_serializing_if = "Not::not")]
     pub renews: bool,
+    /// Whether its releases are watched for outbreaks.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub alerts: bool,
+    /// Whether it reads a column that the SDK fills in, and version 0.1 did not. An app's own column may have such a name.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub reads_newer_columns: bool,
     /// The job that this one follows, if the ledger logged it as a renewal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renewal_of: Option<Hash>,
+    /// The job that this one amends. From its start, no job that was logged before it under its name is offered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amends: Option<Hash>,
+    /// Only for a stage of a rollout.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<Aim>,
     /// The size of the schema that the job was made for, if its phones also answer the job that measures coverage.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub schema_size: Option<i64>,
@@ -58,6 +78,10 @@ pub struct Notes {
     /// bounds of its own does not say.
     #[serde(skip_serializing_if = "Not::not")]
     pub one_cohort: bool,
+    /// The sets of dimensions that the result is by, if they are not just the levels of the question's rollup. Each lists
+    /// their places, in order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub grouping_sets: Vec<Vec<usize>>,
     /// How a release's rows are sorted, by the released numbers. Otherwise they are in the order of their cohorts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub order: Vec<Order>,
@@ -179,6 +203,10 @@ impl Notes {
     pub fn of(job: &Job) -> Self {
         let mut notes = Self::as_written(job);
         notes.order.truncate(MAX_ORDER);
+        notes.grouping_sets.truncate(MAX_SETS);
+        notes
+            .grouping_sets
+            .retain(|set| set.iter().chain([&job.dimensions.len()]).is_sorted_by(|a, b| a < b));
         let fit = |question: Question| {
             2 * notes.pairs.len() < job.counters.len()
                 && notes.pairs.iter().all(|pair| pair.fits(job, &question))

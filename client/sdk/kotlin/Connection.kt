@@ -13,6 +13,7 @@ import javax.net.ssl.SSLSocketFactory
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
 import kotlin.concurrent.thread
+import kotlin.math.abs
 import okhttp3.Call
 import okhttp3.ConnectionPool
 import okhttp3.EventListener
@@ -31,6 +32,12 @@ private const val LEAST_BYTES_PER_SECOND = 16 * 1024
 /** Long enough for the requests of one check-in to share a connection, and too short for a retry to find it. */
 private const val IDLE_SECONDS = 10L
 
+/** A server has this long to take a connection, unless no other is left to try. */
+private const val FAILOVER_SECONDS = 3L
+
+/** A server that has failed a request is tried last for this long. That covers a check-in's retries, and cannot mark the next. */
+private const val AVOID_SECONDS = 600L
+
 /** Reads a deployment's files through [readFile], which is given each one's name. On Android it can read assets. */
 fun Deployment.Companion.read(readFile: (name: String) -> String) = Deployment(deploymentFiles().associateWith(readFile))
 
@@ -42,7 +49,7 @@ fun Deployment.https(): Https = Connection(servers(), authorities(), credential 
 
 /** HTTPS to the issuer, or null if the deployment has none. [credential] is asked for the account's before each request. */
 fun Deployment.issuer(credential: () -> String): Https? =
-    issuerAddress()?.let { Connection(listOf(it), authorities(), credential) }
+    issuerAddresses().takeIf { it.isNotEmpty() }?.let { Connection(it, authorities(), credential) }
 
 /**
  * HTTPS that does not name the phone: it sends no cookie and nothing about the device, and resumes no TLS session.
@@ -55,7 +62,11 @@ private class Connection(
     authorities: String,
     private val credential: (() -> String)?,
 ) : Https {
-    private var address = addresses.random()
+    /** The server that answered the last request, and when. */
+    private var answered: Pair<String, Long>? = null
+
+    /** When each server last failed a request, oldest first. */
+    private val failedAt = LinkedHashMap<String, Long>()
 
     /** Whether the present call has had a connection. OkHttp may try more than one. */
     private var mayHaveLeft = false
@@ -78,6 +89,27 @@ private class Connection(
 
     @Synchronized
     override fun send(request: Request): Response {
+        failedAt.values.retainAll { isWithin(AVOID_SECONDS, it) }
+        val current = answered?.takeIf { isWithin(IDLE_SECONDS, it.second) }?.first
+        val order = (listOfNotNull(current) + (addresses - failedAt.keys).shuffled() + failedAt.keys).distinct()
+        for (address in order.dropLast(1)) {
+            try {
+                return exchange(request, address, client.newBuilder().connectTimeout(FAILOVER_SECONDS, SECONDS).build())
+            } catch (_: HttpsException.NotSent) {
+                // The next may take a connection.
+            }
+        }
+        return exchange(request, order.last(), client)
+    }
+
+    private fun note(address: String, hasAnswered: Boolean) {
+        val now = System.currentTimeMillis()
+        answered = if (hasAnswered) address to now else null
+        failedAt.remove(address)
+        if (!hasAnswered) failedAt[address] = now
+    }
+
+    private fun exchange(request: Request, address: String, client: OkHttpClient): Response {
         val message = okhttp3.Request.Builder().url("https://$address${request.path}").header("User-Agent", "tally")
         credential?.let { message.header("Authorization", "Bearer ${it().trim()}") }
         request.body?.let { message.post(RequestBody.create(MediaType.parse(request.contentType), it)) }
@@ -86,7 +118,6 @@ private class Connection(
         val watcher = thread(isDaemon = true) { cancelIfTooSlow(call, body) }
         try {
             call.execute().use { answer ->
-                if (!answer.isSuccessful) address = addresses.random()
                 val (stream, part) = checkNotNull(answer.body()).byteStream() to ByteArray(LEAST_BYTES_PER_SECOND)
                 // More than Tally takes, so that it sees a response that is too long as too long.
                 while (body.size() <= request.maxResponseBytes.toLong()) {
@@ -94,16 +125,20 @@ private class Connection(
                     if (length < 0) break
                     body.write(part, 0, length)
                 }
+                note(address, answer.isSuccessful)
                 return Response(answer.code().toUShort(), body.toByteArray())
             }
         } catch (error: IOException) {
-            address = addresses.random()
+            note(address, hasAnswered = false)
             throw if (mayHaveLeft) HttpsException.NoResponse("$error") else HttpsException.NotSent("$error")
         } finally {
             watcher.interrupt()
         }
     }
 }
+
+/** By the wall clock, since a monotonic one stands still while the phone sleeps. */
+private fun isWithin(seconds: Long, ofMillis: Long) = abs(System.currentTimeMillis() - ofMillis) < SECONDS.toMillis(seconds)
 
 /** Cancels [call] once it has outlasted the time that [received] has earned it, unless this thread is interrupted first. */
 private fun cancelIfTooSlow(call: Call, received: ByteArrayOutputStream) {

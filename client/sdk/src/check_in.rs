@@ -1,40 +1,16 @@
 //! Driving a phone's exchanges with the front and the issuer.
 
-use std::{sync::Arc, thread};
+use std::sync::Arc;
 
-use phone::{Advice, Destination, Fate, Phone, Refusal, Step, StorageError, Verdict};
+use phone::{Destination, Phone, Refusal, Step};
 
-use crate::{Https, HttpsError, Tally, folder::Folder, history, schedule::now, session::Session};
-
-/// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
-/// into the app's own metrics.
-#[derive(uniffi::Record)]
-pub struct CheckIn {
-    /// What to do next.
-    pub outcome: Outcome,
-    /// A short name that will not change, such as `saved`, `stocked`, `no-token` or `unreachable`.
-    pub code: String,
-    /// For logs.
-    pub detail: String,
-    /// How many days' uploads this call gave up without knowing that they had counted. If there are any, the code is never `saved`.
-    #[uniffi(default = 0)]
-    pub days_lost: u32,
-}
-
-/// What the app does after a check-in.
-#[derive(PartialEq, uniffi::Enum)]
-pub enum Outcome {
-    /// Schedule tomorrow's.
-    Done,
-    /// Call again after a pause. Nothing will be counted twice. An upload that is sealed already can get its verdict only
-    /// until the end of the next UTC day.
-    Retry,
-    /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
-    /// any evidence, and schedule tomorrow's.
-    Report,
-}
-
-type Begin = fn(&mut Phone<Folder>, u64) -> Result<Step, Refusal>;
+use crate::{
+    CheckIn, Https, HttpsError, Outcome, Preview, Tally, TallyError,
+    folder::Folder,
+    schedule::now,
+    session::Session,
+    steps::{self, Begin},
+};
 
 #[uniffi::export]
 impl Tally {
@@ -59,6 +35,17 @@ impl Tally {
         let session = self.session();
         CheckIn::of(self.exchange(&session, Some(&*issuer), Phone::fetch_tokens), &session)
     }
+
+    /// Verifies the ledger and an aggregator, and says what an upload would tell each job now. It blocks on the network, but
+    /// uploads nothing and spends no budget. The operator sees the read, so **never call it because of a warning**.
+    pub fn preview(&self) -> Result<Preview, TallyError> {
+        let session = self.session();
+        let read = self.exchange(&session, None, Phone::begin_preview);
+        let counted = read.and_then(|_| self.phone_in_fixed_time().take_preview(now()));
+        let counted = counted.map_err(|why| TallyError::Unverified(session.explain(why)))?;
+        drop(session);
+        Ok(counted.into())
+    }
 }
 
 impl Tally {
@@ -79,9 +66,10 @@ impl Tally {
     ) -> Result<phone::Outcome, Refusal> {
         let has_withdrawn = self.withdrawals.watch();
         self.awaits_issuer.fetch_or(issuer.is_some(), std::sync::atomic::Ordering::Relaxed);
+        let front: &dyn Https = &session.front();
         let send = |request: &phone::Request| {
-            thread::sleep(request.pause);
-            let https = if request.to == Destination::Front { Some(session.front()) } else { issuer };
+            session.limit.sleep(request.pause);
+            let https = if request.to == Destination::Front { Some(front) } else { issuer };
             let https = https.filter(|_| request.body.is_none() || !has_withdrawn());
             session.send_through(https.ok_or(HttpsError::NotSent { why: String::new() })?, request)
         };
@@ -101,8 +89,9 @@ impl Tally {
                         may_have_left |= !matches!(sent, None | Some(Err(HttpsError::NotSent { .. })));
                         responses.push(sent.and_then(Result::ok));
                     }
+                    let responses = may_have_left.then_some(responses);
                     step = self.step(session, |phone| {
-                        if may_have_left { phone.resume(responses) } else { phone.resume_unsent() }
+                        steps::resume(phone, &requests, responses, session.limit.is_reached())
                     })?;
                 }
                 Step::Done(outcome) => return Ok(outcome),
@@ -117,66 +106,14 @@ impl Tally {
         take: impl FnOnce(&mut Phone<Folder>) -> Result<Step, Refusal>,
     ) -> Result<Step, Refusal> {
         let mut phone = self.phone_in_fixed_time();
-        let step = take(&mut phone);
-        let seen = session.fates.replace(phone.fates().to_vec());
-        for &(slot, fate) in phone.fates().iter().filter(|it| !seen.contains(it)) {
-            let verdict = match fate {
-                Fate::Answered(verdict) => verdict,
-                Fate::Unsent => Verdict::Refused,
-                Fate::Expired | Fate::Abandoned => continue,
-            };
-            // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
-            history::confirm(&self.folder, slot, verdict).ok();
-        }
-        let step = match step {
-            Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
-            step => step?,
-        };
-        let is_upload =
-            |request: &phone::Request| request.body.is_some() && request.to != Destination::Issuer;
-        if let (Step::Send(requests), Some(disclosure)) = (&step, phone.disclosure())
-            && requests.iter().any(is_upload)
-        {
-            // Commit point. No upload leaves that the history does not hold.
-            history::add(&self.folder, disclosure)
-                .map_err(|why| StorageError::Failed(phone::File::State, why))?;
-        }
-        Ok(step)
+        let step = steps::take(&mut phone, &self.folder, &mut session.fates.borrow_mut(), take);
+        self.stock.note(&phone);
+        step
     }
 }
 
 impl CheckIn {
     pub(crate) fn of(result: Result<phone::Outcome, Refusal>, session: &Session) -> Self {
-        let days_lost = session.fates.borrow().iter().filter(|(_, fate)| fate.is_loss()).count() as u32;
-        let (outcome, code, detail) = match result {
-            Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => (
-                Outcome::Done,
-                "closed",
-                "the upload's hour has closed, and it may not have counted".to_owned(),
-            ),
-            Ok(phone::Outcome::Answered { verdict: Verdict::Refused, .. }) => (
-                Outcome::Done,
-                "refused",
-                "the upload did not count, so the next day's carries its events".to_owned(),
-            ),
-            Ok(phone::Outcome::Stocked { days }) => {
-                (Outcome::Done, "stocked", format!("the phone holds tokens for {days} days"))
-            }
-            Ok(_) if days_lost > 0 => (
-                Outcome::Done,
-                "earlier-lost",
-                "today's upload is saved, but an earlier day's may not have counted".to_owned(),
-            ),
-            Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
-            Err(refusal) => {
-                let outcome = match refusal.advice() {
-                    Advice::Retry => Outcome::Retry,
-                    Advice::Wait => Outcome::Done,
-                    Advice::Report => Outcome::Report,
-                };
-                (outcome, refusal.code(), session.explain(&refusal))
-            }
-        };
-        Self { outcome, code: code.to_owned(), detail, days_lost }
+        Self::new(result, &session.fates.borrow(), session.limit.is_reached(), |why| session.explain(why))
     }
 }

@@ -6,20 +6,19 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    thread,
     time::{Duration, Instant},
 };
 
 use phone::{Phone, Refusal, Shortage};
 
 use crate::{
-    CheckIn, Https, HttpsError, Outcome, Request, Response, Tally, TallyError,
-    schedule::{LONGEST_RETRY, now},
+    Cancellation, CheckIn, Https, HttpsError, Outcome, Request, Response, Tally, TallyError,
+    limit::{Limit, Limited},
+    schedule::{LONGEST_RETRY, now, seconds_until_retry},
     session::Session,
-    timetable::{Ending, Task, Timetable},
+    timetable::{Ending, Task},
 };
 
-const FILE: &str = "timetable";
 /// The least time that a run is taken to have. It fits in a background task on iOS.
 const MIN_SPARE_SECONDS: u32 = 20;
 /// Between two rounds of tries in the day's last run.
@@ -31,6 +30,7 @@ pub(crate) struct Run<'a> {
     pub issuer: Option<&'a dyn Https>,
     pub always_update_model: bool,
     pub spare: Duration,
+    pub limit: &'a Limit,
 }
 
 /// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
@@ -57,22 +57,29 @@ impl Tally {
     /// Unless the user has opted in, it makes no request. With `always_update_model`, it then keeps the model fresh all the same.
     ///
     /// `spare_seconds` is how long the system lets a run wait, and is at least 20. Only a run that is likely to be the day's last
-    /// uses them: to go on asking for its receipt, and to set a fetch of tokens apart from its upload.
+    /// uses them: to go on asking for its receipt, and to set a fetch of tokens apart from its upload. A deadline shortens them.
+    ///
+    /// The run stops after `deadline_seconds`, or when `cancellation` is cancelled, and the next carries on with nothing lost. It
+    /// leaves any request at once, but takes a few seconds to finish its present step. With either, `Https` is called on other threads.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
-    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20))]
+    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20, deadline_seconds = None, cancellation = None))]
     pub fn do_daily_work(
         &self,
         issuer: Option<Arc<dyn Https>>,
         always_update_model: bool,
         spare_seconds: u32,
+        deadline_seconds: Option<u32>,
+        cancellation: Option<Arc<Cancellation>>,
     ) -> DailyWork {
         let spare = Duration::from_secs(spare_seconds.max(MIN_SPARE_SECONDS).into());
-        let run = Run { issuer: issuer.as_deref(), always_update_model, spare };
+        let limit = &Limit::new(deadline_seconds.map(|it| Duration::from_secs(it.into())), cancellation);
+        let issuer = issuer.map(|https| Limited { https, limit, store: &self.store });
+        let run = Run { issuer: issuer.as_ref().map(|it| it as _), always_update_model, spare, limit };
         let mut work = DailyWork::default();
         work.seconds_until_next_run = match self.do_due_tasks(run, &mut work) {
-            Ok(timetable) => timetable.next_run().saturating_sub(now()),
+            Ok(seconds) => seconds,
             Err(error) => {
                 work.problem = Some(TallyError::from(error).to_string());
                 LONGEST_RETRY
@@ -84,16 +91,17 @@ impl Tally {
     /// For the app's tests: has the next `do_daily_work` check in, instead of waiting for its random moment.
     pub fn test_make_check_in_due(&self) -> Result<(), TallyError> {
         let _session = self.session();
-        Ok(self.save_timetable(self.load_timetable().with_check_in_due(now()))?)
+        Ok(self.folder.save_timetable(self.folder.load_timetable().with_check_in_due(now()))?)
     }
 }
 
 impl Tally {
-    pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<Timetable> {
-        let session = self.session();
-        let mut timetable = self.load_timetable().woken(now());
+    /// Returns the seconds until the next run.
+    pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<u64> {
+        let Some(session) = self.session_within(run.limit) else { return Ok(seconds_until_retry(1)) };
+        let mut timetable = self.folder.load_timetable().woken(now());
         // If this fails, the next run only seems later than it is.
-        self.save_timetable(timetable).ok();
+        self.folder.save_timetable(timetable).ok();
         let (mut first, mut until) = (None, Instant::now());
         if timetable.is_last_chance(now()) {
             first =
@@ -101,8 +109,15 @@ impl Tally {
             until += run.spare;
         }
         while let Some(task) = first.take().or(timetable.due_task(now())) {
+            if run.limit.is_reached() {
+                return Ok(seconds_until_retry(1));
+            }
             // If the app is killed during the task, the next run finds that a server saw it and that it needs a retry.
-            self.save_timetable(timetable.after(task, Ending { needs_retry: true, was_seen: true }, now()))?;
+            self.folder.save_timetable(timetable.after(
+                task,
+                Ending { needs_retry: true, was_seen: true },
+                now(),
+            ))?;
             let ending = match task {
                 Task::FetchTokens => self.fetch_tokens_task(&session, run.issuer, work),
                 Task::CheckIn => self.check_in_task(&session, run.always_update_model, until, work),
@@ -114,9 +129,9 @@ impl Tally {
                 }
             };
             timetable = timetable.after(task, ending, now());
-            self.save_timetable(timetable)?;
+            self.folder.save_timetable(timetable)?;
         }
-        Ok(timetable)
+        Ok(timetable.next_run().saturating_sub(now()))
     }
 
     fn token_shortage(&self, session: &Session) -> Shortage {
@@ -134,7 +149,10 @@ impl Tally {
     ) -> Ending {
         let Some(issuer) = issuer else { return Ending { needs_retry: false, was_seen: false } };
         let issuer = Watched { https: issuer, was_asked: AtomicBool::new(false) };
-        let result = self.exchange(session, Some(&issuer), Phone::fetch_tokens);
+        // Those have been reported with a check-in.
+        session.fates.take();
+        let fetch = || self.exchange(session, Some(&issuer), Phone::fetch_tokens);
+        let result = self.stock.idle_fetch().map_or_else(fetch, Ok);
         let result = work.tokens.insert(CheckIn::of(result, session));
         Ending { needs_retry: result.outcome == Outcome::Retry, was_seen: issuer.was_asked.into_inner() }
     }
@@ -167,23 +185,16 @@ impl Tally {
     fn upload_until(&self, session: &Session, until: Instant) -> Result<phone::Outcome, Refusal> {
         let (mut result, mut pause) = (self.upload(session), ROUND_PAUSE);
         while matches!(result, Err(Refusal::Unanswered)) && Instant::now() + pause < until {
-            thread::sleep(pause);
+            session.limit.sleep(pause);
+            if session.limit.is_reached() {
+                break;
+            }
             let earlier = session.fates.take();
             result = self.exchange(session, None, Phone::check_in);
             session.fates.borrow_mut().extend(earlier);
             pause *= 2;
         }
         result
-    }
-
-    /// One that is missing, damaged or unreadable is begun anew: only the times of requests depend on it.
-    fn load_timetable(&self) -> Timetable {
-        let kept = self.folder.read(FILE).ok().flatten().and_then(|bytes| Timetable::from_file(&bytes));
-        kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now()))
-    }
-
-    pub(crate) fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
-        self.folder.replace(FILE, &timetable.to_file())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use phone::{Config, Limits};
+use phone::{Config, Limits, Schema};
 use protocol::Trust;
 
 use crate::{
@@ -23,7 +23,7 @@ const ISSUER: &str = "issuer.txt";
 pub struct Deployment {
     pub(crate) config: Config,
     servers: Vec<String>,
-    issuer: Option<String>,
+    issuers: Vec<String>,
     authorities: String,
 }
 
@@ -58,14 +58,14 @@ impl Deployment {
         if servers.is_empty() {
             return Err(unusable(FRONTS, "it names no front"));
         }
-        let (issuer, authorities) = (
-            addresses(ISSUER)?.into_iter().next(),
+        let (issuers, authorities) = (
+            addresses(ISSUER)?,
             certificates(&text(AUTHORITIES)?).map_err(|why| unusable(AUTHORITIES, why))?,
         );
         Ok(Self {
             config: Config::disclosing(trust, endorsers, Limits::default()),
             servers,
-            issuer,
+            issuers,
             authorities,
         })
     }
@@ -75,14 +75,29 @@ impl Deployment {
         self.servers.clone()
     }
 
-    /// Where the phone fetches tokens, as `host:port`, if uploads need them.
+    /// Where the phone fetches tokens, each as `host:port`. Any will do. There are none unless uploads need tokens.
+    pub fn issuer_addresses(&self) -> Vec<String> {
+        self.issuers.clone()
+    }
+
+    /// The first of those.
     pub fn issuer_address(&self) -> Option<String> {
-        self.issuer.clone()
+        self.issuers.first().cloned()
     }
 
     /// The deployment's own certificate authorities, in PEM with no other text. It is empty if all its servers have public certificates.
     pub fn authorities(&self) -> String {
         self.authorities.clone()
+    }
+}
+
+impl Deployment {
+    /// For an app that records by the schema with this text.
+    pub(crate) fn configure(&self, schema: &str, encapsulate: bool) -> Result<(Config, Schema), TallyError> {
+        let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
+        let config = self.config.clone().with_schema(schema.clone());
+        let config = if encapsulate { config.encapsulating() } else { config };
+        Ok((config, schema))
     }
 }
 

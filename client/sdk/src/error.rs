@@ -32,6 +32,9 @@ pub enum TallyError {
     /// There is no model that the ledger vouches for.
     #[error("{0}")]
     Model(String),
+    /// There is no preview, because the ledger could not be read or verified, or the user has not opted in.
+    #[error("{0}")]
+    Unverified(String),
 }
 
 impl From<StorageError> for TallyError {

@@ -148,6 +148,11 @@ impl Folder {
         Ok(())
     }
 
+    /// Durably removes a file, and any draft of it.
+    pub fn wipe(&self, name: &str) -> io::Result<()> {
+        self.remove(|it| it.starts_with(name))
+    }
+
     /// Durably makes a stamp.
     fn make_stamp(&self, stamp: u64) -> io::Result<Identity> {
         let path = self.path.join(stamp_name(stamp));

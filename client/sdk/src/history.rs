@@ -13,7 +13,8 @@ const FILE: &str = "history";
 const MAX_KEPT: usize = 30;
 
 /// One upload. It holds this phone's own counts: show it to the user, and send it nowhere.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Upload {
     /// The start of the hour in which it was sealed, in Unix seconds.
     pub time: u64,
@@ -28,7 +29,8 @@ pub struct Upload {
 }
 
 /// What became of an upload.
-#[derive(uniffi::Enum)]
+#[derive(serde::Serialize, uniffi::Enum)]
+#[serde(rename_all = "camelCase")]
 pub enum Delivery {
     /// The phone has no receipt for it. It may have been counted.
     Unconfirmed,
@@ -41,7 +43,8 @@ pub enum Delivery {
 }
 
 /// An aggregator's build, as the public ledger lists it.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Build {
     /// The hash of its binary.
     pub measurement: String,
@@ -50,7 +53,8 @@ pub struct Build {
 }
 
 /// A job, and what it was told.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Job {
     /// Its id in the public ledger.
     pub id: String,
@@ -62,6 +66,12 @@ pub struct Job {
     pub held_back: bool,
     /// One line for each group that the phone was counted in, such as `region PT: warnings 2`.
     pub counts: Vec<String>,
+    /// Its privacy budget, over all its releases. Only a test deployment's jobs can have none, and so no noise.
+    #[uniffi(default = None)]
+    pub epsilon: Option<f64>,
+    /// The fewest phones that a published total may have.
+    #[uniffi(default = 0)]
+    pub k: u64,
 }
 
 /// Newest first. A check-in moves the disclosures about unread, so neither its time nor this file's size shows what they hold.
@@ -91,7 +101,7 @@ pub(crate) fn confirm(folder: &Folder, slot: Slot, verdict: Verdict) -> io::Resu
 }
 
 pub(crate) fn wipe(folder: &Folder) -> io::Result<()> {
-    folder.remove(|name| name.starts_with(FILE))
+    folder.wipe(FILE)
 }
 
 /// A history that is damaged or cannot be read is begun anew: nothing that the phone decides depends on it.
@@ -130,23 +140,32 @@ impl Upload {
         if answers.is_empty() {
             lines.push("No question was being asked, so it was empty.".to_owned());
         }
-        let build = |build: &protocol::Build| Build {
-            measurement: build.measurement.to_string(),
-            commit: build.commit.clone(),
-        };
-        let job = |answer: &Answer| Job {
+        Self {
+            time: slot.time(),
+            delivery,
+            builds: readers.iter().map(Build::of).collect(),
+            jobs: answers.iter().map(Job::of).collect(),
+            text: lines.join("\n"),
+        }
+    }
+}
+
+impl Build {
+    pub(crate) fn of(build: &protocol::Build) -> Self {
+        Self { measurement: build.measurement.to_string(), commit: build.commit.clone() }
+    }
+}
+
+impl Job {
+    pub(crate) fn of(answer: &Answer) -> Self {
+        Self {
             id: answer.job.to_string(),
             name: answer.name.clone(),
             declined: answer.declined.is_some(),
             held_back: answer.held_back,
             counts: answer.cohorts.iter().map(counts).collect(),
-        };
-        Self {
-            time: slot.time(),
-            delivery,
-            builds: readers.iter().map(build).collect(),
-            jobs: answers.iter().map(job).collect(),
-            text: lines.join("\n"),
+            epsilon: answer.budget.map(|budget| budget.epsilon),
+            k: answer.k,
         }
     }
 }
@@ -172,7 +191,7 @@ fn explain(answer: &Answer) -> Vec<String> {
     [format!("{question}, it said:")].into_iter().chain(said).chain([terms]).collect()
 }
 
-fn counts(Cohort { labels, counts }: &Cohort) -> String {
+pub(crate) fn counts(Cohort { labels, counts }: &Cohort) -> String {
     let label = |(column, value): &(String, Value)| match value {
         Value::Name(name) => format!("{column} {name}"),
         Value::Integer(integer) => format!("{column} {integer}"),

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeSet, HashMap},
 };
 
-use phone::{Phone, Request};
+use phone::{CheckedModel, Phone, Request};
 use protocol::Hash;
 
 use crate::{Tally, TallyError, folder::Folder, session::Session};
@@ -30,17 +30,19 @@ pub struct Model {
 impl Tally {
     /// Reads the ledger, downloads what the phone lacks of a model, and loads it: the given version, or else the
     /// newest that the app's schema allows as `model_version`. It blocks on the network. It uploads nothing, and needs no opt-in.
+    ///
+    /// With no version, a rollout may give this phone its candidate instead. **So never tell a server which version that was.**
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let session = self.session();
         session.is_for_models.set(true);
         self.refresh(&session)?;
-        let version = self.download_model(&session, version)?;
-        let version = version.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
-        self.load(&self.phone_in_fixed_time(), Some(version))
+        let offered = self.download_model(&session, version)?;
+        offered.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
+        self.load(&self.phone_in_fixed_time(), version)
     }
 
-    /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
+    /// Loads a model without the network: the given version, or else this phone's candidate, or else the newest that is downloaded and whole.
     #[uniffi::method(default(version = None))]
     pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         self.load(&self.store.phone(), version)
@@ -82,22 +84,38 @@ impl Tally {
 
     /// The newest first. But those whose versions the app's schema lacks come last, since their warnings cannot be recorded.
     fn best_first<'a>(&self, models: impl Iterator<Item = &'a protocol::Model>) -> Vec<u32> {
-        let is_lacking = |version: u32| {
-            self.schema.may_describe(VERSION_COLUMN, &phone::Value::Integer(version.into())) == Some(false)
-        };
         let mut versions: Vec<_> = models.map(|model| model.version).collect();
-        versions.sort_by_key(|version| (is_lacking(*version), Reverse(*version)));
+        versions.sort_by_key(|version| (self.lacks(*version), Reverse(*version)));
         versions
     }
 
+    fn lacks(&self, version: u32) -> bool {
+        self.schema.may_describe(VERSION_COLUMN, &phone::Value::Integer(version.into())) == Some(false)
+    }
+
+    /// Both arms of a rollout read and hash both models, since a request may be waiting.
     fn load(&self, phone: &Phone<Folder>, version: Option<u32>) -> Result<Model, TallyError> {
+        let offered = self.load_offered(phone, version);
+        let candidate =
+            version.is_none().then(|| phone.load_candidate(|_, hash| self.held_file(hash))).flatten();
+        // A fix that is published during a rollout must reach both arms.
+        let is_overtaken =
+            |version| offered.as_ref().is_ok_and(|it| it.version > version && !self.lacks(it.version));
+        candidate
+            .filter(|it| !self.lacks(it.version()) && !is_overtaken(it.version()))
+            .map_or(offered, |it| Ok(it.into()))
+    }
+
+    fn held_file(&self, hash: &Hash) -> Option<Vec<u8>> {
+        self.folder.read(&file_name(hash)).ok()?
+    }
+
+    fn load_offered(&self, phone: &Phone<Folder>, version: Option<u32>) -> Result<Model, TallyError> {
         let best_first = || self.best_first(phone.models().into_iter());
         let mut obstacle = "no model is known yet; update the model first".to_owned();
         for version in version.map_or_else(best_first, |version| vec![version]) {
-            match phone.load_model(version, |_, hash| self.folder.read(&file_name(hash)).ok()?) {
-                Ok(model) => {
-                    return Ok(Model { version, files: model.files().clone().into_iter().collect() });
-                }
+            match phone.load_model(version, |_, hash| self.held_file(hash)) {
+                Ok(model) => return Ok(model.into()),
                 Err(why) => obstacle = why.to_string(),
             }
         }
@@ -105,7 +123,7 @@ impl Tally {
     }
 
     fn download(&self, session: &Session, name: &str, hash: &Hash) -> Result<(), TallyError> {
-        if self.folder.read(&file_name(hash)).ok().flatten().is_some_and(|held| Hash::of(&held) == *hash) {
+        if self.held_file(hash).is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(());
         }
         let request = Request::get(format!("/v1/blobs/{hash}"), MAX_FILE_BYTES);
@@ -115,6 +133,12 @@ impl Tally {
             TallyError::Model(session.explain(problem))
         })?;
         Ok(self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?)
+    }
+}
+
+impl From<CheckedModel> for Model {
+    fn from(model: CheckedModel) -> Self {
+        Self { version: model.version(), files: model.into_files().into_iter().collect() }
     }
 }
 
@@ -139,5 +163,36 @@ mod tests {
         assert!(tally.load_model(Some(2)).is_err());
         let path = format!("/v1/blobs/{}", Hash::of(b"candidate"));
         assert_eq!(servers.0.lock().unwrap().requests.iter().filter(|it| it.path == path).count(), 1);
+    }
+
+    #[test]
+    fn both_arms_of_a_rollout_make_the_same_requests_and_a_rollback_needs_no_download() {
+        let mut world = World::new([]);
+        world.pass((crate::schedule::now() - world.time) / crate::world::HOUR);
+        world.begin_rollout(50);
+        let mut seen = HashMap::new();
+        for _ in 0..40 {
+            let (_folder, tally, servers) = test_app::open(world.clone());
+            let version = tally.update_model(None).unwrap().version;
+            assert_eq!(tally.load_model(None).unwrap().version, version);
+            let mut world = servers.0.lock().unwrap();
+            seen.insert(version, std::mem::take(&mut world.requests));
+            let fix = world.log_model(3, b"offered");
+            world.offer.models.push(fix);
+            world.publish();
+            drop(world);
+            assert_eq!(tally.update_model(None).unwrap().version, 3);
+            let mut world = servers.0.lock().unwrap();
+            world.offer.models.pop();
+            world.offer.jobs.clear();
+            world.publish();
+            drop(world);
+            assert_eq!(tally.update_model(None).unwrap().version, 1);
+            assert!(servers.0.lock().unwrap().requests.iter().all(|it| !it.path.contains("blobs")));
+            if seen.len() == 2 {
+                break;
+            }
+        }
+        assert_eq!(seen[&1], seen[&2]);
     }
 }

@@ -5,9 +5,14 @@
 
 use std::{collections::HashMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
+use phone::{ColumnError, Columns, Event, WARNINGS, WarningId};
 
-use crate::{RecordingError, RecordingErrorKind, Tally, TallyError, schedule::now};
+use crate::{
+    Action, RecordingError, RecordingErrorKind, Tally, TallyError,
+    changes::{self, Checked},
+    history,
+    schedule::now,
+};
 
 /// How long a flush waits for a task to end. It is less than a request is given, since the request may be waiting for the flush.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(20);
@@ -27,17 +32,6 @@ pub enum Value {
     },
 }
 
-/// What the user did about a warning.
-#[derive(Clone, Copy, Debug, PartialEq, uniffi::Enum)]
-pub enum Action {
-    /// Said that the sender can be trusted.
-    Trusted,
-    /// Blocked the sender.
-    Blocked,
-    /// Reported the message.
-    Reported,
-}
-
 /// An event that waits for an upload.
 #[derive(uniffi::Record)]
 pub struct Row {
@@ -54,11 +48,7 @@ impl Tally {
     /// are unknown until the next.
     pub fn describe(&self, columns: HashMap<String, Value>) {
         let given = to_pairs(columns);
-        self.enqueue("the phone's description", |_| {
-            let checked = self.schema.check_description(&given).map(Change::Describe);
-            // The old description is no longer true, and later rows must not be labelled with it.
-            checked.map_err(|why| (why, Some(Change::Describe(self.schema.allowed_description(&given)))))
-        });
+        self.enqueue(|_| changes::description(&self.schema, &given));
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
@@ -75,7 +65,7 @@ impl Tally {
     /// Adds to what the user did about a warning. Jobs that read actions count a warning only once it is three hours old, so
     /// a check-in may come between. A report outranks a block.
     pub fn record_action(&self, warning: u64, action: Action) {
-        self.enqueue("an action", |_| Ok(Change::Act(WarningId(warning), action.into())));
+        self.enqueue(|_| changes::action(WarningId(warning), action));
     }
 
     /// Returns once everything that was recorded before the call would survive a power cut. A thread of Tally's own
@@ -114,6 +104,16 @@ impl Tally {
         Ok(phone.events().filter(|event| event.table == table).map(row).collect())
     }
 
+    /// For the app's tests: what a job would be told of the rows so far, a line for each cohort. `job` is the file that
+    /// `tally sdk job` writes. It needs no server. It throws if the phone would skip the job, or after any recording error.
+    pub fn test_counts(&self, job: Vec<u8>) -> Result<Vec<String>, TallyError> {
+        let mut phone = self.store.phone();
+        self.store.flush(&mut phone)?;
+        self.fail_on_recording_errors()?;
+        let skipped = |why| TallyError::Recording(format!("this phone would skip the job: {why}"));
+        Ok(phone.try_job(&job, now()).map_err(skipped)?.iter().map(history::counts).collect())
+    }
+
     /// For the app's tests: has this phone answer the jobs that are already running. **Never call it in a released app**,
     /// where it would give those jobs a second privacy budget after each reinstall or restore.
     pub fn test_backdate_installation(&self) -> Result<(), TallyError> {
@@ -150,38 +150,24 @@ impl Tally {
 
     fn record(&self, table: &str, columns: HashMap<String, Value>) -> WarningId {
         let (id, given) = (WarningId(self.next_id.fetch_add(1, Relaxed)), to_pairs(columns));
-        let change = |columns| {
-            let event =
-                if table == WARNINGS { Warning::new(columns).into() } else { Event::new(table, columns) };
-            Change::Record(id, event.at(now()))
-        };
-        self.enqueue(&format!("a row of {table}"), |description| {
-            let checked = self.schema.check_event(table, &given, description).map(change);
-            // The phone still checks in, and must not pass for one that saw nothing.
-            checked.map_err(|why| (why, self.schema.allowed_event(table, &given, description).map(change)))
-        });
+        self.enqueue(|description| changes::event(&self.schema, id, table, &given, description));
         id
     }
 
     /// Queues the change that `check` makes, given the phone's description, or else counts why that was refused, and queues
     /// whatever part of it is allowed.
-    fn enqueue(
-        &self,
-        what: &str,
-        check: impl FnOnce(&Columns) -> Result<Change, (ColumnError, Option<Change>)>,
-    ) {
+    fn enqueue(&self, check: impl FnOnce(&Columns) -> Checked) {
         if self.store.is_forked() {
             self.forked_rows.fetch_add(1, Relaxed);
             return;
         }
-        self.store.with_queue(|queue| match check(queue.description()) {
-            Ok(change) => queue.push(change),
+        self.store.with_queue(|queue| {
+            let Checked { change, refusal } = check(queue.description());
             // A phone that has opted out keeps no description, and no trace of what the app tried to record.
-            Err(_) if queue.is_opted_out() => {}
-            Err((why, allowed)) => {
-                queue.count_error(RecordingErrorKind::Refused, format!("{what} was refused: {why}"));
-                allowed.into_iter().for_each(|change| queue.push(change));
+            if let Some(why) = refusal.filter(|_| !queue.is_opted_out()) {
+                queue.count_error(RecordingErrorKind::Refused, why);
             }
+            change.into_iter().for_each(|change| queue.push(change));
         });
     }
 
@@ -218,16 +204,6 @@ impl From<phone::Value> for Value {
         match value {
             phone::Value::Name(name) => Self::Name { name },
             phone::Value::Integer(integer) => Self::Integer { integer },
-        }
-    }
-}
-
-impl From<Action> for phone::Action {
-    fn from(action: Action) -> Self {
-        match action {
-            Action::Trusted => Self::Trusted,
-            Action::Blocked => Self::Blocked,
-            Action::Reported => Self::Reported,
         }
     }
 }

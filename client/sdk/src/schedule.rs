@@ -1,7 +1,10 @@
 //! When to wake up. Neither answer depends on what the phone recorded: the operator sees who uploads when.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::io;
 
+use crate::{folder::Folder, timetable::Timetable};
+
+const TIMETABLE: &str = "timetable";
 pub(crate) const DAY: u64 = 24 * 3600;
 const FIRST_RETRY: u64 = 30;
 /// A slot stays open for an hour after it ends, or after an outage does, which leaves room for several retries.
@@ -29,13 +32,28 @@ pub fn seconds_until_retry(failures: u32) -> u64 {
 
 /// The phone's clock, in Unix seconds.
 pub(crate) fn now() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+    #[cfg(unix)]
+    return std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    #[cfg(target_family = "wasm")]
+    return crate::page_clock::Page::wall_time(&crate::web::host::Worker).as_secs();
 }
 
 pub(crate) fn random_below(bound: u64) -> u64 {
     let mut bytes = [0; 8];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
     u64::from_le_bytes(bytes) % bound
+}
+
+impl Folder {
+    /// One that is missing, damaged or unreadable is begun anew: only the times of requests depend on it.
+    pub(crate) fn load_timetable(&self) -> Timetable {
+        let kept = self.read(TIMETABLE).ok().flatten().and_then(|bytes| Timetable::from_file(&bytes));
+        kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now()))
+    }
+
+    pub(crate) fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
+        self.replace(TIMETABLE, &timetable.to_file())
+    }
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ use protocol::Slot;
 use crate::{
     Https, HttpsError, Tally,
     https::fetch,
+    limit::{Limit, Limited},
     store::{Pause, Store, lock},
 };
 
@@ -33,6 +34,7 @@ pub(crate) struct Session<'a> {
     pub has_flushed: Cell<bool>,
     /// Whether the app has asked for a model, which alone needs no consent.
     pub is_for_models: Cell<bool>,
+    pub limit: Limit,
     store: &'a Store,
     _pause: Pause<'a>,
 }
@@ -46,6 +48,15 @@ impl Tally {
     /// Waits for any other session, but not for the issuer. That knows the account, and by holding back its answer it could
     /// choose the moment of the upload.
     pub(crate) fn session_for_upload(&self) -> Option<Session<'_>> {
+        self.session_unless(|| self.awaits_issuer.load(Relaxed))
+    }
+
+    /// Waits for any other session, until the limit is reached.
+    pub(crate) fn session_within(&self, limit: &Limit) -> Option<Session<'_>> {
+        self.session_unless(|| limit.is_reached()).map(|session| Session { limit: limit.clone(), ..session })
+    }
+
+    fn session_unless(&self, gives_up: impl Fn() -> bool) -> Option<Session<'_>> {
         self.store.check_process();
         loop {
             match self.https.try_lock() {
@@ -53,7 +64,7 @@ impl Tally {
                 Err(TryLockError::Poisoned(poisoned)) => {
                     return Some(self.session_with(poisoned.into_inner()));
                 }
-                Err(TryLockError::WouldBlock) if self.awaits_issuer.load(Relaxed) => return None,
+                Err(TryLockError::WouldBlock) if gives_up() => return None,
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
@@ -68,6 +79,7 @@ impl Tally {
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
             is_for_models: Cell::new(false),
+            limit: Limit::default(),
             store: &self.store,
             _pause: self.store.pause_writer(),
         }
@@ -77,11 +89,11 @@ impl Tally {
 impl Session<'_> {
     /// Sends `request` to the relay or front.
     pub fn send(&self, request: &Request) -> Response {
-        self.send_through(self.front(), request).ok()
+        self.send_through(&self.front(), request).ok()
     }
 
-    pub fn front(&self) -> &dyn Https {
-        &**self.https
+    pub fn front(&self) -> Limited<'_> {
+        Limited { https: self.https.clone(), limit: &self.limit, store: self.store }
     }
 
     pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
@@ -104,7 +116,6 @@ impl Session<'_> {
 
     /// `problem` in words, with the network's part in it if it had one.
     pub fn explain(&self, problem: impl ToString) -> String {
-        let cause = self.last_failure.take().map(|why| format!(" ({why})"));
-        problem.to_string() + &cause.unwrap_or_default()
+        crate::steps::explain(problem, self.last_failure.take())
     }
 }

@@ -19,6 +19,9 @@ use crate::{
     session::Session,
 };
 
+/// What a fetch is left before the run's deadline: enough to connect and ask twice, on a slow network.
+const FETCH_TIME: Duration = Duration::from_secs(6);
+
 impl Tally {
     /// Returns what `check_in` did, and how the fetch ended.
     pub(crate) fn fetch_tokens_beside<T>(
@@ -31,14 +34,14 @@ impl Tally {
         self.awaits_issuer.store(true, std::sync::atomic::Ordering::Relaxed);
         let order = self.phone_in_fixed_time().order_tokens(now());
         let requests = order.as_ref().map_or(&[][..], |order| &order.requests);
-        let delay = Duration::from_millis(random_below(run.spare.as_millis() as u64));
+        let delay = draw_delay(run);
         let send = |request| match run.issuer.filter(|_| !has_withdrawn()) {
             Some(issuer) => fetch(issuer, request),
             None => Err(HttpsError::NotSent { why: "the user has withdrawn consent".into() }),
         };
         let (checked_in, answers) = thread::scope(|threads| {
             let fetching = threads.spawn(|| {
-                thread::sleep(delay);
+                run.limit.sleep(delay);
                 requests.iter().map(send).collect::<Vec<_>>()
             });
             (check_in(), fetching.join().expect("a request does not panic"))
@@ -50,6 +53,14 @@ impl Tally {
         let fetched = order.and_then(|order| self.phone_in_fixed_time().receive_tokens(order, responses));
         (checked_in, CheckIn::of(fetched, session))
     }
+}
+
+/// How long the fetch waits. It must end before the deadline, since such a phone has only three runs in which to get its token.
+fn draw_delay(run: Run) -> Duration {
+    let left = run.limit.time_left();
+    // However short the run, the fetch has a moment of its own.
+    let latest = run.spare.min(left.saturating_sub(FETCH_TIME).max(left / 4));
+    Duration::from_millis(random_below(latest.as_millis() as u64 + 1))
 }
 
 #[cfg(test)]

@@ -153,7 +153,11 @@ impl Store {
 
     /// A write that has begun is finished, and holds the phone's lock until then.
     pub fn pause_writer(&self) -> Pause<'_> {
-        let thread = thread::current().id();
+        self.pause_writer_for(thread::current().id())
+    }
+
+    /// The same, on behalf of a thread that the caller waits for.
+    pub fn pause_writer_for(&self, thread: ThreadId) -> Pause<'_> {
         lock(&self.shared().work).paused_by.push(thread);
         Pause(self.shared(), thread)
     }

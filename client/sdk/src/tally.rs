@@ -8,8 +8,8 @@ use std::{
 use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{
-    Deployment, Https, TallyError, Upload, Vault, folder::Folder, history, queue::Queue, store::Store,
-    vault::vault_in_home, withdrawals::Withdrawals,
+    Deployment, Https, TallyError, Upload, Vault, folder::Folder, history, queue::Queue, stock::Stock,
+    store::Store, vault::vault_in_home, withdrawals::Withdrawals,
 };
 
 /// How long a step of a check-in waits for the phone, which another thread may be using to load a model.
@@ -33,6 +33,7 @@ pub struct Tally {
     pub(crate) awaits_issuer: std::sync::atomic::AtomicBool,
     pub(crate) folder: Folder,
     pub(crate) schema: Schema,
+    pub(crate) stock: Stock,
     pub(crate) withdrawals: Withdrawals,
     /// The id of the next event. Ids count up from a number that is drawn when the folder is opened, so that recording
     /// never uses the random generator. Its first use in a process takes tens of milliseconds, and if a warning could
@@ -64,9 +65,7 @@ impl Tally {
         encapsulate: bool,
         vault: Option<Arc<dyn Vault>>,
     ) -> Result<Self, TallyError> {
-        let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
-        let config = deployment.config.clone().with_schema(schema.clone());
-        let config = if encapsulate { config.encapsulating() } else { config };
+        let (config, schema) = deployment.configure(&schema, encapsulate)?;
         let vault = vault.map_or_else(|| vault_in_home(&folder), Ok)?;
         let mut folder = Folder::claim(folder.into())?;
         folder.vault = Some(vault);
@@ -76,6 +75,8 @@ impl Tally {
             history::wipe(&folder).ok();
         }
         let next_id = WarningId::random().0.into();
+        let stock = Stock::default();
+        stock.note(&phone);
         Ok(Self {
             store: Store::open(phone)?,
             config,
@@ -83,6 +84,7 @@ impl Tally {
             awaits_issuer: false.into(),
             folder,
             schema,
+            stock,
             withdrawals: Withdrawals::default(),
             next_id,
             forked_rows: 0.into(),
@@ -117,6 +119,7 @@ impl Tally {
         let _withdrawal = self.withdrawals.begin();
         let mut phone = self.store.phone();
         self.store.with_queue(Queue::opt_out);
+        self.stock.forget();
         // First, since it makes room.
         let wiped = history::wipe(&self.folder);
         phone.opt_out()?;

@@ -36,7 +36,7 @@ pub fn is_fetch(path: &str) -> bool {
 pub fn open(mut world: World) -> (TempDir, Tally, Arc<Servers>) {
     world.pass((now() - world.time) / HOUR);
     let mut deployment = Deployment::new(deployment_texts().clone()).unwrap();
-    deployment.config = world.config();
+    deployment.config = world.config().with_disclosures();
     let servers = Arc::new(Servers(world.into(), Mutex::new(Arc::new(|_| true))));
     let parent = TempDir::new().unwrap();
     let [folder, vault] = ["tally", "vault"].map(|name| parent.path().join(name).display().to_string());

@@ -130,6 +130,8 @@ pub enum Request {
     /// Closes some slots, captures the state, and gives the host its parts, by [`Ask::Listed`] and [`Ask::Store`].
     /// Answered with the [`Sealed`] manifest.
     Checkpoint { state: StateId, secret: SealingKeyId, close: Vec<(PublicKey, Slot)> },
+    /// Entries that the next [`FollowLog`](Self::FollowLog) will prove. All before that day is then forgotten.
+    ReadLog(Day, Vec<Bytes>),
 }
 
 /// What the enclave says while it works on a request.

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::{
     api::{Ask, LOG, NODES, Refusal, Request, Setup, Started, StateId},
     keyring::Keyring,
-    log::Log,
+    log::{Log, Unproven},
     seal::{Secret, parse, random},
     state::{Late, State},
 };
@@ -31,6 +31,7 @@ pub struct Enclave {
     pub(crate) is_node: bool,
     /// What all of a node's states know of the ledger.
     pub(crate) log: Log,
+    pub(crate) unproven: Unproven,
     pub(crate) late: Mutex<Late>,
     /// Any number of them give the host nothing that clones would not.
     states: Mutex<BTreeMap<StateId, Arc<RwLock<State>>>>,
@@ -80,6 +81,7 @@ impl Enclave {
         let enclave = Self {
             is_node: setup.group == NODES,
             log: Log::new(trust.clone()),
+            unproven: Mutex::default(),
             late: Mutex::default(),
             hardware,
             trust,

@@ -7,7 +7,7 @@ use std::{error::Error, io, os::fd::AsFd, process::ExitCode};
 use attest::Hardware;
 
 /// `tally upgrade` looks for these bytes in a file, to tell an aggregator from any other program without running it.
-const MARKER: &str = "this_program_is_a_tally_aggregator";
+const MARKER: &str = "this_program_is_a_tally_aggregator_for_nodes_too";
 
 fn main() -> ExitCode {
     std::hint::black_box(MARKER);

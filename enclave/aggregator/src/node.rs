@@ -13,8 +13,10 @@ use crate::{
 impl Enclave {
     pub(crate) fn answer_as_node(&self, request: Request, host: &mut dyn Host) -> Result<Vec<u8>, Refusal> {
         Ok(match request {
+            Request::ReadLog(day, entries) => encode(&self.log.read_ahead(&self.unproven, day, entries)),
             Request::FollowLog(update) => {
-                self.log.follow(update)?;
+                // The lock is held throughout, so that no copy is of an older catalog than the one that it replaces.
+                self.log.follow(self.unproven.lock().expect("no holder panics").take(), update)?;
                 encode(&self.note_time_of(&self.log))
             }
             Request::GenerateShardKey { shard, slots, mut readers } => {

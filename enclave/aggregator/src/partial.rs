@@ -23,7 +23,7 @@ impl Enclave {
         peer::give(&self.tls().any_build, host, &label(id), |requester| {
             // One look for both, since the host can put another state under this id at any moment.
             let partial = self.read(state, |state| {
-                if state.day_of(&id.key).is_some_and(|day| day > requester.endorsed_until) {
+                if state.day_of(&id.key) > requester.endorsed_until {
                     return Err(Refusal::because("the chip that asks is not endorsed for the key's day"));
                 }
                 self.partial_of(state, id, requester.build)

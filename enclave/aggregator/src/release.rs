@@ -26,7 +26,7 @@ impl Enclave {
     ) -> Result<(ReleaseEntry, Sealed), Refusal> {
         let ready = self.read(state, |state| {
             let catalog = state.log.catalog();
-            let logged = catalog.jobs().get(&job)?;
+            let logged = catalog.whole_job(&job)?;
             let ReleaseStatus::Ready(keys) = catalog.standing(logged, &logged.job.scheduled(slots)?) else {
                 return None;
             };
@@ -82,7 +82,7 @@ impl Enclave {
     ) -> Result<Bytes, Refusal> {
         let job = self.read(state, |state| {
             let catalog = state.log.catalog();
-            let logged = catalog.jobs().get(&entry.job)?;
+            let logged = catalog.whole_job(&entry.job)?;
             (logged.releases.get(&entry.slots) == Some(&entry)).then(|| logged.job.clone())
         })?;
         let job =

@@ -2,20 +2,24 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-const MEASURED: &str = "aggregator attest constant-time counting id-table privacy protocol tlog x25519-batch";
+const MEASURED: &str =
+    "aggregator attest constant-time counting id-table privacy protocol rsa-batch tlog x25519-batch";
 
 /// The libraries that a measured crate may name.
 const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac libm ml-kem postcard rustix rustls \
     serde sha2 shake thiserror zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
-/// the assembly that hides masks from the optimiser and marks secrets for the taint check,
+/// the assembly that hides masks from the optimiser and marks secrets for the taint check, WebAssembly's calls to its page,
 /// and tests that stand in for the kernel or its syncs, the random generator or the allocator.
 const UNSAFE: &[&str] = &[
     "tee-emulator/src/launch.rs",
     "constant-time/src",
     "deployment/src/process.rs",
     "issuer/src/rsa.rs",
+    "ml-kem-batch/src",
+    "rsa-batch/src/vector",
+    "sdk/src/web/host.rs",
     "x25519-batch/src/vector",
     "power-cut/src/intercept.rs",
     "simulator/src/kernel",

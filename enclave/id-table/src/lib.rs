@@ -87,7 +87,12 @@ impl IdTable {
 
     /// Whether inserting `fingerprint` would be a [retry](Use::Retry).
     pub fn contains(&self, fingerprint: Fingerprint) -> bool {
-        self.shards[fingerprint.shard()].lock().expect("no holder panics").contains(fingerprint)
+        self.look_up(fingerprint) == Use::Retry
+    }
+
+    /// What inserting `fingerprint` would say.
+    pub fn look_up(&self, fingerprint: Fingerprint) -> Use {
+        self.shards[fingerprint.shard()].lock().expect("no holder panics").look_up(fingerprint)
     }
 
     /// Puts back `part` of the fingerprints that a table held, of which there are `total` in all. Several threads may do

@@ -47,9 +47,13 @@ impl Shard {
         }
     }
 
-    pub fn contains(&mut self, fingerprint: Fingerprint) -> bool {
+    pub fn look_up(&mut self, fingerprint: Fingerprint) -> Use {
         let wanted = Cell::of(fingerprint);
-        self.len > 0 && *self.place_of(wanted) == wanted
+        match (self.len > 0).then(|| *self.place_of(wanted)) {
+            Some(cell) if cell == wanted => Use::Retry,
+            Some(cell) if !cell.is_empty() => Use::Second,
+            _ => Use::First,
+        }
     }
 
     /// Makes room for `len` cells in all.

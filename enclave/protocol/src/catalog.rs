@@ -8,7 +8,7 @@ use std::{
 use attest::{ChipCertificate, QuoteError, Requirements};
 use bytes::Bytes;
 use privacy::{Accountant, Charge};
-use tlog::{Ed25519, Hash};
+use tlog::{Ed25519, Frontier, Hash};
 
 use crate::{
     Advance, Build, CheckedEndorsement, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day,
@@ -22,14 +22,18 @@ use crate::{
 pub struct Catalog {
     trust: Arc<Trust>,
     position: LogPosition,
-    entries: Vec<Bytes>,
-    indexes: HashMap<Hash, u64>,
-    ignored: BTreeMap<u64, Ignored>,
+    /// Every entry, and why some have no effect. `None` once it has been told to forget.
+    whole: Option<(Vec<Bytes>, BTreeMap<u64, Ignored>)>,
+    horizon: Slot,
+    /// Each with the end of its entry's span.
+    indexes: HashMap<Hash, (u64, Slot)>,
     builds: BTreeMap<Hash, Build>,
     chips: BTreeMap<Hash, ChipCertificate>,
     endorsements: BTreeMap<Hash, CheckedEndorsement>,
     models: BTreeMap<Hash, Model>,
     jobs: BTreeMap<Hash, LoggedJob>,
+    /// The day of each key's first entry, checked or not. It is never forgotten, so that all catalogs agree on it.
+    key_days: HashMap<PublicKey, Day>,
     key_entries: HashMap<Hash, Arc<CheckedKey>>,
     keys: BTreeMap<PublicKey, LoggedKey>,
     offers: HashMap<Hash, Arc<CheckedOffer>>,
@@ -95,14 +99,15 @@ impl Catalog {
         Self {
             trust,
             position: LogPosition::default(),
-            entries: Vec::new(),
+            whole: Some(Default::default()),
+            horizon: Slot(0),
             indexes: HashMap::new(),
-            ignored: BTreeMap::new(),
             builds: BTreeMap::new(),
             chips: BTreeMap::new(),
             endorsements: BTreeMap::new(),
             models: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            key_days: HashMap::new(),
             key_entries: HashMap::new(),
             keys: BTreeMap::new(),
             offers: HashMap::new(),
@@ -126,24 +131,74 @@ impl Catalog {
 
     /// Appends the log's next entry, on the caller's word, and says if it has no effect.
     pub fn push(&mut self, entry: Bytes) -> Result<(), Ignored> {
-        let index = self.position.size();
-        self.apply(index, entry).inspect_err(|why| _ = self.ignored.insert(index, why.clone()))
+        let (index, id) = (self.position.size(), Hash::leaf(&entry));
+        self.position.frontier.push(id);
+        let outcome = self.apply(index, id, &entry);
+        if let Some((entries, ignored)) = &mut self.whole {
+            entries.push(entry);
+            ignored.extend(outcome.clone().err().map(|why| (index, why)));
+        }
+        outcome
     }
 
-    fn apply(&mut self, index: u64, entry: Bytes) -> Result<(), Ignored> {
-        let id = Hash::leaf(&entry);
-        self.position.frontier.push(id);
-        self.entries.push(entry.clone());
-        if *self.indexes.entry(id).or_insert(index) != index {
+    /// Gives a new catalog some `entries`, with their indexes, of a log that has this `frontier` and so many `offers`. It is for
+    /// a host that has replayed them all before. No enclave calls it.
+    pub fn restore(&mut self, entries: BTreeMap<u64, Bytes>, frontier: Frontier, offers: u64) {
+        entries.into_iter().for_each(|(index, entry)| drop(self.apply(index, Hash::leaf(&entry), &entry)));
+        (self.position.frontier, self.offer_entries) = (frontier, offers);
+    }
+
+    /// Forgets the entries whose [spans](Self::span) end before `day`, and passes over such entries from now on.
+    /// The keys, offers and closes of the other days stay as the whole log has them, and so does each [whole job](Self::whole_job).
+    pub fn forget_before(&mut self, day: Day) {
+        let horizon = self.horizon.max(day.slots().start);
+        (self.horizon, self.whole) = (horizon, None);
+        self.indexes.retain(|_, (_, end)| *end > horizon);
+        self.indexes.shrink_to_fit();
+        self.key_entries.retain(|_, key| key.slots.end > horizon);
+        self.keys.retain(|_, logged| logged.key.slots.end > horizon);
+        self.offers.retain(|_, offer| offer.slots().end > horizon);
+        self.offers_by_day = self.offers_by_day.split_off(&horizon.day());
+        self.uploads = self.uploads.split_off(&horizon);
+        for logged in self.jobs.values_mut().filter(|logged| logged.job.slots.end <= horizon) {
+            *logged = LoggedJob::new(logged.job.clone());
+        }
+    }
+
+    /// It knows nothing of earlier slots.
+    pub fn horizon(&self) -> Slot {
+        self.horizon
+    }
+
+    /// The slots on which `entry` bears. Jobs bear on all, so their names and budgets are never forgotten.
+    pub fn span(&self, entry: &Entry) -> Slots {
+        match entry {
+            Entry::Key(key) => key.terms.slots,
+            Entry::Offer(Offer { slots, .. }) | Entry::Close(Close { slots, .. }) => *slots,
+            Entry::Release(it) => self.jobs.get(&it.job).map_or(it.slots, |logged| logged.job.slots),
+            Entry::Watermark(_) => Slots::starting(Slot(0), 0),
+            _ => Slots::ALL,
+        }
+    }
+
+    fn apply(&mut self, index: u64, id: Hash, entry: &[u8]) -> Result<(), Ignored> {
+        let entry = decode(entry);
+        let end = entry.as_ref().map_or(Slot(0), |entry| self.span(entry).end.max(Slot(1)));
+        let is_kept = end > self.horizon || self.whole.is_some();
+        if is_kept && self.indexes.entry(id).or_insert((index, end)).0 != index {
             return Err(Ignored::Conflict("the same entry was logged before"));
         }
-        let entry = decode(&entry)?;
+        let entry = entry?;
         self.job_entries += u64::from(matches!(entry, Entry::Job(_)));
         self.offer_entries += u64::from(matches!(entry, Entry::Offer(_)));
+        if let Entry::Key(Key { terms, .. }) = &entry {
+            self.key_days.entry(terms.public).or_insert(terms.slots.start.day());
+        }
         match entry {
+            _ if !is_kept => {}
             Entry::Build(build) => drop(self.builds.insert(id, build)),
             Entry::Model(model) => drop(self.models.insert(id, model)),
-            Entry::Job(job) => drop(self.jobs.insert(id, LoggedJob::new(job.check(&self.trust)?))),
+            Entry::Job(job) => drop(self.jobs.insert(id, LoggedJob::new(job.check(&self.trust)?.into()))),
             Entry::Key(key) => self.add_key(id, key)?,
             Entry::Offer(offer) => self.add_offer(offer)?,
             Entry::Close(close) => self.add_close(index, close)?,
@@ -181,19 +236,19 @@ impl Catalog {
         &self.chips
     }
 
-    /// Every entry, as logged.
+    /// Every entry, as logged. Like the next, it is only for a catalog that was never told to forget.
     pub fn entries(&self) -> &[Bytes] {
-        &self.entries
+        &self.whole.as_ref().expect("it keeps every entry").0
     }
 
     /// The index of each entry that has no effect, and the reason.
     pub fn ignored(&self) -> &BTreeMap<u64, Ignored> {
-        &self.ignored
+        &self.whole.as_ref().expect("it keeps every entry").1
     }
 
     /// Where the entry `id` is in the log.
     pub fn index_of(&self, id: &Hash) -> Option<u64> {
-        self.indexes.get(id).copied()
+        self.indexes.get(id).map(|(index, _)| *index)
     }
 
     /// `entries`, which are by id, oldest first.
@@ -231,6 +286,11 @@ impl Catalog {
         &self.jobs
     }
 
+    /// The job `id`, unless it began before the horizon. Such a job may hold charges that the whole log refuses (P2).
+    pub fn whole_job(&self, id: &Hash) -> Option<&LoggedJob> {
+        self.jobs.get(id).filter(|logged| self.horizon <= logged.job.slots.start)
+    }
+
     /// Every distinct key.
     pub fn keys(&self) -> impl Iterator<Item = &Arc<CheckedKey>> {
         self.keys.values().map(|logged| &logged.key)
@@ -258,11 +318,6 @@ impl Catalog {
             let logged = closes.iter().filter(|(index, _)| *index < size).map(|(_, uploads)| *uploads);
             Some((*slot, logged.reduce(u64::saturating_add)?))
         })
-    }
-
-    /// Each slot from `first` on that had uploads, in order, with the index of the first close that froze some.
-    pub fn first_closes(&self, first: Slot) -> impl DoubleEndedIterator<Item = (Slot, u64)> {
-        self.uploads.range(first..).map(|(slot, closes)| (*slot, closes[0].0))
     }
 
     /// The offer `id`.
@@ -306,6 +361,9 @@ impl Catalog {
         let certificate = self.chips.get(&key.chip);
         // Phones may have sealed to it under the floor of an earlier build, and its releases must still sum it.
         let key = Arc::new(key.check_against(&Requirements::ANY_FIRMWARE, &self.trust, certificate)?);
+        if self.key_days[&key.public] != key.slots.start.day() {
+            return Err(Ignored::Conflict("the key was logged before for another day"));
+        }
         let first = LoggedKey { entries: Vec::new(), key: key.clone(), closings: BTreeMap::new() };
         // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
         let logged = self.keys.entry(key.public).or_insert(first);
@@ -374,8 +432,8 @@ impl Catalog {
 }
 
 impl LoggedJob {
-    fn new(job: CheckedJob) -> Self {
+    fn new(job: Arc<CheckedJob>) -> Self {
         let accountant = Accountant::new(job.slots.len() / job.window());
-        Self { job: Arc::new(job), releases: BTreeMap::new(), drafters: BTreeMap::new(), accountant }
+        Self { job, releases: BTreeMap::new(), drafters: BTreeMap::new(), accountant }
     }
 }

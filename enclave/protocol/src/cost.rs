@@ -8,8 +8,8 @@ use std::{iter::Sum, ops::Add};
 
 use crate::Job;
 
-/// The fleet that every admitted job has room for. Each phone uploads once a day.
-pub const FLEET_UPLOADS_PER_DAY: u64 = 40_000_000;
+/// The daily uploads for which costs and their limits are stated. It caps no fleet: both grow in proportion to that.
+pub const REFERENCE_FLEET: u64 = 40_000_000;
 
 /// Above this much work for each upload, storing and sorting a job's cells costs less than scanning its cohorts.
 const MAX_SMALL_JOB_WORK: u64 = 1 << 19;
@@ -35,7 +35,7 @@ const OPEN_CELLS_BYTES: u64 = 8 << 20;
 const REPLICAS: u64 = 3;
 
 /// What one job, or the sum of an offer's jobs, costs the aggregators. Figures for a day or a disk assume that one
-/// group takes all of [`FLEET_UPLOADS_PER_DAY`].
+/// group takes all of [`REFERENCE_FLEET`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ServerCost {
     /// The steps that each replica takes to count one upload. A core does about 500,000 in a microsecond.
@@ -111,7 +111,7 @@ impl Job {
 
     /// What it costs the aggregators. The job must be [calibrated](Self::calibrated).
     pub fn server_cost(&self) -> ServerCost {
-        let counting_seconds = |work| REPLICAS * work * FLEET_UPLOADS_PER_DAY / WORK_PER_SECOND;
+        let counting_seconds = |work| REPLICAS * work * REFERENCE_FLEET / WORK_PER_SECOND;
         let windows =
             u64::from(self.releases.last().map_or(0, |longest| longest.length / self.releases[0].length));
         if self.is_small() {
@@ -127,7 +127,7 @@ impl Job {
             };
         }
         let calibrations = || self.releases.iter().flat_map(|kind| &kind.calibrations);
-        let uploads_in = |days: u32| FLEET_UPLOADS_PER_DAY * u64::from(days);
+        let uploads_in = |days: u32| REFERENCE_FLEET * u64::from(days);
         let most_uploads = calibrations().map(|(days, _)| uploads_in(*days)).max().unwrap_or_default();
         let stored_bytes = self.stored_bytes() as u64;
         // Each kind of release sorts every cell once.
@@ -138,7 +138,7 @@ impl Job {
             memory_bytes: windows * WINDOW_BYTES + OPEN_CELLS_BYTES,
             disk_bytes: most_uploads.saturating_mul(stored_bytes + self.sorted_bytes_per_upload()),
             cpu_seconds: counting_seconds(STORING_WORK)
-                + sorted_bytes.saturating_mul(FLEET_UPLOADS_PER_DAY) / SORTED_BYTES_PER_SECOND,
+                + sorted_bytes.saturating_mul(REFERENCE_FLEET) / SORTED_BYTES_PER_SECOND,
             lacks_room: calibrations().any(|(days, calibration)| {
                 self.room_in(calibration).is_some_and(|room| room < uploads_in(*days))
             }),

@@ -57,7 +57,7 @@ pub struct Endorsement {
 /// An endorsement that was signed for our deployment by the key that it names. Whether that key counts is a question
 /// for [`Endorsers`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CheckedEndorsement(EndorsementTerms);
+pub struct CheckedEndorsement(Endorsement);
 
 /// Why an endorsement is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,7 +119,7 @@ impl Endorsement {
         if !signatures.is_valid(&terms.endorser.0.0, &terms.message(trust), signature.as_flattened()) {
             return Err(EndorsementError::BadSignature);
         }
-        Ok(CheckedEndorsement(terms))
+        Ok(CheckedEndorsement(Self { terms, signature }))
     }
 }
 
@@ -154,11 +154,18 @@ impl Endorsers {
     }
 }
 
+impl CheckedEndorsement {
+    /// Its entry.
+    pub fn signed(&self) -> &Endorsement {
+        &self.0
+    }
+}
+
 impl Deref for CheckedEndorsement {
     type Target = EndorsementTerms;
 
     fn deref(&self) -> &EndorsementTerms {
-        &self.0
+        &self.0.terms
     }
 }
 

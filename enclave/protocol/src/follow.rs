@@ -61,12 +61,6 @@ impl LogPosition {
         self.time
     }
 
-    /// Moves past `advance`, which was checked from this position. It is for followers that keep no catalog.
-    pub fn pass(&mut self, advance: &Advance) {
-        advance.entries.iter().for_each(|entry| self.frontier.push(Hash::leaf(entry)));
-        self.time = self.time.max(advance.time);
-    }
-
     /// Checks that all entries read so far, followed by the update's, are exactly the witnessed tree.
     pub fn check(mut self, update: LogUpdate, policy: &Policy) -> Result<(Advance, Witnessed), FollowError> {
         let witnessed = policy.verify(&update.checkpoint, &Ed25519)?;

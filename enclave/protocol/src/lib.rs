@@ -37,7 +37,7 @@ pub use catalog::{Catalog, Ignored, LoggedJob};
 pub use chip::{ChipEvidence, chip_id};
 pub use codec::{Malformed, decode, encode};
 pub use cohort::CohortKey;
-pub use cost::{CostError, FLEET_UPLOADS_PER_DAY, ServerCost};
+pub use cost::{CostError, REFERENCE_FLEET, ServerCost};
 pub use endorsement::{
     CheckedEndorsement, Endorsement, EndorsementError, EndorsementTerms, EndorserKey, Endorsers,
     MAX_ENDORSED_DAYS, Subject, Unendorsed,

@@ -18,7 +18,7 @@ pub enum ReleaseStatus {
     Charged(ReleaseEntry),
     /// Some of its uploads may be lost, so it will never be released.
     Lost,
-    /// Phones were never offered the job in its slots.
+    /// Phones were never offered the job in its slots, or this catalog has forgotten some of those.
     NotCollected,
     /// Entries that the schedule did not call for have used up its share.
     Unaffordable,
@@ -81,8 +81,8 @@ impl Catalog {
         let slots = release.slots;
         // Keyed by the public key, so that a key is summed once however often it was logged or offered.
         let offers = self.offers_during(slots).filter(|offer| offer.offer().jobs.contains(&logged.job.id()));
-        let keys: BTreeMap<_, _> =
-            offers.flat_map(|offer| offer.keys()).map(|key| (key.public, key)).collect();
+        let keys = offers.filter(|_| self.horizon() <= slots.start).flat_map(|offer| offer.keys());
+        let keys: BTreeMap<_, _> = keys.map(|key| (key.public, key)).collect();
         let closings = |key: &CheckedKey| -> Vec<_> {
             key.slots.within(slots).iter().map(|slot| self.closing(&key.public, slot)).collect()
         };

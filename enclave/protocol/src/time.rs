@@ -69,6 +69,9 @@ impl Day {
 }
 
 impl Slots {
+    /// Every slot.
+    pub const ALL: Self = Self { start: Slot(0), end: Slot(u32::MAX) };
+
     /// `count` slots, of which `start` is the first.
     pub fn starting(start: Slot, count: u32) -> Self {
         Self { start, end: start.plus(count) }

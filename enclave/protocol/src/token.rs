@@ -11,7 +11,7 @@
 //! aggregator links one day to another. Blinding is for phones and signing for the issuer.
 //! A finished token is a plain RSA-PSS signature, so checking one takes no secret.
 
-use std::fmt;
+use std::{fmt, iter::zip};
 
 use aws_lc_rs::signature::{ParsedPublicKey, RSA_PSS_2048_8192_SHA384};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -30,6 +30,8 @@ pub const TOKENS_PATH: &str = "/v1/tokens";
 
 const TYPE: [u8; 2] = [0, 2];
 const MESSAGE_BYTES: usize = 2 + 32 + 32 + 32;
+/// Fewer tokens are checked more quickly one by one.
+const FEWEST_IN_LANES: usize = 4;
 const ISSUER_NAME: &[u8] = b"tally";
 
 /// The DER of RFC 9578, section 6.5, up to the `RSAPublicKey`. It names PSS with SHA-384 and 48 bytes of salt.
@@ -56,6 +58,7 @@ pub struct TokenRequest {
 pub struct TokenTerms {
     challenge: Hash,
     key_id: Hash,
+    issuer: IssuerKey,
     /// `None` if the library refuses the modulus. Then no token is good.
     key: Option<ParsedPublicKey>,
 }
@@ -132,7 +135,7 @@ impl TokenTerms {
     /// Parses the key, so keep the result for as many tokens as there are. See [`token_challenge`].
     pub fn new(challenge: &[u8], key: &IssuerKey) -> Self {
         let parsed = ParsedPublicKey::new(&RSA_PSS_2048_8192_SHA384, key.pkcs1());
-        Self { challenge: Hash::of(challenge), key_id: key.id(), key: parsed.ok() }
+        Self { challenge: Hash::of(challenge), key_id: key.id(), issuer: key.clone(), key: parsed.ok() }
     }
 
     /// What is signed. A token is this and then the signature.
@@ -142,12 +145,21 @@ impl TokenTerms {
 
     /// `None` if `token` is malformed or forged, or is for another run, deployment or key.
     pub fn check(&self, token: &[u8]) -> Option<CheckedToken> {
-        let (message, signature) = token.split_at_checked(MESSAGE_BYTES)?;
-        let nonce = *message[TYPE.len()..].first_chunk()?;
-        if message != self.message(&nonce) || signature.len() != RSA_BYTES {
-            return None;
-        }
-        self.key.as_ref()?.verify_sig(message, signature).ok().map(|()| CheckedToken { nonce })
+        self.check_all(&[token]).pop()?
+    }
+
+    /// [`check`](Self::check) for each of `tokens`, at a third of the cost if the processor can take several at once.
+    pub fn check_all(&self, tokens: &[&[u8]]) -> Vec<Option<CheckedToken>> {
+        let signed = Vec::from_iter(tokens.iter().map(|it| it.split_last_chunk().unwrap_or((&[], &[0; _]))));
+        let in_lanes = || rsa_batch::verify_all(self.issuer.modulus(), &signed);
+        let are_genuine = (signed.len() >= FEWEST_IN_LANES).then(in_lanes).flatten();
+        let check = |(place, &(message, signature)): (usize, &(&[u8], &[u8; RSA_BYTES]))| {
+            let (key, nonce) = (self.key.as_ref()?, *message.get(TYPE.len()..)?.first_chunk()?);
+            let alone = || key.verify_sig(message, signature).is_ok();
+            (message == self.message(&nonce) && are_genuine.as_ref().map_or_else(alone, |all| all[place]))
+                .then_some(CheckedToken { nonce })
+        };
+        zip(0.., &signed).map(check).collect()
     }
 }
 

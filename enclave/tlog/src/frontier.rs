@@ -5,9 +5,10 @@ use crate::Hash;
 /// The right edge of a Merkle tree: enough to append leaves and compute the root, in O(log n) space.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Frontier {
-    size: u64,
+    /// How many leaves there are.
+    pub size: u64,
     /// The root of one whole subtree for each bit set in `size`, largest first.
-    peaks: Vec<Hash>,
+    pub peaks: Vec<Hash>,
 }
 
 impl Frontier {

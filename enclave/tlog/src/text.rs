@@ -9,7 +9,8 @@ use crate::Hash;
 #[error("expected {0}")]
 pub struct Malformed(pub &'static str);
 
-pub(crate) fn to_base64(bytes: &[u8]) -> String {
+/// With padding.
+pub fn to_base64(bytes: &[u8]) -> String {
     STANDARD.encode(bytes)
 }
 
@@ -17,11 +18,13 @@ pub(crate) fn parse_base64(text: &str) -> Result<Vec<u8>, Malformed> {
     STANDARD.decode(text).map_err(|_| Malformed("padded base64"))
 }
 
-pub(crate) fn parse_hash(text: &str) -> Result<Hash, Malformed> {
+/// From base64.
+pub fn parse_hash(text: &str) -> Result<Hash, Malformed> {
     parse_base64(text)?.try_into().map(Hash).map_err(|_| Malformed("a hash of 32 bytes"))
 }
 
-pub(crate) fn parse_decimal(text: &str) -> Result<u64, Malformed> {
+/// Takes only the one right spelling.
+pub fn parse_decimal(text: &str) -> Result<u64, Malformed> {
     let plain = text == "0" || text.starts_with(|first| matches!(first, '1'..='9'));
     text.parse().ok().filter(|_| plain).ok_or(Malformed("a number with no sign or leading zero"))
 }

@@ -1,6 +1,8 @@
 //! Trees, proofs and tiles, held against `ct-merkle`, which shares no code with them.
 
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
+use log_copy::TileId;
+use merkle_tree::Tree;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tlog::*;
 
@@ -122,7 +124,7 @@ fn extreme_numbers_are_refused_without_a_panic() {
     for (a, b) in edges.into_iter().flat_map(|a| edges.map(|b| (a, b))) {
         assert_eq!((tree.leaf(a), tree.root(a)), (None, None));
         assert_eq!((tree.inclusion(a, b), tree.consistency(a, b)), (None, None));
-        assert_eq!(tree.tile(TileId { level: a as u8, index: b, width: a as u16 }), None);
+        assert_eq!(TileId { level: a as u8, index: b, width: a as u16 }.hashes(&tree), None);
         for proof in [0, 1, 64, 70].map(|length| vec![Hash::default(); length]) {
             assert!(verify_inclusion(&Hash::default(), a, &proof, &claim(b)).is_err());
             assert!(a == b || verify_consistency(&claim(a), &claim(b), &proof).is_err());
@@ -140,8 +142,8 @@ fn tiles_hold_the_roots_that_another_implementation_computes() {
             (place * span..(place + 1) * span).for_each(|index| oracle.push(entry(index)));
             oracle.root().as_bytes().to_vec()
         };
-        assert_eq!(tree.tile(id).unwrap(), id.range().flat_map(root).collect::<Vec<_>>());
-        assert_eq!(tree.tile(TileId { width: id.width + 1, ..id }), None);
+        assert_eq!(id.hashes(&tree).unwrap(), id.range().flat_map(root).collect::<Vec<_>>());
+        assert_eq!(TileId { width: id.width + 1, ..id }.hashes(&tree), None);
     }
     assert_eq!(TileId::all(size).count(), 274 + 2 + 1);
 }

@@ -1,6 +1,8 @@
 //! Keys, signed notes and policies.
 
+use merkle_tree::Tree;
 use tlog::*;
+use witness_client::AddCheckpoint;
 
 /// Made with other software, from seeds of all ones (the log) and all twos (the witness).
 const NOTE: &str = "example.com/log\n3\nlPvQ3YNvUDAWkubQ6t5yjuGexSv/8WBu2AfIV11aqhk=\n\n\

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::{Deserialize, Serialize};
 
 const NAP: Duration = Duration::from_micros(500);
 /// Linux gives these times in hundredths of a second.
 const MS_PER_TICK: u64 = 10;
 
 /// This process's cores, split in two.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cores {
     /// For every server process.
     pub servers: Vec<usize>,

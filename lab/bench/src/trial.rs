@@ -9,23 +9,12 @@ use std::{
 use anyhow::{Context, Result};
 use deployment::{Core, Process, Role};
 use fleet::workload::Workload;
-use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
-use tokio::{
-    sync::{Barrier, watch},
-    time::sleep,
-};
+use tokio::time::sleep;
 
 use crate::{
-    Fault, Scenario, Storm, Trial,
-    collection::patiently,
-    cores::run_on,
-    events::observe,
-    load::{Load, Phase},
-    preload::preload,
-    results::Results,
-    stage::Stage,
-    tally::Tally,
+    Fault, Scenario, Storm, Trial, collection::patiently, events::observe, generator, load::Phase,
+    preload::preload, results::Results, stage::Stage, tally::Tally,
 };
 
 /// A cluster that is offered load, once or many times, and then checked.
@@ -34,6 +23,8 @@ pub(crate) struct Run<'a> {
     scenario: &'a Scenario,
     progress: &'a ProgressBar,
     workload: Arc<Workload>,
+    /// How long its jobs last.
+    seconds: f64,
     /// Of what was sent beforehand.
     tally: RefCell<Tally>,
 }
@@ -86,7 +77,7 @@ impl<'a> Run<'a> {
         if scenario.fault == Some(Fault::ReplicaDown) {
             victim(&stage, false).await?.kill();
         }
-        Ok(Self { stage, scenario, progress, workload, tally: tally.into() })
+        Ok(Self { stage, scenario, progress, workload, seconds, tally: tally.into() })
     }
 
     /// Offers `phases` once, checks the releases, and reports on both. `meanwhile` is told when the load began.
@@ -132,33 +123,14 @@ impl<'a> Run<'a> {
         meanwhile: impl AsyncFnOnce(Instant) -> Result<T>,
     ) -> Result<(Results, T)> {
         let Self { stage, scenario, workload, .. } = self;
-        let cores = &scenario.cores.phones;
-        // Every thread connects, and then all are told when to start.
-        let (connected, start) = (Arc::new(Barrier::new(cores.len() + 1)), watch::Sender::new(None));
-        let threads = cores.iter().enumerate().map(|(thread, core)| {
-            let load = Load::new(stage, scenario, workload, thread, stage.yesterday, stage.issuing.as_ref());
-            let (connected, mut start) = (connected.clone(), start.subscribe());
-            let (phases, share) = (phases.to_vec(), 1.0 / cores.len() as f64);
-            run_on(*core, async move || {
-                let ready = load?.connect().await?;
-                connected.wait().await;
-                let start = start.wait_for(Option::is_some).await?.expect("it was waited for");
-                Ok(ready.offer(start, &phases, share).await)
-            })
-        });
-        let conduct = async {
-            connected.wait().await;
+        let begin = || {
             let said: Vec<_> =
                 phases.iter().map(|phase| format!("{:.0}/s for {} s", phase.rate, phase.seconds)).collect();
             self.progress.set_message(said.join(", then "));
-            stage.run_clock(phases.iter().map(|phase| phase.seconds).sum(), scenario.hour_s)?;
-            let now = Instant::now();
-            start.send_replace(Some(now));
-            meanwhile(now).await
+            stage.run_clock(phases.iter().map(|phase| phase.seconds).sum(), scenario.hour_s)
         };
-        let (shares, outcome) = tokio::try_join!(try_join_all(threads), conduct)?;
-        let mut results = Results::default();
-        shares.into_iter().for_each(|share| results.absorb(share));
+        let (results, outcome) =
+            generator::offer(stage, scenario, (workload, self.seconds), phases, begin, meanwhile).await?;
         results.require_consistent_receipts()?;
         Ok((results, outcome))
     }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crate::{
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
-    history::{BadToken, Entry, Logged, SLOTS_PER_DAY},
+    history::{BadToken, Logged, SLOTS_PER_DAY},
 };
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) {
@@ -73,14 +73,18 @@ fn place(evidence: &Evidence, upload: &Upload) -> (Option<u32>, u32) {
 /// A shard forgets it only with a slot, from the first use to before the second, that it has logged as lost.
 fn is_forgotten(evidence: &Evidence, first: &Upload, second: &Upload) -> bool {
     if first_use_at_its_shard(evidence, second).is_some() {
-        let lost_it = |entry: &Entry| {
-            matches!(&entry.logged, Logged::Close { public, slots, closing } if closing == "lost"
-                && *public == evidence.keys[&first.key].public
-                && (first.slot..second.slot).any(|slot| slots.contains(slot)))
+        let is_lost = |slot| {
+            evidence.entries.iter().any(|entry| {
+                matches!(&entry.logged, Logged::Close { public, slots, closing } if closing == "lost"
+                    && *public == evidence.keys[&first.key].public
+                    && slots.contains(slot))
+            })
         };
-        let lost_disks =
-            |(group, at_ms): &(u32, u64)| evidence.shards.contains(group) && first.at_ms <= *at_ms;
-        return evidence.groups_lost.iter().any(lost_disks) && evidence.entries.iter().any(lost_it);
+        // A loss takes the whole of a slot, and so also a first use that came later in it.
+        let took_it = |(group, at_ms): &(u32, u64)| {
+            evidence.shards.contains(group) && (first.at_ms <= *at_ms || is_lost(first.slot))
+        };
+        return evidence.groups_lost.iter().any(took_it) && (first.slot..second.slot).any(is_lost);
     }
     let place = |upload| place(evidence, upload);
     let forgot = |(group, at_ms): &(u32, u64)| {

@@ -25,6 +25,7 @@ use crate::{
     disks,
     impostor::{Impostor, Lie},
     settling,
+    sites::site,
     timeline::seconds,
     workload::{Action, Fault, Role, When},
     world::World,
@@ -85,7 +86,7 @@ struct Harm {
 impl FaultReport {
     /// Whether it left no server that holds the log.
     pub(crate) fn lost_the_log(&self) -> bool {
-        self.fired_s.is_some() && (self.action, self.role) == (Action::WipeDisk, Role::All)
+        self.fired_s.is_some() && loses_the_log(self.action, self.role)
     }
 }
 
@@ -277,7 +278,7 @@ impl Faults {
                 victims.retain(|victim| !is_leader(victim));
             }
         }
-        if role != Role::All && (action != Action::KillAll || leaders) {
+        if !matches!(role, Role::All | Role::Site) && (action != Action::KillAll || leaders) {
             victims.truncate(count as usize);
         }
         victims.sort_by_key(|victim| victim.node());
@@ -371,6 +372,11 @@ impl Faults {
     }
 }
 
+/// Whether such a fault leaves no server that holds the log.
+pub fn loses_the_log(action: Action, role: Role) -> bool {
+    (action, role) == (Action::WipeDisk, Role::All)
+}
+
 /// Everyone who could have the fault's role.
 fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
     let kind = match fault.role {
@@ -380,6 +386,7 @@ fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
         Role::Front => Kind::Front,
         Role::Issuer => Kind::Issuer,
         Role::Relay => Kind::Relay,
+        Role::Site => return cluster.present().filter(|it| site(it.node()) == fault.site).collect(),
         Role::All => return cluster.present().collect(),
     };
     cluster

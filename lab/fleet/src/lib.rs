@@ -38,6 +38,7 @@ mod schedule;
 mod served;
 mod settling;
 mod share;
+mod sites;
 mod stock;
 mod stuffing;
 mod test_cluster;
@@ -51,6 +52,7 @@ mod world;
 
 pub use accounts::Accounts;
 pub use links::Links;
+pub use recovery::DEAD_AFTER_S;
 pub use report::Report;
 pub use run::{Options, Target, run};
 pub use schedule::Schedule;

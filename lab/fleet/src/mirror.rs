@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
 use ledger_client::Ledger;
+use merkle_tree::Tree;
 use protocol::{Catalog, CheckedOffer, Hash, ProvenEntry, Slot, Slots, Trust};
-use tlog::{Tree, Witnessed};
+use tlog::Witnessed;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},

@@ -10,7 +10,7 @@ use crate::faults::FaultReport;
 /// Shorter gaps are not kept.
 const SHORTEST_GAP_S: f64 = 0.1;
 /// A shorter silence at the end of a run may only be a recovery that was cut short.
-const DEAD_AFTER_S: f64 = 10.0;
+pub const DEAD_AFTER_S: f64 = 10.0;
 
 /// A time in which one group gave no receipt. Each is timed alone, or a healthy group would hide a dead one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -13,7 +13,7 @@ use crate::{
     recovery::Gap,
 };
 
-/// The outcome of a run. `docs/workloads.md` explains each figure.
+/// The outcome of a run. `workloads/README.md` explains each figure.
 #[derive(Serialize)]
 pub struct Report {
     /// The judge found no promise broken, and no node ended without being told to. `None` for one share of a
@@ -46,6 +46,9 @@ pub struct Report {
     pub last_receipt_s: Vec<Option<f64>>,
     /// What nodes were still waiting for, long after the last fault, or which group left phones waiting for good.
     pub unhealed: Option<String>,
+    /// The last gap of each such group, for a caller that strikes with faults of its own.
+    #[serde(skip)]
+    pub silences: Vec<Gap>,
     /// How many terms and generations the groups began during the phases. `None` if that is not known.
     pub elections: Option<u64>,
     /// Memory and disk, from start to end.

@@ -36,6 +36,7 @@ use crate::{
     recorder::Recorder,
     recovery,
     report::Score,
+    sites::can_be_regions,
     stock::Stock,
     timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
     turnstile::Turnstile,
@@ -161,6 +162,7 @@ async fn run_in(
                 volatile_disks,
                 slow_disks,
                 between_sites,
+                regions: can_be_regions(shape) && (!between_sites.is_zero() || strikes_a_site(&workload)),
                 checkpoint_bytes,
                 days_per_token,
             };
@@ -256,7 +258,15 @@ fn check_victims(workload: &Workload, shape: Shape) -> Result<()> {
     ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
     let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);
     ensure!(shape.tokens || !hits_issuer, "a fault names the issuer, which --tokens off leaves out");
+    ensure!(
+        can_be_regions(shape) || !strikes_a_site(workload),
+        "a fault names a site, which needs --fronts 3"
+    );
     Ok(())
+}
+
+fn strikes_a_site(workload: &Workload) -> bool {
+    workload.fault.iter().any(|fault| fault.role == workload::Role::Site)
 }
 
 async fn judge(history: PathBuf) -> Result<checker::Judgement> {
@@ -308,7 +318,9 @@ fn report(
     let is_dead = |group: &GroupId| {
         total.unfinished() > 0 && meter.receipts.fell_silent(*group, load_ended_s, &played.faults)
     };
-    let dead = world.offered_groups().into_iter().find(is_dead);
+    let dead = Vec::from_iter(world.offered_groups().into_iter().filter(is_dead));
+    let last_gap = |group: &GroupId| gaps.iter().rfind(|gap| gap.group == *group).copied();
+    let silences = dead.iter().filter_map(last_gap).collect();
     let two_days_before_s = load_ended_s - 48.0 * world.workload.hour_s();
     let was_healthy =
         played.faults.iter().all(|fault| fault.undone_s.is_none_or(|it| it <= two_days_before_s));
@@ -328,7 +340,10 @@ fn report(
         gaps,
         backlog_cleared_s: meter.backlog_cleared_s,
         last_receipt_s: meter.receipts.last_s(groups.into_iter()),
-        unhealed: played.unhealed.or(dead.map(|group| format!("group {group} stopped giving receipts"))),
+        unhealed: played
+            .unhealed
+            .or(dead.first().map(|group| format!("group {group} stopped giving receipts"))),
+        silences,
         elections: played.elections,
         footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),

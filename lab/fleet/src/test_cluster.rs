@@ -7,12 +7,16 @@ use std::{
 };
 
 use anyhow::Result;
-use deployment::{Binaries, Cluster, Link, Loopback, Node, Options, Process, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Link, Loopback, Options, Process, Role, Shape, Topology, init};
 use platform::ClockPlan;
 use power_cut::SlowDisk;
 use protocol::RunLength;
 
-use crate::{VolatileDisks, links::Links};
+use crate::{
+    VolatileDisks,
+    links::Links,
+    sites::{as_regions, site},
+};
 
 /// Ample for a few loaded cores.
 const START_WAIT: Duration = Duration::from_secs(180);
@@ -42,8 +46,10 @@ pub struct ClusterOptions<'a> {
     pub volatile_disks: bool,
     /// Whether they get disks that can be slowed instead.
     pub slow_disks: bool,
-    /// The round trip between any two of three sites, over proxied links.
+    /// The round trip between any two sites, over proxied links.
     pub between_sites: Duration,
+    /// Whether the topology names those sites as its regions.
+    pub regions: bool,
     /// How much log aggregators write between checkpoints, if not the usual amount.
     pub checkpoint_bytes: Option<u64>,
     /// For how many days a token is good, if not for the usual number.
@@ -65,6 +71,7 @@ impl TestCluster {
             volatile_disks,
             slow_disks,
             between_sites,
+            regions,
             checkpoint_bytes,
             days_per_token,
         } = options;
@@ -90,8 +97,9 @@ impl TestCluster {
             days_per_token: days_per_token.unwrap_or(RunLength::DEFAULT),
             ..Options::default()
         };
-        let deployment =
-            init(&Topology::local(shape, &loopback.address()), folder.join("deployment"), options)?;
+        let topology = Topology::local(shape, &loopback.address());
+        let topology = if regions { as_regions(topology) } else { topology };
+        let deployment = init(&topology, folder.join("deployment"), options)?;
         failure?;
         let cluster = Cluster::new(deployment, binaries)?;
         if let Some(cpus) = cpus {
@@ -110,6 +118,11 @@ impl TestCluster {
     /// Has every server follow `plan`, within some 20 ms.
     pub fn set_clock(&self, plan: &ClockPlan) -> Result<()> {
         plan.write(&self.clock)
+    }
+
+    /// The file of the clock that every process follows.
+    pub fn clock_file(&self) -> &Path {
+        &self.clock
     }
 
     /// The CPU time that all the processes of each role have ever used.
@@ -145,11 +158,6 @@ fn cut_by(Link { from, to, .. }: Link<'_>) -> Vec<String> {
     } else {
         vec![from.name.clone(), to.name.clone()]
     }
-}
-
-/// Each role's machines are numbered from 1, and take the three sites in turn.
-fn site(node: &Node) -> Option<u32> {
-    Some(node.machine.rsplit('-').next()?.parse::<u32>().ok()? % 3)
 }
 
 fn give_slow_disk(process: &Process) -> (String, SlowDisk) {

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use checker::history::{Answer, Carried, Drew, Event, HeldBack, Saw, Sealed};
-use phone::{Destination, MemoryStorage, Outcome, Phone, Refusal, Request, Step};
-use protocol::{Entry, Hash, Header, ProvenEntry, Upload, View, decode};
+use phone::{Destination, Fate, MemoryStorage, Outcome, Phone, Refusal, Request, Step};
+use protocol::{Entry, Hash, Header, ProvenEntry, Upload, Verdict, View, decode};
 use rand::RngExt;
 use tlog::Checkpoint;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -99,8 +99,8 @@ impl<'a> Visit<'a> {
         let dialer = if goal == Goal::Tokens { &world.dialer } else { self.dialer };
         let dial = |turn| match &detour {
             Some(impostor) => dialer.line(impostor, world.timeout()),
-            None => dialer
-                .line(world.entrance(turn), world.timeout())
+            None => world
+                .line_to_any(dialer, world.entrances(), turn)
                 .through(world.pools.get(&network.connections)),
         };
         let mut line = dial(self.turn);
@@ -131,7 +131,10 @@ impl<'a> Visit<'a> {
                         self.turn += 1;
                         line = dial(self.turn);
                     }
-                    step = self.serve(requests, &mut line, network).await;
+                    step = match self.phone.awaits_proof() {
+                        true => self.fetch_proof(requests, &mut line).await,
+                        false => self.serve(requests, &mut line, network).await,
+                    };
                 }
                 Step::Done(outcome) => return Ok(outcome),
             }
@@ -142,7 +145,7 @@ impl<'a> Visit<'a> {
     async fn ask_issuer(&mut self, requests: Vec<Request>) -> Result<Step, Refusal> {
         let (world, mut responses) = (self.world, Vec::new());
         let accounts = world.accounts.as_ref().expect("only a deployment with an issuer offers its keys");
-        let mut line = world.dialer.line(&accounts.issuer, world.timeout());
+        let mut line = world.line_to_any(&world.dialer, &accounts.issuers, self.turn);
         for Request { path, body, .. } in requests {
             // Every phone of a short run is new. Tokens for days after it would triple the issuer's real load.
             if day_of(&path).is_some_and(|day| day.slots().start >= world.jobs[0].slots.end) {
@@ -156,6 +159,23 @@ impl<'a> Visit<'a> {
             responses.push(reply.filter(|_| !lost).and_then(Reply::for_phone));
         }
         self.phone.resume(responses)
+    }
+
+    /// A proof enters the history as a receipt does, so the judge holds its verdict against the count.
+    async fn fetch_proof(
+        &mut self,
+        mut requests: Vec<Request>,
+        line: &mut Line<'_>,
+    ) -> Result<Step, Refusal> {
+        let Request { path, body, .. } = requests.remove(0);
+        let sent = self.handset.pending.clone().expect("a phone asks only about its pending upload");
+        let flight = sent.depart(&sent.bytes, &self.world.recorder);
+        let call = body.map_or(Call::Get(path), |body| Call::Encapsulated { body, spread: Duration::ZERO });
+        let step = self.phone.resume(vec![line.call(call).await.and_then(Reply::for_phone)]);
+        if let Some((_, Fate::Answered(verdict))) = self.phone.fates().first() {
+            flight.land(if *verdict == Verdict::Saved { Answer::Saved } else { Answer::Refused });
+        }
+        step
     }
 
     /// Makes one step's requests, and gives the phone their responses.
@@ -223,7 +243,7 @@ impl<'a> Visit<'a> {
         self.injected += spread;
         let answer = sent.answer(inner.as_ref().or(reply.as_ref()));
         if matches!(answer, Answer::Saved | Answer::Closed | Answer::Refused) {
-            self.world.receipt_came(sent);
+            self.world.receipt_came(sent, answer == Answer::Saved);
         }
         if lost_ack {
             return self.give_up(deadline, line).await;

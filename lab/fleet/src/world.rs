@@ -118,14 +118,14 @@ impl World {
     }
 
     /// Notes that the servers have sent a genuine receipt for `sent`.
-    pub fn receipt_came(&self, sent: &Sent) {
+    pub fn receipt_came(&self, sent: &Sent, is_saved: bool) {
         let key = Upload::parse(&sent.bytes).expect("a phone seals uploads").header.key;
         let group = self.mirror.borrow().catalog.key(&key).map(|(key, _)| key.group);
         let mut meter = self.meter();
         meter.receipt_came();
         if let Some(group) = group {
             meter.receipts.came(group, self.timeline.now_s());
-            self.served.receipt_came(group);
+            self.served.receipt_came(group, is_saved);
         }
     }
 
@@ -136,8 +136,19 @@ impl World {
 
     /// The fronts take turns, or the relays if there are any.
     pub fn entrance(&self, turn: usize) -> &str {
-        let entrances = if self.relays.is_empty() { &self.fronts } else { &self.relays };
-        &entrances[turn % entrances.len()]
+        &self.entrances()[turn % self.entrances().len()]
+    }
+
+    /// The relays, or else the fronts.
+    pub fn entrances(&self) -> &[String] {
+        if self.relays.is_empty() { &self.fronts } else { &self.relays }
+    }
+
+    /// A phone's line to that one of `servers` whose `turn` it is, or with `retry.failover_ms` to any that takes a connection.
+    pub fn line_to_any<'a>(&self, dialer: &'a Dialer, servers: &'a [String], turn: usize) -> Line<'a> {
+        let line = dialer.line(&servers[turn % servers.len()], self.timeout());
+        let patience = seconds(self.workload.retry.failover_ms / 1000.0);
+        if patience.is_zero() { line } else { line.failing_over(servers, patience) }
     }
 
     /// Whether that phone's app sends its uploads by Oblivious HTTP. Most do not, but both ways are to be tried.

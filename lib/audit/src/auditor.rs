@@ -7,15 +7,17 @@ use std::{
 };
 
 use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
+use log_copy::{Entries, LogCopy};
+use merkle_tree::Tree;
 use phone::Limits;
 use platform::Clock;
 use protocol::{Catalog, CheckedJob, Domain, Endorsers, Hash, Trust};
-use tlog::{Ed25519, Policy, Signed, Tree, Witnessed};
+use tlog::{Ed25519, Policy, Signed, Witnessed};
 use transport::Bytes;
 use witness_client::StockWitness;
 
 use crate::{
-    Error, Fault, Finding, FormerEndorser, Memory, Report, Source, WitnessAnswer, evidence,
+    Error, Fault, Finding, FormerEndorser, Memory, Report, Reviewed, Source, WitnessAnswer, evidence,
     source::CHECKPOINT,
     tiles,
     witnesses::{Witnesses, ahead_of, cosigned_at},
@@ -38,9 +40,11 @@ pub struct Auditor {
     witnesses: Witnesses,
     /// The last checkpoint accepted, by this run or an earlier one.
     head: Option<Witnessed>,
-    /// Empty until this run accepts a checkpoint, and from then on that of `head`.
-    tree: Tree,
-    catalog: Catalog,
+    /// Once this run has accepted a checkpoint, it is that of `head`.
+    log: LogCopy,
+    /// The verdict on the entries that `log` had when it was last saved.
+    reviewed: Reviewed,
+    is_resuming: bool,
     checked_blobs: BTreeSet<Hash>,
 }
 
@@ -51,15 +55,17 @@ impl Auditor {
         endorsers: Endorsers,
         source: Source,
         witnesses: &BTreeMap<String, String>,
+        plain_text: transport::PlainText,
         memory: Memory,
     ) -> Result<Self, Error> {
         Ok(Self {
             endorsers,
             former: Vec::new(),
-            witnesses: Witnesses::new(&trust.ledger, witnesses),
+            witnesses: Witnesses::new(&trust.ledger, witnesses, plain_text),
             head: memory.recall(&trust.ledger)?,
-            tree: Tree::default(),
-            catalog: Catalog::new(Arc::new(trust)),
+            log: LogCopy::whole(Arc::new(trust)),
+            reviewed: Reviewed::default(),
+            is_resuming: false,
             checked_blobs: BTreeSet::new(),
             source,
             memory,
@@ -73,7 +79,21 @@ impl Auditor {
 
     /// Also asks these witnesses.
     pub fn with_stock_witnesses(mut self, stock: &[StockWitness]) -> Result<Self, Error> {
-        self.witnesses.add_stock(&self.catalog.trust().ledger, stock).map(|()| self)
+        self.witnesses.add_stock(&self.log.catalog.trust().ledger, stock).map(|()| self)
+    }
+
+    /// Goes on from where the last such audit got to, and keeps a copy of the log beside its [`Memory`] for the next. Its catalog
+    /// then lacks the days that are long past, so it is only for [`audit`](Self::audit).
+    pub fn resuming(mut self) -> Result<Self, Error> {
+        let saved = LogCopy::open::<Reviewed>(&self.memory.log(), self.log.catalog.trust());
+        // The checkpoint is what it must not forget. The copy counts only if it is of that one's history.
+        let is_known = |(log, _): &(LogCopy, _)| {
+            self.head.as_ref().is_some_and(|it| log.tree.size() <= it.checkpoint().size)
+        };
+        if let Some(saved) = saved.map_err(|why| Error::Local(format!("{why:#}")))?.filter(is_known) {
+            (self.log, self.reviewed) = saved;
+        }
+        Ok(Self { is_resuming: true, ..self })
     }
 
     /// Where it reads.
@@ -83,18 +103,34 @@ impl Auditor {
 
     /// What the entries that it has checked add up to.
     pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+        &self.log.catalog
     }
 
     /// Makes every check. `now`, in Unix seconds, only bounds how old the checkpoint may be.
     pub async fn audit(&mut self, now: u64) -> Result<Report, Error> {
         let extends = self.head.as_ref().map(|head| head.checkpoint().size);
-        let (witnesses, head) = self.hear_witnesses().await?;
-        let mut report =
-            Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &self.former, &head) };
+        let mut heard = self.hear_witnesses().await;
+        let is_enough = || self.reviewed.is_enough_for(&self.log, &self.endorsers, &self.former);
+        if self.reviewed.size() > 0 && (matches!(heard, Err(Error::Caught(_))) || !is_enough()) {
+            (self.log, self.reviewed) = (LogCopy::new(self.log.catalog.trust().clone()), Reviewed::default());
+            heard = self.hear_witnesses().await;
+        }
+        let (witnesses, head) = heard?;
+        let reviewed = self.reviewed.extended(&self.log, &self.endorsers, &self.former);
+        let (checked_before, all) =
+            (self.reviewed.size(), Report::of(&self.log, &reviewed, &self.endorsers, &head));
+        let mut report = Report { extends, checked_before, witnesses, ..all };
+        if self.is_resuming && self.log.is_worth_saving() {
+            self.log.catalog.witness(head.time());
+            // It is only a cache.
+            if self.log.save(&self.memory.log(), &reviewed, |_| true).is_ok_and(|saved| self.log.shed(&saved))
+            {
+                self.reviewed = reviewed;
+            }
+        }
         let doubt = self.compare_with_witnesses(&mut report)?;
         // Or else the operator could show an auditor a past in which he had done nothing yet.
-        if now.saturating_sub(last_known_newest(&head, &self.catalog.trust().ledger))
+        if now.saturating_sub(last_known_newest(&head, &self.log.catalog.trust().ledger))
             > Limits::default().max_staleness_seconds
         {
             report.findings.push(
@@ -122,8 +158,8 @@ impl Auditor {
     pub async fn check_release(&mut self, bytes: &[u8]) -> Result<(Arc<CheckedJob>, CheckedRelease), Error> {
         self.catch_up().await?;
         let check = |auditor: &Self| {
-            let quoted = QuotedRelease::check(bytes, auditor.catalog.trust())?;
-            quoted.require_charged(&auditor.catalog, &auditor.endorsers)
+            let quoted = QuotedRelease::check(bytes, auditor.log.catalog.trust())?;
+            quoted.require_charged(&auditor.log.catalog, &auditor.endorsers)
         };
         let mut checked = check(self);
         // A server that is behind shows no charge either. Only the witnesses can say that the log is whole.
@@ -132,7 +168,7 @@ impl Auditor {
             let size = head.checkpoint().size;
             let level = witnesses.iter().filter(|it| it.size.is_some_and(|theirs| theirs <= size)).count();
             checked = check(self);
-            let quorum = self.catalog.trust().ledger.quorum;
+            let quorum = self.log.catalog.trust().ledger.quorum;
             if let (Err(ReleaseError::NotCharged(why)), true) = (&checked, level < quorum) {
                 return Err(Error::Unreachable(format!(
                     "{why}, but this server may be behind: {level} witnesses confirm that it shows the whole log, and {quorum} must"
@@ -145,16 +181,16 @@ impl Auditor {
                 .because(format!("{why}; `tally release get --format raw` writes one")),
             _ => Fault::UnattestedRelease.because(why),
         })?;
-        Ok((self.catalog.jobs()[&checked.release().job].job.clone(), checked))
+        Ok((self.log.catalog.jobs()[&checked.release().job].job.clone(), checked))
     }
 
     /// Checks that `signed` is a past or present state of the public log.
     pub async fn check_checkpoint(&mut self, signed: &Signed) -> Result<(), Error> {
         let (head, size) = (self.catch_up().await?, signed.checkpoint().size);
-        if size > self.tree.size() {
-            return Err(rollback(size, self.tree.size()));
+        if size > self.log.tree.size() {
+            return Err(rollback(size, self.log.tree.size()));
         }
-        self.check_prefix(signed, head.note(), &self.tree)
+        self.check_prefix(signed, head.note(), &self.log.tree)
     }
 
     /// Reads the log into the [catalog](Self::catalog), and checks it against its checkpoint and the one before.
@@ -182,10 +218,10 @@ impl Auditor {
             // Cosignatures are dated in whole seconds.
             tokio::time::sleep(SECOND_CHANCE_AFTER).await;
             head = self.catch_up().await?;
-            let policy = &self.catalog.trust().ledger;
+            let policy = &self.log.catalog.trust().ledger;
             let signed =
                 Signed::verify(head.note(), &policy.log, &Ed25519).expect("it was verified when read");
-            self.witnesses.ask_stock(&mut answers, began, &signed, head.note(), &self.tree).await;
+            self.witnesses.ask_stock(&mut answers, began, &signed, head.note(), &self.log.tree).await;
             if answers.iter().filter(|answer| answer.size.is_some()).count() >= policy.quorum {
                 break;
             }
@@ -196,7 +232,7 @@ impl Auditor {
     /// Catches up, and gives the server a few more chances if several `witnesses` are ahead of it, or one whose word is needed.
     async fn catch_up_with(&mut self, witnesses: &[WitnessAnswer]) -> Result<Witnessed, Error> {
         let answered = witnesses.iter().filter(|answer| answer.size.is_some()).count();
-        let may_be_ahead = usize::from(answered > self.catalog.trust().ledger.quorum);
+        let may_be_ahead = usize::from(answered > self.log.catalog.trust().ledger.quorum);
         for _ in 0..SECOND_CHANCES {
             let head = self.catch_up().await?;
             if ahead_of(witnesses, head.checkpoint().size).len() <= may_be_ahead {
@@ -211,9 +247,9 @@ impl Auditor {
     /// they leave it open whether phones have been shown more.
     fn compare_with_witnesses(&self, report: &mut Report) -> Result<Option<String>, Error> {
         let (head, policy) =
-            (self.head.as_ref().expect("the log has been read"), &self.catalog.trust().ledger);
+            (self.head.as_ref().expect("the log has been read"), &self.log.catalog.trust().ledger);
         for cosigned in report.witnesses.iter().filter_map(|answer| answer.checkpoint.as_ref()) {
-            self.check_prefix(cosigned, head.note(), &self.tree)?;
+            self.check_prefix(cosigned, head.note(), &self.log.tree)?;
         }
         let ahead = ahead_of(&report.witnesses, report.size);
         let detail =
@@ -238,39 +274,41 @@ impl Auditor {
 
     /// Changes nothing unless every check on the log passes.
     async fn read(&mut self) -> Result<Witnessed, Error> {
-        let policy = &self.catalog.trust().ledger;
+        let policy = &self.log.catalog.trust().ledger;
         let note = String::from_utf8_lossy(&self.source.get(CHECKPOINT).await?).into_owned();
-        if let Some(head) = self.head.as_ref().filter(|head| head.note() == note && self.tree.size() > 0) {
+        if let Some(head) = self.head.as_ref().filter(|head| head.note() == note && self.log.note == note) {
             return Ok(head.clone());
         }
         // The witnesses come last, since a fork convicts the log whether or not they signed it.
         let signed =
             Signed::verify(&note, &policy.log, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
-        let (tree, gained) = self.read_entries(&signed).await?;
+        let (_, gained) = self.read_entries(&signed).await?;
         let head = policy.verify(&note, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
 
         self.memory.remember(&head)?;
-        (self.head, self.tree) = (Some(head.clone()), tree);
-        gained.into_iter().for_each(|entry| drop(self.catalog.push(entry)));
+        (self.head, self.log.note) = (Some(head.clone()), note);
+        gained.into_iter().for_each(|entry| self.log.push(entry));
         Ok(head)
     }
 
     /// The tree of `new`, proven to extend the last checkpoint, and the entries that we lacked.
-    async fn read_entries(&self, new: &Signed) -> Result<(Tree, Vec<Bytes>), Error> {
-        let (head, log) = (new.checkpoint(), &self.catalog.trust().ledger.log);
-        let Some(last) = &self.head else { return tiles::extend(&self.source, Tree::default(), head).await };
+    async fn read_entries(&self, new: &Signed) -> Result<(Tree<Entries>, Vec<Bytes>), Error> {
+        let (head, log) = (new.checkpoint(), &self.log.catalog.trust().ledger.log);
+        let Some(last) = &self.head else {
+            return tiles::extend(&self.source, Tree(Entries::default()), head).await;
+        };
         let last =
             Signed::verify(last.note(), log, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
         if head.size < last.checkpoint().size {
-            self.check_prefix(new, last.note(), &self.tree)?;
+            self.check_prefix(new, last.note(), &self.log.tree)?;
             return Err(rollback(last.checkpoint().size, head.size));
         }
-        let grown = tiles::extend(&self.source, self.tree.clone(), head).await;
+        let grown = tiles::extend(&self.source, self.log.tree.clone(), head).await;
         match &grown {
             Ok((tree, _)) => self.check_prefix(&last, new.note(), tree)?,
             // Entries that do not fit the ones we hold may be a fork, which only the whole new tree can prove.
-            Err(Error::Caught(_)) if self.tree.size() > 0 => {
-                let (tree, _) = tiles::extend(&self.source, Tree::default(), head).await?;
+            Err(Error::Caught(_)) if self.log.tree.size() > 0 => {
+                let (tree, _) = tiles::extend(&self.source, Tree(Entries::default()), head).await?;
                 self.check_prefix(&last, new.note(), &tree)?;
             }
             Err(_) => {}
@@ -279,8 +317,16 @@ impl Auditor {
     }
 
     /// Fails if `tree`, whose note is `long`, shows that it does not begin with `short`.
-    fn check_prefix(&self, short: &Signed, long: &str, tree: &Tree) -> Result<(), Error> {
+    fn check_prefix(
+        &self,
+        short: &Signed,
+        long: &str,
+        tree: &Tree<impl merkle_tree::Nodes>,
+    ) -> Result<(), Error> {
         let size = short.checkpoint().size;
+        if size <= tree.size() && tree.root(size).is_none() {
+            return Err(Error::Local("its own copy of the log is damaged; audit again".into()));
+        }
         if tree.root(size).is_none_or(|root| root == short.checkpoint().root) {
             return Ok(());
         }
@@ -292,7 +338,7 @@ impl Auditor {
 
     /// Builds, models' files and jobs' lists of names, each with an entry that names it.
     fn unchecked_blobs(&self) -> BTreeMap<Hash, u64> {
-        let catalog = &self.catalog;
+        let catalog = &self.log.catalog;
         let builds = catalog.builds().iter().map(|(id, build)| (build.measurement, id));
         let files =
             catalog.models().iter().flat_map(|(id, model)| model.files.values().map(move |file| (*file, id)));

@@ -1,7 +1,8 @@
 //! Proof of a fork that anyone can check offline, in the form in which phones keep it.
 
+use merkle_tree::Tree;
 use phone::{Evidence, Finding};
-use tlog::{Checkpoint, Ed25519, NoteError, Policy, Signed, Tree, verify_consistency};
+use tlog::{Checkpoint, Ed25519, NoteError, Policy, Signed, verify_consistency};
 
 /// Whether `evidence` proves that the log signed two histories. An error means that it did not sign both notes.
 pub fn proves_fork(evidence: &Evidence, policy: &Policy) -> Result<bool, NoteError> {
@@ -21,7 +22,7 @@ pub fn proves_fork(evidence: &Evidence, policy: &Policy) -> Result<bool, NoteErr
 ///
 /// A consistency proof from a power of two leaves out the root at that size, which is the very thing in dispute.
 /// A phone cannot learn it; an auditor has the whole tree, and puts it first.
-pub(crate) fn against(short: &str, size: u64, long: &str, tree: &Tree) -> Evidence {
+pub(crate) fn against(short: &str, size: u64, long: &str, tree: &Tree<impl merkle_tree::Nodes>) -> Evidence {
     let left_out = tree.root(size).filter(|_| size.is_power_of_two());
     let proof = left_out.into_iter().chain(tree.consistency(size, tree.size()).unwrap_or_default());
     Evidence { ours: short.into(), theirs: long.into(), proof: proof.collect() }

@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// Something that an honest, working deployment never shows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{fault}: {detail}")]
 pub struct Finding {
     /// What kind of thing.
@@ -16,8 +16,9 @@ pub struct Finding {
     pub detail: String,
 }
 
-/// The kinds of [`Finding`]. Each is written as a short code that will not change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The kinds of [`Finding`]. Each is written as a short code that will not change. Saved audits go by their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Fault {
     /// The checkpoint lacks the log's signature or the witnesses' quorum.
     Unwitnessed,
@@ -56,6 +57,8 @@ pub enum Fault {
     UnloggedRelease,
     /// No endorsed build produced a release.
     UnattestedRelease,
+    /// Two closes give one slot different counts.
+    SecondClose,
 }
 
 /// Why an audit gave no report.
@@ -94,6 +97,7 @@ impl Fault {
             Self::BadEntry => "bad-entry",
             Self::UnloggedRelease => "unlogged-release",
             Self::UnattestedRelease => "unattested-release",
+            Self::SecondClose => "second-close",
         }
     }
 
@@ -111,11 +115,5 @@ impl Finding {
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.code())
-    }
-}
-
-impl Serialize for Fault {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(self.code())
     }
 }

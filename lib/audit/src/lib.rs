@@ -8,6 +8,7 @@
 
 mod admission;
 mod auditor;
+mod closes;
 mod endorsements;
 mod evidence;
 mod exposure;
@@ -27,6 +28,6 @@ pub use exposure::Reader;
 pub use finding::{Error, Fault, Finding};
 pub use memory::Memory;
 pub use report::{JobAccount, Report, worst_loss_with_renewals};
-pub use review::Review;
+pub use review::{Review, Reviewed};
 pub use source::Source;
 pub use witnesses::WitnessAnswer;

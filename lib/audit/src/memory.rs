@@ -26,6 +26,11 @@ impl Memory {
         }
     }
 
+    /// The folder of its copy of the log, which may be deleted.
+    pub(crate) fn log(&self) -> PathBuf {
+        self.0.with_added_extension("log")
+    }
+
     pub(crate) fn remember(&self, head: &Witnessed) -> Result<(), Error> {
         platform::replace_file(&self.0, head.note().as_bytes())
             .map_err(|why| Error::Local(format!("{why:#}; name another file with --state")))

@@ -1,12 +1,13 @@
 //! What the log adds up to. No I/O.
 
-use protocol::{Build, Catalog, CheckedJob, Day, Endorsers, Hash, LoggedJob, Model, Slot, Slots};
+use log_copy::{Account, LogCopy};
+use protocol::{Build, Catalog, CheckedJob, Day, Endorsers, Hash, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
 
-use admission::spending::{Loss, Spending, loss_until, spending, worst_loss};
+use admission::spending::{Loss, Spending, loss_until, worst_loss};
 
-use crate::{Endorser, Finding, FormerEndorser, Reader, Review, WitnessAnswer};
+use crate::{Endorser, Finding, Reader, Review, Reviewed, WitnessAnswer};
 
 /// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
 #[derive(Clone, Debug, Serialize)]
@@ -15,6 +16,8 @@ pub struct Report {
     pub deployment: String,
     /// How many entries were replayed.
     pub size: u64,
+    /// How many of them an earlier audit had checked, so that this one did not.
+    pub checked_before: u64,
     /// Their root.
     pub root: Hash,
     /// In Unix seconds.
@@ -64,28 +67,25 @@ pub struct JobAccount {
 
 impl Report {
     /// All that needs only the entries.
-    pub(crate) fn of(
-        catalog: &Catalog,
-        endorsers: &Endorsers,
-        former: &[FormerEndorser],
-        head: &Witnessed,
-    ) -> Self {
+    pub(crate) fn of(log: &LogCopy, reviewed: &Reviewed, endorsers: &Endorsers, head: &Witnessed) -> Self {
+        let catalog = &log.catalog;
         let jobs: Vec<_> = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| logged).collect();
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
         let builds: Vec<_> = catalog.in_log_order(catalog.builds()).map(|(_, build)| build.clone()).collect();
         let models: Vec<_> = catalog.in_log_order(catalog.models()).map(|(_, model)| model.clone()).collect();
-        let Review { readers, notes, findings } = Review::with_former(catalog, endorsers, former);
+        let Review { readers, notes, findings } = reviewed.review(catalog);
         Self {
             deployment: catalog.trust().deployment.clone(),
             size: head.checkpoint().size,
             root: head.checkpoint().root,
             witnessed_time: head.time(),
+            checked_before: 0,
             extends: None,
             witnesses: Vec::new(),
             endorsers: Endorser::all(catalog, endorsers, Slot::at(head.time()).day()),
             blobs_checked: 0,
-            keys_checked: catalog.keys().count(),
-            jobs: jobs.into_iter().map(JobAccount::of).collect(),
+            keys_checked: reviewed.keys.len(),
+            jobs: jobs.into_iter().map(|logged| JobAccount::of(&logged.job, log.account(logged))).collect(),
             loss_now: loss_until(&checked, Slot::at(head.time()).day()),
             loss_worst: worst_loss_with_renewals(catalog, Slot::at(head.time()).day()),
             readers,
@@ -105,13 +105,7 @@ pub fn worst_loss_with_renewals(catalog: &Catalog, today: Day) -> Loss {
 }
 
 impl JobAccount {
-    fn of(LoggedJob { job, releases, .. }: &LoggedJob) -> Self {
-        Self {
-            id: job.id(),
-            name: job.name.clone(),
-            slots: job.slots,
-            releases: releases.len(),
-            spending: spending(job, releases.values().map(|entry| (entry.slots, entry.share))),
-        }
+    fn of(job: &CheckedJob, Account { releases, spending }: Account) -> Self {
+        Self { id: job.id(), name: job.name.clone(), slots: job.slots, releases, spending }
     }
 }

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeSet;
 
-use protocol::{Catalog, Endorsers, Ignored, OfferError};
+use log_copy::LogCopy;
+use protocol::{Catalog, Endorsers, Entry, Hash, Ignored, OfferError, PublicKey, Slots, decode, encode};
 use segment::Round;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Finding, FormerEndorser, Reader, admission::Admission, endorsements, exposure};
+use crate::{Fault, Finding, FormerEndorser, Reader, admission::Admission, closes, endorsements, exposure};
 
 /// The verdict on a log's entries.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -21,6 +22,19 @@ pub struct Review {
     pub findings: Vec<Finding>,
 }
 
+/// The verdict on a log's first entries, from which a review can go on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reviewed {
+    size: u64,
+    /// The hash of the endorsers that it went by.
+    heeded: Hash,
+    /// Those with genuine quotes.
+    pub(crate) keys: BTreeSet<PublicKey>,
+    readers: Vec<Reader>,
+    notes: Vec<String>,
+    findings: Vec<Finding>,
+}
+
 impl Review {
     /// Judges every entry of `catalog`.
     pub fn of(catalog: &Catalog, endorsers: &Endorsers) -> Self {
@@ -29,24 +43,81 @@ impl Review {
 
     /// The same, for a deployment that has replaced the `former` endorsers.
     pub fn with_former(catalog: &Catalog, endorsers: &Endorsers, former: &[FormerEndorser]) -> Self {
-        let (admission, readers) = (Admission::of(catalog), exposure::readers(catalog));
-        let notes = oddities(catalog, &readers).into_iter().chain(admission.notes).collect();
-        let mut review = Self { readers, notes, findings: admission.findings };
-        review.findings.extend(endorsements::unendorsed_offers(catalog, endorsers, former));
-        for (&index, why) in catalog.ignored() {
-            // Enclaves and phones pass over the records about segments, which bear on no privacy.
-            match Round::decode(&catalog.entries()[index as usize]) {
-                Ok(Some(_)) => {}
-                Ok(None) => review.add_ignored(catalog, index, why),
-                Err(newer) => review.findings.push(Fault::BadEntry.because(newer).at(index)),
-            }
-        }
-        review.findings.sort_by_key(|finding| finding.entry);
-        review
+        Reviewed::default().extended(&catalog.into(), endorsers, former).review(catalog)
+    }
+}
+
+impl Reviewed {
+    /// How many entries it has judged.
+    pub fn size(&self) -> u64 {
+        self.size
     }
 
-    fn add_ignored(&mut self, catalog: &Catalog, index: u64, why: &Ignored) {
-        let readers = exposure::readers_under_ignored_offer(catalog, index);
+    /// With the later entries of `log`, which has forgotten nothing since it had this size.
+    pub fn extended(&self, log: &LogCopy, endorsers: &Endorsers, former: &[FormerEndorser]) -> Self {
+        let (admission, readers) =
+            (Admission::of(&log.catalog), exposure::readers(log, self.size, &self.readers));
+        let mut next =
+            Self { size: log.tree.size(), heeded: digest(endorsers, former), readers, ..self.clone() };
+        next.keys.extend(log.catalog.keys().map(|key| key.public));
+        next.notes.extend(admission.notes.into_iter().filter(|note| !self.notes.contains(note)));
+        let found = admission.findings.into_iter().chain(endorsements::unendorsed_offers(
+            &log.catalog,
+            endorsers,
+            former,
+        ));
+        next.findings.extend(found.filter(|finding| finding.entry >= Some(self.size)));
+        next.findings.extend(closes::contradictions(log, self.size));
+        for (&index, why) in log.ignored().range(self.size..) {
+            match Round::decode(&log.entries().get(index).unwrap_or_default()) {
+                Ok(_) => next.add_ignored(log, index, why),
+                Err(newer) => next.findings.push(Fault::BadEntry.because(newer).at(index)),
+            }
+        }
+        next.findings.sort_by_key(|finding| finding.entry);
+        next
+    }
+
+    /// For people. `catalog` is of the same entries.
+    pub fn review(&self, catalog: &Catalog) -> Review {
+        let notes = oddities(catalog, &self.readers).into_iter().chain(self.notes.clone()).collect();
+        Review { readers: self.readers.clone(), notes, findings: self.findings.clone() }
+    }
+
+    /// Whether going on from here must find the same as a review from the start. It need not if a later entry has anything to
+    /// do with what `log` has forgotten, or if a later endorsement could clear an old finding.
+    pub(crate) fn is_enough_for(
+        &self,
+        log: &LogCopy,
+        endorsers: &Endorsers,
+        former: &[FormerEndorser],
+    ) -> bool {
+        let (catalog, horizon) = (&log.catalog, log.catalog.horizon());
+        // An offer is held against all that named its issuer keys ahead of it.
+        let first_run = |day| catalog.trust().days_per_token.runs_offered(day).next();
+        let is_recent = |entry: Entry| match entry {
+            Entry::Key(key) if self.keys.contains(&key.terms.public) => catalog
+                .key(&key.terms.public)
+                .and_then(|(_, id)| log.index_of(&id))
+                .is_some_and(|at| at < self.size),
+            Entry::Offer(offer) => {
+                catalog.trust().days_per_token.runs_offered(horizon.day()).last()
+                    < first_run(offer.slots.start.day())
+            }
+            Entry::Watermark(_) => true,
+            entry => {
+                Some(catalog.span(&entry)).is_some_and(|span| span == Slots::ALL || horizon <= span.start)
+            }
+        };
+        let at = |index: &u64| decode(&log.entries().get(*index)?).ok();
+        self.heeded == digest(endorsers, former)
+            && self.findings.iter().all(|finding| finding.fault != Fault::Unendorsed)
+            && (self.size..log.tree.size()).filter_map(|index| at(&index)).all(is_recent)
+            && log.ignored().range(self.size..).all(|(index, _)| matches!(at(index), Some(Entry::Release(_))))
+    }
+
+    fn add_ignored(&mut self, log: &LogCopy, index: u64, why: &Ignored) {
+        let readers = exposure::readers_under_ignored_offer(log, index);
         if !readers.is_empty() {
             let readers: Vec<_> = readers.iter().map(|reader| reader.short()).collect();
             let detail = format!(
@@ -66,6 +137,10 @@ impl Review {
         };
         self.findings.push(fault.because(why).at(index));
     }
+}
+
+fn digest(endorsers: &Endorsers, former: &[FormerEndorser]) -> Hash {
+    Hash::of(&encode(&(endorsers, Vec::from_iter(former.iter().map(|it| (it.key, it.last_day))))))
 }
 
 fn oddities(catalog: &Catalog, readers: &[Reader]) -> BTreeSet<String> {

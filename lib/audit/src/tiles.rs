@@ -1,8 +1,9 @@
 //! Reading the log's entries. The tree is rebuilt from the entries alone, and the checkpoint's root and every
 //! served tile of hashes are then compared with it.
 
-use log_copy::{TilePath, decode_bundle};
-use tlog::{Checkpoint, Hash, TILE_WIDTH, TileId, Tree};
+use log_copy::{Entries, TILE_WIDTH, TileId, TilePath, decode_bundle};
+use merkle_tree::Tree;
+use tlog::{Checkpoint, Hash};
 use transport::Bytes;
 
 use crate::{Error, Fault, Source};
@@ -14,9 +15,9 @@ const MAX_UNCHECKED_BYTES: usize = 4 << 30;
 /// Only the files that a log of the old size lacked are fetched.
 pub(crate) async fn extend(
     source: &Source,
-    mut tree: Tree,
+    mut tree: Tree<Entries>,
     head: &Checkpoint,
-) -> Result<(Tree, Vec<Bytes>), Error> {
+) -> Result<(Tree<Entries>, Vec<Bytes>), Error> {
     let (old_size, mut gained, mut held) = (tree.size(), Vec::new(), 0);
     let new_tiles =
         || TileId::all(head.size).filter(|id| TileId::at(id.level, id.index, old_size) != Some(*id));
@@ -30,7 +31,7 @@ pub(crate) async fn extend(
                 Some(known) if known == Hash::leaf(entry) => {}
                 Some(_) => return Err(forged(path)),
                 None => {
-                    tree.push(Hash::leaf(entry));
+                    tree.0.push(Hash::leaf(entry), bundle.slice_ref(entry));
                     gained.push(bundle.slice_ref(entry));
                 }
             }
@@ -46,7 +47,7 @@ pub(crate) async fn extend(
     for id in new_tiles() {
         let (served, width) = fetch(source, id, TilePath::Hashes).await?;
         if served.len() != width * size_of::<Hash>()
-            || !tree.tile(id).is_some_and(|it| served.starts_with(&it))
+            || !id.hashes(&tree).is_some_and(|it| served.starts_with(&it))
         {
             return Err(forged(TilePath::Hashes(id)));
         }

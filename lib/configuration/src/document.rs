@@ -45,6 +45,22 @@ pub struct Document {
     pub imported: BTreeMap<String, Access>,
     /// The columns that jobs may use: the text of `public/schema.toml`. It is empty until a 0.1 front has brought it.
     pub schema: String,
+    /// How many phones new jobs must have room for, if not the default. See [`Self::phones`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub phones: Option<std::num::NonZeroU32>,
+    /// The teams that share the budget, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub teams: BTreeMap<String, Team>,
+    /// The ids of the models that no offer names, so that only a rollout can give them to phones.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub candidates: BTreeSet<Hash>,
+}
+
+impl Document {
+    /// The fleet's size, in uploads a day.
+    pub fn phones(&self) -> u64 {
+        self.phones.map_or(protocol::REFERENCE_FLEET, |phones| phones.get().into())
+    }
 }
 
 /// A group of aggregators, or without any [a shard](Document::is_shard).
@@ -107,6 +123,19 @@ pub struct Grant {
     pub name: String,
     /// What it allows.
     pub role: Role,
+    /// The team that it acts for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub team: Option<String>,
+}
+
+/// People and tokens that own jobs together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Team {
+    /// The percentage of a phone's limits that its jobs may hold.
+    pub quota: u8,
+    /// The sign-in provider's groups whose people are in it.
+    pub groups: BTreeSet<String>,
 }
 
 /// Which provider a front believes, and what its people may do.

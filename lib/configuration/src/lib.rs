@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::{
     change::{Change, IssuerReport, Refusal},
-    document::{Access, Document, Gateway, Grant, Group, Issuer, OidcConfig, Role, TokenGrant},
+    document::{Access, Document, Gateway, Grant, Group, Issuer, OidcConfig, Role, Team, TokenGrant},
     history::{History, Key},
     nodes::{Node, Triple},
 };

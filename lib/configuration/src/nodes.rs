@@ -46,7 +46,14 @@ impl Document {
             catalog.first_token_offer(day).and_then(|it| it.keys().iter().find(|key| key.group == shard));
         let last_offered = || {
             let offers = catalog.offers_during(Slots { start: Slot(0), ..day.slots() }).rev();
-            offers.flat_map(|offer| offer.keys()).find(|key| self.is_shard(key.group)).map(|key| key.build())
+            let keys = offers.flat_map(|offer| offer.keys()).filter(|key| self.is_shard(key.group));
+            // No node runs a build that is not endorsed, so one offer of such a build would be the last of all.
+            let is_endorsed = |&(build, day): &(Hash, Day)| {
+                self.endorsers
+                    .require(protocol::Subject::Build(build), day, catalog.endorsements().values())
+                    .is_ok()
+            };
+            keys.map(|key| (key.build(), key.slots.start.day())).find(is_endorsed).map(|(build, _)| build)
         };
         first.map(|key| key.build()).or(self.build).or_else(last_offered)
     }

@@ -156,9 +156,12 @@ impl Directory {
         groups.retain(|id, _| !removed.contains(id));
 
         let grant = |(hash, (name, role)): (Hash, (String, String))| {
-            Some((hash, Grant { name, role: role.parse().ok()? }))
+            Some((hash, Grant { name, role: role.parse().ok()?, team: None }))
         };
         let document = Document {
+            phones: None,
+            teams: BTreeMap::new(),
+            candidates: Default::default(),
             build: None,
             next_build: None,
             triples: Default::default(),

@@ -55,13 +55,18 @@ pub trait Sources: Sync {
     fn prefer(&self, group: GroupId, address: &str);
 
     /// What to show those hosts.
-    fn pass(&self) -> Pass;
+    fn pass(&self) -> &Pass;
 
     /// The key under which to seal the draft.
     fn sealing_key(&self) -> Result<SealingKeyId, Setback>;
 
     /// The folder in which a sort may keep its tiles, and the bytes that it must leave free there.
     fn scratch(&self) -> (&Path, u64);
+
+    /// Notes that this sort will take so many `bytes` of disk. Returns what all that are under way may take.
+    fn claim_scratch(&self, bytes: u64) -> u64 {
+        bytes
+    }
 
     /// Tells the operator that a sort cannot begin.
     fn report_lack_of_room(&self, problem: &str);
@@ -91,7 +96,8 @@ pub async fn prepare(
                 call.answer(&fetch_chunk(sources, due.key(key)?, name).await?)?
             }
             Step::Ask(Ask::Room(bytes)) => {
-                let (folder, bytes) = (folder.to_owned(), bytes.saturating_add(spare_bytes));
+                let (folder, bytes) =
+                    (folder.to_owned(), sources.claim_scratch(bytes).saturating_add(spare_bytes));
                 if let Some(lack) = spawn_blocking(move || lack_of_room(&folder, bytes)).await? {
                     let problem = format!("it cannot sort a release of job {}: {lack}", due.job.id().short());
                     sources.report_lack_of_room(&problem);

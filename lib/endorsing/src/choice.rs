@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::{
-    Catalog, CheckedEndorsement, Day, Endorsement, EndorserKey, Endorsers, Entry, Hash, Subject, decode,
-};
+use protocol::{Catalog, CheckedEndorsement, Day, Endorsement, EndorserKey, Endorsers, Hash, Subject};
 
 /// A named endorsement may be replaced once it has fewer days left than this.
 const REPLACE_BELOW_DAYS: u32 = 5;
@@ -46,22 +44,13 @@ pub fn to_show_peers(catalog: &Catalog, chip: Hash) -> Vec<Endorsement> {
     /// They must fit in one message of a TLS handshake, which has 64 KiB.
     const MAX_BYTES: usize = 56 << 10;
     let endorsers = &catalog.trust().chip_endorsers;
-    let logged = |id: &Hash| Some(&catalog.entries()[catalog.index_of(id)? as usize]);
-    let vouching = catalog
-        .endorsements()
-        .iter()
-        .filter(|(_, it)| endorsers.includes(&it.endorser) && it.subjects.contains(&Subject::Chip(chip)));
-    let mut vouching: Vec<_> = vouching.filter_map(|(id, it)| Some((it, logged(id)?))).collect();
-    vouching.retain(|(_, entry)| entry.len() <= MAX_BYTES / endorsers.quorum.max(1));
-    vouching.sort_by_key(|(it, _)| std::cmp::Reverse(it.last_day));
+    let mut vouching = Vec::from_iter(catalog.endorsements().values());
+    vouching.retain(|it| endorsers.includes(&it.endorser) && it.subjects.contains(&Subject::Chip(chip)));
+    vouching.retain(|it| protocol::encode(it.signed()).len() < MAX_BYTES / endorsers.quorum.max(1));
+    vouching.sort_by_key(|it| std::cmp::Reverse(it.last_day));
     let mut signers = BTreeSet::new();
-    let longest =
-        vouching.into_iter().filter(|(it, _)| signers.insert(it.endorser)).take(endorsers.quorum.max(1));
-    let signed = longest.filter_map(|(_, entry)| match decode(entry) {
-        Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
-        _ => None,
-    });
-    signed.collect()
+    let longest = vouching.into_iter().filter(|it| signers.insert(it.endorser)).take(endorsers.quorum.max(1));
+    longest.map(|it| it.signed().clone()).collect()
 }
 
 /// What the offers for `day` and the day before name, except for the one whose turn it is to be replaced.

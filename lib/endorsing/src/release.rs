@@ -109,6 +109,16 @@ impl QuotedRelease {
         catalog: &Catalog,
         endorsers: &Endorsers,
     ) -> Result<CheckedRelease, ReleaseError> {
+        self.require_charged_in(catalog, catalog, endorsers)
+    }
+
+    /// The same, if `catalog` is of the release's own days, and only the `present` one has every endorsement.
+    pub fn require_charged_in(
+        self,
+        catalog: &Catalog,
+        present: &Catalog,
+        endorsers: &Endorsers,
+    ) -> Result<CheckedRelease, ReleaseError> {
         let (release, terms) = (&self.attested.release, self.attested.attestation.terms.clone());
         let logged =
             catalog.jobs().get(&release.job).ok_or(ReleaseError::NotCharged("its job is not in the log"))?;
@@ -117,7 +127,7 @@ impl QuotedRelease {
             Some(_) => Err(ReleaseError::OtherNumbers)?,
             None => Err(ReleaseError::NotCharged("the log has charged its job nothing for its hours"))?,
         };
-        let checked = self.require_endorsed(endorsers, catalog.endorsements().values())?;
+        let checked = self.require_endorsed(endorsers, present.endorsements().values())?;
         checked.require_the_coordinators(catalog, entry).map(|()| checked)
     }
 }

@@ -13,7 +13,7 @@
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
-//! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
+//! | `GET /v1/unstored` or `/v1/unstored/{size}` | The hashes of the charged releases whose numbers the blob store lacks. A replica with fewer than `size` entries refuses |
 //! | `GET /v1/endorsers` | The [`Endorsers`] whom offers need |
 //! | `POST /v1/refill` | From the operator: a witnessed checkpoint and its last entries, for a log that has lost them |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
@@ -22,7 +22,7 @@
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
-//! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
+//! | `/v1/registers` | What the issuer of release 0.1 left with one replica; see `issuer/src/import.rs` |
 
 mod config;
 mod segments;
@@ -102,7 +102,7 @@ impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
     pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
         Self(Replicas::new(
-            Client::plain().with_response_limit(MAX_BLOB_BYTES).with_token(token.shown_to(Party::Ledger)),
+            Client::holding(token.shown_to(Party::Ledger)).with_response_limit(MAX_BLOB_BYTES),
             addresses,
         ))
     }
@@ -140,6 +140,20 @@ impl Ledger {
                 return Ok(position.check(LogUpdate { entries, ..page }, policy)?);
             }
         }
+    }
+
+    /// The same for a follower that needs no entries: the size and the time of a checkpoint no older than the `last` one's.
+    pub async fn follow_time(
+        &self,
+        last @ (size, time): (u64, u64),
+        policy: &Policy,
+    ) -> Result<(u64, u64), LedgerError> {
+        let path = format!("/v1/follow/{size}/{time}");
+        let answer = self.0.call(Method::GET, &path, Bytes::new(), FOLLOW_WAIT + MARGIN).await?.ok()?;
+        let witnessed = policy.verify(&decode::<LogUpdate>(&answer.body)?.checkpoint, &Ed25519);
+        let next =
+            witnessed.map(|it| (it.checkpoint().size, it.time().max(time))).map_err(FollowError::from)?;
+        if next < last { Err(FollowError::Behind.into()) } else { Ok(next) }
     }
 
     /// Logs `entries`, and returns once the ledger says that they are witnessed.
@@ -190,7 +204,16 @@ impl Ledger {
 
     /// The hashes of the charged releases whose numbers the blob store lacks, perhaps as of a moment ago.
     pub async fn unstored_releases(&self) -> Result<Vec<Hash>, LedgerError> {
-        let answer = self.0.call(Method::GET, "/v1/unstored", Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        self.hashes_at("/v1/unstored").await
+    }
+
+    /// The same, from a replica that has read the log's first `size` entries. So any other release among those is stored.
+    pub async fn unstored_releases_among(&self, size: u64) -> Result<Vec<Hash>, LedgerError> {
+        self.hashes_at(&format!("/v1/unstored/{size}")).await
+    }
+
+    async fn hashes_at(&self, path: &str) -> Result<Vec<Hash>, LedgerError> {
+        let answer = self.0.call(Method::GET, path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
         Ok(decode(&answer.ok()?.body)?)
     }
 

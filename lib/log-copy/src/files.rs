@@ -2,7 +2,9 @@
 
 use std::{fmt, str::FromStr};
 
-use tlog::{MAX_ENTRY_BYTES, Malformed, TILE_WIDTH, TileId};
+use tlog::{MAX_ENTRY_BYTES, Malformed};
+
+use crate::{TILE_WIDTH, TileId};
 
 /// A file below the log's URL, such as `tile/0/x001/171` or `tile/entries/002.p/188`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -91,7 +91,7 @@ fn closes_of_silent_keys(log: &LogCopy, offer: &CheckedOffer) -> Vec<Hash> {
         .collect();
     let Some(first) = silent.values().min() else { return Vec::new() };
     let mut frozen = BTreeSet::new();
-    let latest_first = catalog.entries()[*first as usize..].iter().rev();
+    let latest_first = (*first..log.tree.size()).rev().map_while(|index| log.entries().get(index));
     let wanted =
         latest_first.filter(|entry| entry.len() <= MAX_CLOSE_BYTES).filter(|entry| match decode(entry) {
             // Slots are frozen in order, so a key's latest such entry stands for the rest.
@@ -100,7 +100,7 @@ fn closes_of_silent_keys(log: &LogCopy, offer: &CheckedOffer) -> Vec<Hash> {
             }
             _ => false,
         });
-    wanted.take(MAX_CLOSES_INCLUDED).map(|entry| Hash::leaf(entry)).collect()
+    wanted.take(MAX_CLOSES_INCLUDED).map(|entry| Hash::leaf(&entry)).collect()
 }
 
 /// How large a phone's last checkpoint can be if the offer that it read then did not name the `endorsement`.

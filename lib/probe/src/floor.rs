@@ -26,11 +26,13 @@ pub struct Answers {
 }
 
 impl Pace {
-    /// For an hour that really lasts so long. Only a test's is shorter than an hour, and if it is very short it has fewer probes.
+    /// For an hour that really lasts so long. Only a test's is shorter than an hour. If it is very short it has fewer probes, whose
+    /// answers span the whole of it.
     pub fn for_hour_of(length: Duration) -> Self {
         let every = SHORTEST_PAUSE.max(length / PROBES_AN_HOUR);
-        let needed = (length * NEEDED_AN_HOUR / PROBES_AN_HOUR).as_millis() / every.as_millis();
-        Self { every, needed: (needed as usize).clamp(1, NEEDED_AN_HOUR as usize) }
+        // The first answer may be to a probe that waited out an outage, and the second may follow it at once.
+        let needed = 2 + length.as_millis().div_ceil(every.as_millis());
+        Self { every, needed: (needed as usize).min(NEEDED_AN_HOUR as usize) }
     }
 }
 
@@ -120,6 +122,23 @@ mod tests {
     fn a_short_hour_has_fewer_probes() {
         let pace = |ms| Pace::for_hour_of(Duration::from_millis(ms));
         let paces = [3_600_000, 20_000, 4000, 0].map(pace).map(|pace| (pace.every.as_millis(), pace.needed));
-        assert_eq!(paces, [(60_000, 55), (333, 55), (250, 14), (250, 1)]);
+        assert_eq!(paces, [(60_000, 55), (333, 55), (250, 18), (250, 2)]);
+    }
+
+    #[test]
+    fn a_short_hour_gives_no_less_grace_after_an_outage_than_a_real_one() {
+        let least_minutes = |length: Duration| {
+            let (mut answers, pace) = (Answers::default(), Pace::for_hour_of(length));
+            let mut pauses_before_each_answer = [0].into_iter().chain(0..);
+            let pauses = pauses_before_each_answer.find(|_| {
+                answers.note(WATCHED.plus(1));
+                answers.floor(pace) > WATCHED
+            });
+            (60 * pauses.unwrap() * pace.every).as_millis() / length.as_millis()
+        };
+        assert_eq!(least_minutes(HOUR), 53);
+        for ms in (60..30_000).step_by(60) {
+            assert!(least_minutes(Duration::from_millis(ms)) >= 53, "an hour of {ms} ms");
+        }
     }
 }

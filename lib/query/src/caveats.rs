@@ -27,6 +27,8 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
+    /// Uploads were missing or late on the day before, so each holds more or less time than usual.
+    AfterOutage,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -101,6 +103,13 @@ impl Caveat {
             .then_some(Self::SharedLimit)
     }
 
+    /// Whether what a phone sends for `job` depends on how long ago it last uploaded.
+    pub fn depends_on_backlog(job: &Job) -> bool {
+        job.question.parse().is_ok_and(|it: Question| {
+            it.from != CHECK_INS || it.columns(job).iter().any(|column| column.ends_with("_seen"))
+        })
+    }
+
     /// Whether some schema would have [outgrown](Self::outgrown) `job`.
     pub fn depends_on_schema(job: &Job) -> bool {
         Self::can_be_outgrown(job) || !job.dimensions.is_empty()
@@ -123,8 +132,8 @@ impl Caveat {
         });
         let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, schema));
         outgrown
-            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .take(MAX_OUTGROWN)
+            .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
             .collect()
     }
 
@@ -143,6 +152,10 @@ impl Caveat {
                 .into(),
             Self::SharedLimit => "May be too low: other jobs could have brought the phones \
                                   with most events to their limit for all jobs together. Those hold back from this job too."
+                .into(),
+            Self::AfterOutage => "After an outage: uploads were missing or late the day before, so each check-in holds more or \
+                                  less time than usual. Do not compare its counts and shares with other days'. There is no \
+                                  estimate for the hours before midnight."
                 .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
@@ -194,6 +207,7 @@ impl fmt::Display for Caveat {
             Self::OlderSdks => f.write_str("older_sdks"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
+            Self::AfterOutage => f.write_str("after_outage"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::Unlisted { column } => write!(f, "unlisted:{column}"),

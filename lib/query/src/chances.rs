@@ -221,6 +221,12 @@ fn weight(column: &Column, place: f64, schema: &Schema, fleet: &Fleet) -> f64 {
             let (share, again) = fleet.rows_of(schema, table);
             if place == 0.0 { 1.0 - share } else { share * (1.0 - again) * again.powf(place - 1.0) }
         }
+        Subject::Upload if column.name == phone::WARNINGS_RECENT => {
+            // On average, half of the upload's own hour has gone by.
+            let share =
+                fleet.warned * (fleet.warnings_each * (f64::from(phone::RECENT_HOURS) + 0.5) / 24.0).min(1.0);
+            [1.0 - share, share].get(place as usize).copied().unwrap_or(0.0)
+        }
         _ if column.expect.is_empty() => (place + 1.0).powf(-fleet.skew),
         _ => column.expect.get(place as usize).copied().unwrap_or(0.0),
     }

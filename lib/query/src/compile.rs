@@ -2,7 +2,8 @@
 
 use std::cell::RefCell;
 
-use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
+use privacy::Fraction;
+use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, ReleaseKind, Slot, Slots};
 use question::{CHECK_INS, Expr, Notes, Question};
 
 use crate::{
@@ -17,9 +18,10 @@ use crate::{
     noise::{Noise, calibrate},
     nulls::is_ever_null,
     numbers::Numbers,
-    options::{MAX_GROUPS, Options},
+    options::{MAX_GROUPS, Options, next_midnight},
+    outbreaks::Watch,
     parse,
-    sampling::Draft,
+    sampling::{Draft, with_relative_noise},
     select::{Key, Selection},
 };
 
@@ -31,13 +33,43 @@ const ALL: &str = "(all)";
 /// Unless the SQL gives a `start`, the job begins at the first slot from `earliest` that suits its releases:
 /// midnight UTC for daily ones. Whether phones would answer it is for [`plan`](crate::plan) to say.
 pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result<Job> {
-    let statement = parse::statement(sql)?;
-    let options = Options::read(&statement.options, statement.options_at, earliest)?;
+    compile_coarser(name, sql, schema, earliest, Coarsening::default())
+}
+
+/// Edits to a job's SQL that make its cohorts larger.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Coarsening<'a> {
+    /// The length of one kind of release, in place of the job's own.
+    pub release_days: Option<u32>,
+    /// What is no longer grouped by.
+    pub without: &'a [String],
+}
+
+/// [`compile`], as if the SQL had been edited so.
+pub(crate) fn compile_coarser(
+    name: &str,
+    sql: &str,
+    schema: &Schema,
+    earliest: Slot,
+    Coarsening { release_days, without }: Coarsening<'_>,
+) -> Result<Job> {
+    let mut statement = parse::statement(sql)?;
+    let mut options = Options::read(&statement.options, statement.options_at, earliest)?;
+    if let Some(days) = release_days {
+        options.releases = vec![ReleaseKind::new(24 * days, Fraction::ONE)];
+        options.slots = Slots::starting(next_midnight(options.slots.start), options.slots.len());
+    }
+    if !without.is_empty() {
+        // They may name what is left out.
+        (statement.having, statement.order) = (None, Vec::new());
+    }
     let (budget, tabulated) = (Budget::new(), RefCell::default());
     let table = Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget, &tabulated)?;
     let has_bounds = options.has_bounds || statement.results().any(has_settings);
     let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
-    let selection = Selection::of(&statement.items, &statement.groups, table)?;
+    let mut selection = Selection::of(&statement.items, &statement.groups, table)?;
+    selection.keys.retain(|key| !without.contains(&key.name));
+    selection.rollup &= without.is_empty() || !selection.keys.is_empty();
     let Numbers { aggregates, counters, derived, having, order } =
         Numbers::of(&statement, &selection, table)?;
     let (keys, names) = (&selection.keys, [selection.taken(), counters.hidden.clone()].concat());
@@ -78,6 +110,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let (measures, limit, offset) = (counters.measures, statement.limit, statement.offset);
     let mut notes =
         Notes { measures, parts, ranges, one_cohort, derived, having, order, limit, offset, ..options.notes };
+    notes.grouping_sets.clone_from(&selection.grouping_sets);
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
     if options.is_worst_case && given.iter().any(Option::is_some) {
@@ -106,7 +139,8 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.whole_days = crate::days::needs_whole_days(&job, &question, &notes, schema)
         .map_err(|(why, hint)| SqlError::new(statement.options_at, why, hint))?;
     job.question = question.text();
-    notes.schema_size = (is_sampled || question.whole_days).then(|| schema.size());
+    notes.reads_newer_columns = question.columns(&job).iter().any(|it| schema.is_newer_than_0_1(it));
+    notes.schema_size = (is_sampled || notes.reads_newer_columns).then(|| schema.size());
     let hourly = hourly::measures(&job, &question, counters.selected);
     notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));
     job.notes = notes.text();
@@ -127,7 +161,12 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     };
     // Choosing the caps or the noise runs the question over many rows.
     let job = fitting(job)?;
-    let calibrated = if is_sampled {
+    let watch = notes.alerts.then(|| Watch::fitting(&job)).transpose();
+    let watch =
+        watch.map_err(|hint| SqlError::new(statement.options_at, "this job cannot raise alerts", hint))?;
+    let calibrated = if let Some(noise) = watch.and_then(Watch::relative_noise).filter(|_| !asks_for_less) {
+        with_relative_noise(&job, &noise).map_err(Into::into)
+    } else if is_sampled {
         let (counts, taken, is_typical) = (&counters.counts, &names, options.is_typical);
         Draft { job, question, notes, counts, taken, is_typical }.sampled(schema).map_err(Into::into)
     } else {

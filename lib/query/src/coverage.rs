@@ -98,6 +98,11 @@ pub fn is_measured_by(job: &Job) -> bool {
 
 /// Whether some phones may be too old to answer `job`. They are the ones that skip the measuring job.
 pub fn matters_to(job: &Job) -> bool {
+    is_by_phone_day(job) || Notes::of(job).reads_newer_columns
+}
+
+/// Whether the counts of `job` grow with the time that uploads cover, and can be divided by it.
+pub fn is_by_phone_day(job: &Job) -> bool {
     job.question
         .parse()
         .is_ok_and(|it: Question| (it.sample.is_some() || it.whole_days) && it.from != CHECK_INS)
@@ -112,6 +117,18 @@ pub fn is_nearly_all(share: Interval) -> bool {
 pub fn sum(counts: impl Iterator<Item = Total> + Clone) -> Interval {
     let (sure, all) = (Total::sum(counts.clone().filter(is_sure)).interval(), Total::sum(counts).interval());
     Interval { high: all.high.max(sure.high), ..sure }
+}
+
+/// Whether over 1% of the uploads of some `days` may hold events of more time than they say. An app that is not run without a
+/// network knows of an offline day only if that had an event, so one with no sign of yesterday may have been on all along.
+/// And one that has been away for a week may have been away for longer than it can count.
+pub fn may_lack_days<'a>(days: impl Iterator<Item = &'a Census> + Clone, region: Option<&Value>) -> bool {
+    let uploads = Total::sum(days.clone().filter_map(|it| Some(it.row(region)?[0])));
+    let carrying = |days_ago| Total::sum(days.clone().filter_map(|it| it.of_day(region, days_ago, false)));
+    let silent = Total::sum([uploads, carrying(1).scaled(-1.0)].into_iter());
+    [silent, carrying(MAX_DAYS_AGO)]
+        .iter()
+        .any(|it| is_sure(it) && it.value > (1.0 - NEARLY_ALL) * uploads.value)
 }
 
 /// `count` for each 1,000 of `base`, if the two are independent. `None` if noise hides whether there is any base.
@@ -164,7 +181,7 @@ impl Census {
 
     /// The phone-days that the uploads cover, in a `region` or in the whole fleet.
     pub fn phone_days(&self, region: Option<&Value>) -> Option<Total> {
-        let row = region.zip(self.regions.as_ref()).map_or(Some(&self.fleet), |(it, all)| all.get(it))?;
+        let row = self.row(region)?;
         let hours = row[self.column(HOURS_COVERED)?];
         let hours =
             Total { value: hours.value - row[0].value, variance: hours.variance + row[0].variance, ..hours };
@@ -183,6 +200,10 @@ impl Census {
         let (own, pooled) = (row[column], self.fleet[column].scaled(row[0].value / self.fleet[0].value));
         let is_alike = (own.value - pooled.value).abs() < SURE * own.variance.sqrt();
         Some(if is_alike && !is_sure(&own) { pooled } else { own })
+    }
+
+    fn row(&self, region: Option<&Value>) -> Option<&Vec<Total>> {
+        region.zip(self.regions.as_ref()).map_or(Some(&self.fleet), |(it, all)| all.get(it))
     }
 
     fn column(&self, name: &str) -> Option<usize> {

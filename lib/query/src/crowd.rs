@@ -80,6 +80,11 @@ impl Crowd {
         for Events { name, seen, chances: (any, _), .. } in &self.tables {
             let rows = if dice.random_bool(*any) { self.events(&phone, name, dice) } else { Vec::new() };
             check_in.0.push((&seen.name, &seen.values[rows.len()]));
+            if name == question::WARNINGS && self.of_upload.iter().any(|it| it.name == phone::WARNINGS_RECENT)
+            {
+                let recent = rows.iter().filter(|row| row.is_recent()).count();
+                check_in.0.push((phone::WARNINGS_RECENT, &seen.values[recent]));
+            }
             tables.push((name.as_str(), rows));
         }
         check_in.0.extend(self.of_upload.iter().map(|it| (it.name.as_str(), &it.values[it.commonest])));
@@ -126,6 +131,10 @@ impl Source {
 }
 
 impl<'a> DrawnRow<'a> {
+    fn is_recent(&self) -> bool {
+        matches!(question::Row::get(&self, phone::HOURS_AGO), Some(Value::Integer(age)) if *age <= phone::RECENT_HOURS.into())
+    }
+
     fn with(mut self, sources: &'a [Source], dice: &mut impl Rng) -> Self {
         let mut place = |it: &Source| if it.values.len() > 1 { it.chances.sample(dice) } else { 0 };
         self.0.extend(sources.iter().map(|it| (it.name.as_str(), &it.values[place(it)])));

@@ -68,6 +68,18 @@ pub(crate) fn per_hour(count: Total, slots: Slots, hours_ago: &[u32]) -> Option<
     (hours > 0.0).then_some(Interval { value, low, high })
 }
 
+/// Whether `formula` is an estimate for each hour that could be off by more than its interval allows, in the row with these
+/// `labels`, if phones did not keep their schedule on the day before an upload.
+pub fn rests_on_backlog(formula: &Formula, slots: Slots, labels: &[Value]) -> bool {
+    let Formula::Hourly { hours_ago, dimension, .. } = formula else { return false };
+    let label = dimension.and_then(|at| labels.get(at));
+    let ages = hours_ago.iter().filter(|age| label.is_none_or(|it| *it == Value::Integer((**age).into())));
+    let pairs = ages.flat_map(|age| (0..slots.len().min(24)).map(move |hour| (slots.start.plus(hour), *age)));
+    let before_midnight = pairs.clone().filter(|(slot, age)| *age > slot.0 % 24).count();
+    before_midnight as f64 / 24.0
+        > OFF_SCHEDULE * pairs.map(|(slot, age)| share_uploaded(slot, age)).sum::<f64>()
+}
+
 /// Of the events of the hour that is `age` hours before `slot`, the share that is uploaded in `slot`.
 fn share_uploaded(slot: Slot, age: u32) -> f64 {
     let hour_of_day = f64::from(slot.0 % 24) - f64::from(age);

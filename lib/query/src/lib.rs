@@ -17,6 +17,7 @@
 //! ```
 
 mod aggregate;
+pub mod backlog;
 mod budget;
 mod caveats;
 mod chances;
@@ -31,6 +32,7 @@ mod estimate;
 mod estimator;
 mod expression;
 mod forecast;
+mod grouping;
 mod held_back;
 mod hourly;
 mod lives;
@@ -40,8 +42,11 @@ mod noise;
 mod nulls;
 mod numbers;
 mod options;
+pub mod outbreaks;
 mod parse;
 mod plan;
+mod remedies;
+pub mod rollout;
 mod sampling;
 mod scalar;
 mod select;
@@ -51,6 +56,7 @@ mod syntax;
 mod tabulate;
 mod terms;
 mod unlisted;
+pub mod verdict;
 mod weighted;
 mod words;
 
@@ -65,8 +71,10 @@ pub use estimate::{Interval, Total, Z_95, estimate};
 pub use estimator::{Estimated, Estimator};
 pub use forecast::{Fleet, FleetError};
 pub use held_back::{HeldBack, Turnout};
-pub use hourly::phones_behind;
+pub use hourly::{phones_behind, rests_on_backlog};
+pub use options::{DEFAULT_DELTA, next_midnight};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};
+pub use remedies::Remedy;
 pub use weighted::{chances, mean_sent};
 pub use words::Section;

@@ -1,6 +1,6 @@
 //! The privacy clause's `OPTIONS`.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use privacy::{Budget, Fraction, METER_DAYS};
@@ -16,7 +16,7 @@ use crate::{
     parse::{number, text},
 };
 
-const NAMES: [&str; 11] = [
+const NAMES: [&str; 14] = [
     "epsilon",
     "delta",
     "noise",
@@ -26,12 +26,15 @@ const NAMES: [&str; 11] = [
     "releases",
     "start",
     "renew",
+    "alert",
     "owner",
+    "team",
+    "readers",
     "description",
 ];
 const DAY: u32 = 24;
 /// For 28 days or more. A shorter job gets less, so that fifty jobs fit in what a phone allows.
-const DELTA: f64 = 2e-11;
+pub const DEFAULT_DELTA: f64 = 2e-11;
 pub(crate) const MAX_GROUPS: u32 = 64;
 const MAX_WORDS_BYTES: usize = 300;
 const WORST_CASE: &str = "worst case";
@@ -68,6 +71,7 @@ impl Options {
             written.iter().find(|(name, _)| name.value.eq_ignore_ascii_case(wanted)).map(|(_, value)| value)
         };
         let whole = |name, default, range| get(name).map_or(Ok(default), |value| whole(name, value, range));
+        let is_on = |name| get(name).map_or(Ok(false), |value| switch(name, value));
         let epsilon = get("epsilon").ok_or_else(|| {
             SqlError::new(
                 at,
@@ -76,7 +80,7 @@ impl Options {
             )
         })?;
         let hours = whole("days", 28, 1..=399)? * DAY;
-        let delta = DELTA * (f64::from(hours / DAY) / f64::from(METER_DAYS)).min(1.0);
+        let delta = DEFAULT_DELTA * (f64::from(hours / DAY) / f64::from(METER_DAYS)).min(1.0);
         let noise_is = |word| get("noise").and_then(text).is_some_and(|it| it.eq_ignore_ascii_case(word));
         let (is_worst_case, is_typical) = (noise_is(WORST_CASE), noise_is(TYPICAL));
         let budget = Budget {
@@ -90,7 +94,10 @@ impl Options {
         // `renew` is off by default, since each term costs privacy again, and the job keeps its room on phones for
         // good. Turn it on for a question that must be answered without a gap, with nobody to log the next term. That
         // gain was not measured. See journal/jobs-that-last.md.
-        let renews = get("renew").map_or(Ok(false), renew)?;
+        let renews = is_on("renew")?;
+        // `alert` is off by default, since only two shapes of job can be watched, and an alert calls a person. Turn it on for
+        // a job that is there to catch outbreaks: a tenfold one then shows in about three hours. See journal/outbreak-alerts.md.
+        let alerts = is_on("alert")?;
         let suitable = if renews { next_midnight(earliest) } else { aligned(earliest, &releases) };
         let start = get("start").map_or(Ok(suitable), |value| start(value, earliest))?;
         if let Some(value) = get("start").filter(|_| renews && start != next_midnight(start)) {
@@ -115,8 +122,11 @@ impl Options {
             releases,
             notes: Notes {
                 owner: words("owner")?,
+                team: words("team")?,
+                readers: get("readers").map(readers).transpose()?,
                 description: words("description")?,
                 renews,
+                alerts,
                 ..Notes::default()
             },
         })
@@ -152,8 +162,8 @@ fn whole(name: &str, value: &Expr, range: RangeInclusive<u32>) -> Result<u32> {
     )
 }
 
-fn renew(value: &Expr) -> Result<bool> {
-    let mistake = |_| SqlError::new(value.span(), format!("renew cannot be {value}"), "give TRUE or FALSE");
+fn switch(name: &str, value: &Expr) -> Result<bool> {
+    let mistake = |_| SqlError::new(value.span(), format!("{name} cannot be {value}"), "give TRUE or FALSE");
     value.to_string().to_lowercase().parse().map_err(mistake)
 }
 
@@ -167,7 +177,13 @@ fn words(name: &str, value: &Expr) -> Result<String> {
     })
 }
 
-fn next_midnight(earliest: Slot) -> Slot {
+/// Reads `'growth, safety'`.
+fn readers(value: &Expr) -> Result<BTreeSet<String>> {
+    Ok(words("readers", value)?.split([',', ' ']).filter(|it| !it.is_empty()).map(String::from).collect())
+}
+
+/// The first midnight UTC from `earliest` on.
+pub fn next_midnight(earliest: Slot) -> Slot {
     Slot(earliest.0.div_ceil(DAY).saturating_mul(DAY))
 }
 

@@ -114,7 +114,7 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
     if reader.take("GROUP") {
         reader.expect("BY", SHAPE)?;
         if !reader.parser.consume_tokens(&[Token::LParen, Token::RParen]) {
-            groups = reader.list(";", Reader::expression)?;
+            groups = reader.list(";", Reader::group)?;
         }
     }
     let having = reader.take("HAVING").then(|| reader.expression()).transpose()?;
@@ -274,6 +274,28 @@ impl Reader {
         let path = self.run(|parser| parser.parse_object_name(true))?;
         let last = path.0.last().and_then(|part| part.as_ident()).cloned();
         last.ok_or_else(|| self.unexpected("a table", SHAPE))
+    }
+
+    fn group(&mut self) -> Result<Expr> {
+        let is_sets = self.parser.peek_nth_token_ref(1).to_string().eq_ignore_ascii_case("SETS");
+        if !(is_sets && self.take("GROUPING") && self.take("SETS")) {
+            return self.expression();
+        }
+        let hint = "write GROUPING SETS ((column, column), (column), ())";
+        self.expect("(", hint)?;
+        let sets = self.list(")", Self::grouping_set)?;
+        self.expect(")", hint).map(|()| Expr::GroupingSets(sets))
+    }
+
+    fn grouping_set(&mut self) -> Result<Vec<Expr>> {
+        if self.parser.consume_tokens(&[Token::LParen, Token::RParen]) {
+            return Ok(Vec::new());
+        }
+        Ok(match self.expression()? {
+            Expr::Tuple(groups) => groups,
+            Expr::Nested(group) => vec![*group],
+            group => vec![group],
+        })
     }
 
     fn ordering(&mut self) -> Result<Ordering> {

@@ -4,12 +4,12 @@ use std::f64::consts::SQRT_2;
 
 use phone::{Limits, UPLOADS};
 use privacy::{Budget, Calibration};
-use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, ServerCost, Slot, Slots};
+use protocol::{Dimension, GRACE_SECONDS, Job, REFERENCE_FLEET, ReleaseKind, ServerCost, Slot, Slots};
 use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fleet, FleetError, Schema, coverage, cuts,
+    Fleet, FleetError, Remedy, Schema, coverage, cuts,
     forecast::{Cohorts, Forecast, ratio},
     lives::Lives,
     noise::can_run_out,
@@ -41,15 +41,21 @@ pub struct Plan {
     pub most_cut: Option<String>,
     /// Whether phones draw their cohort, which needs an SDK that is newer than version 0.1.
     pub is_sampled: bool,
+    /// Whether phones with version 0.1 of the SDK skip it.
+    #[serde(default)]
+    pub needs_newer_sdk: bool,
     /// One for each kind of release, shortest first.
     pub releases: Vec<ReleasePlan>,
+    /// Changes that would work, if it would release too little. There may be none. See [`Self::with_remedies`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remedies: Option<Vec<Remedy>>,
     /// What phones pay.
     pub phone: PhoneCost,
     /// What the aggregators pay.
     pub servers: ServersCost,
 }
 
-/// What a job costs the aggregators, with 40 million uploads a day. It does not depend on what phones report.
+/// What a job costs the aggregators, with the phones of the plan's fleet. It does not depend on what phones report.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServersCost {
     /// An estimate of a day's processor time, on all replicas together.
@@ -141,13 +147,15 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         rows_each: 1.0 / (1.0 - again),
         share_within_bounds: cut.as_ref().map_or(0.0, |cut| cut.kept),
         most_cut: cut.and_then(|cut| cut.counter),
-        is_sampled: coverage::matters_to(job),
+        is_sampled: coverage::is_by_phone_day(job),
+        needs_newer_sdk: coverage::matters_to(job),
         releases: job
             .releases
             .iter()
             .filter_map(|kind| release(job, &question, kind, fleet, &forecast.cohorts))
             .collect(),
-        servers: ServersCost::of(job),
+        remedies: None,
+        servers: ServersCost::of(job, fleet.phones),
         phone: PhoneCost {
             life: job.budget,
             renews: Notes::of(job).renews,
@@ -161,14 +169,20 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
 }
 
 impl ServersCost {
-    fn of(job: &Job) -> Self {
+    fn refusal(job: &Job, others: &[Job], phones: u64) -> Option<String> {
+        let lacks_room = || admission::check_room(job, phones).err().map(|why| why.to_string());
+        admission::check_cost(job, others).err().map(|why| why.to_string()).or_else(lacks_room)
+    }
+
+    fn of(job: &Job, phones: u64) -> Self {
         let cost = job.server_cost();
+        let scaled = |amount: u64| (amount as f64 * (phones as f64 / REFERENCE_FLEET as f64)) as u64;
         Self {
-            cpu_seconds: cost.cpu_seconds,
-            disk_bytes: cost.disk_bytes,
+            cpu_seconds: scaled(cost.cpu_seconds),
+            disk_bytes: scaled(cost.disk_bytes),
             share_of_work: cost.work as f64 / ServerCost::MAX_WORK as f64,
             share_of_disk: cost.disk_bytes as f64 / ServerCost::MAX_DISK_BYTES as f64,
-            refusal: admission::check_cost(job, []).err().map(|why| why.to_string()),
+            refusal: Self::refusal(job, &[], phones),
         }
     }
 }
@@ -176,7 +190,7 @@ impl ServersCost {
 impl Plan {
     /// The plan of `job` for phones that already answer `others`, and so may have no room for it.
     pub fn beside(mut self, job: &Job, others: &[Job]) -> Self {
-        self.servers.refusal = admission::check_cost(job, others).err().map(|why| why.to_string());
+        self.servers.refusal = ServersCost::refusal(job, others, self.fleet.phones);
         self.phone.refusal =
             Limits::default().would_accept(job, others).err().map(|excess| excess.to_string());
         self
@@ -211,7 +225,7 @@ fn release(
         threshold: outlook.threshold,
         smallest_likely_cohort: (outlook.threshold as f64 + ONE_WAY * outlook.noise(0)).ceil() as u64,
         room: job.room_in(tightest),
-        cohorts_released: cohorts.iter().map(|cohort| outlook.released(cohort)).sum(),
+        cohorts_released: outlook.cohorts_released(cohorts),
         share_released: outlook.share_released(cohorts),
     })
 }
@@ -242,11 +256,16 @@ impl<'a> Outlook<'a> {
         ratio(cohorts.iter().map(|it| rows(it) * self.appears(it)).sum(), cohorts.iter().map(rows).sum())
     }
 
+    /// How many cohorts appear.
+    pub fn cohorts_released(&self, cohorts: &[Cohorts]) -> f64 {
+        cohorts.iter().map(|it| self.released(it)).sum()
+    }
+
     /// The rows of the median cohort that appears, or of the largest if none does.
     pub fn median_rows(&self, cohorts: &[Cohorts]) -> f64 {
         let mut largest_first: Vec<_> = cohorts.iter().collect();
         largest_first.sort_by(|a, b| b.rows.total_cmp(&a.rows));
-        let mut left = cohorts.iter().map(|it| self.released(it)).sum::<f64>() / 2.0;
+        let mut left = self.cohorts_released(cohorts) / 2.0;
         let median = largest_first.into_iter().find(|it| {
             left -= self.released(it);
             left <= 0.0

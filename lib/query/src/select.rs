@@ -1,5 +1,7 @@
 //! What a job selects and groups by: the name and the role of each item.
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use phone::UPLOADS;
 use question::Expr;
 use sqlparser::{
@@ -11,8 +13,9 @@ use crate::{
     Values,
     aggregate::{Aggregate, default_name, has_settings, is_aggregate},
     error::{Result, SqlError},
-    expression::{Table, Typed, is_named},
-    parse::{Item, number, unsupported},
+    expression::{Table, Typed},
+    grouping,
+    parse::{Item, number},
     syntax::{applied, bare, nodes},
     terms::in_terms_of,
 };
@@ -41,12 +44,20 @@ pub(crate) struct Selection<'a> {
     pub keys: Vec<Key>,
     /// If so, the keys are in the order of the `ROLLUP`.
     pub rollup: bool,
+    /// As a job's notes have them.
+    pub grouping_sets: Vec<Vec<usize>>,
 }
 
 impl<'a> Selection<'a> {
     pub fn of(items: &'a [Item], groups: &[Sql], table: Table<'_>) -> Result<Self> {
-        let mut selection =
-            Self { items, names: Vec::new(), roles: roles(items, table), keys: Vec::new(), rollup: false };
+        let mut selection = Self {
+            items,
+            names: Vec::new(),
+            roles: roles(items, table),
+            keys: Vec::new(),
+            rollup: false,
+            grouping_sets: Vec::new(),
+        };
         (0..items.len()).try_for_each(|at| selection.add(at, table))?;
         selection.group(groups, table)?;
         Ok(selection)
@@ -178,16 +189,16 @@ impl<'a> Selection<'a> {
     /// Checks that every key is grouped by. What is grouped by and not selected becomes a key too, since rows that had no
     /// labels could not be told apart.
     fn group(&mut self, groups: &[Sql], table: Table<'_>) -> Result<()> {
-        let groups = match groups {
-            [Sql::Identifier(all)] if all.to_string().eq_ignore_ascii_case("ALL") => return Ok(()),
-            [rollup @ Sql::Function(function)] if is_named(function, &["ROLLUP"]) => {
-                self.rollup = true;
-                applied(rollup).ok_or_else(|| unsupported(rollup, "write ROLLUP (column, column)"))?.1
-            }
-            [Sql::Tuple(groups)] => groups.iter().collect(),
-            _ => groups.iter().collect(),
-        };
-        let grouped = groups.into_iter().map(|it| self.key_for(it, table)).collect::<Result<Vec<_>>>()?;
+        if matches!(groups, [Sql::Identifier(all)] if all.to_string().eq_ignore_ascii_case("ALL")) {
+            return Ok(());
+        }
+        let mut sets = Vec::new();
+        for set in grouping::sets(groups)? {
+            let set = set.into_iter().map(|it| self.key_for(it, table)).collect::<Result<BTreeSet<_>>>()?;
+            sets.extend((!sets.contains(&set)).then_some(set));
+        }
+        self.rollup = sets.len() > 1;
+        let grouped = BTreeSet::from_iter(sets.iter().flatten());
         let name = |part: &Expr| {
             self.keys
                 .iter()
@@ -206,9 +217,23 @@ impl<'a> Selection<'a> {
             ));
         }
         if self.rollup {
-            self.keys.sort_by_key(|key| grouped.iter().position(|name| *name == key.name));
+            self.roll_up(&sets);
         }
         Ok(())
+    }
+
+    /// Phones count one `ROLLUP`, and any other set is added up over the keys before its own. So the keys that most sets have
+    /// come first, and of those the ones with fewest values.
+    fn roll_up(&mut self, sets: &[BTreeSet<String>]) {
+        let uses = |key: &Key| sets.iter().filter(|set| set.contains(&key.name)).count();
+        self.keys.sort_by_key(|key| (Reverse(uses(key)), key.value.values.size()));
+        let places = |set: &BTreeSet<_>| {
+            Vec::from_iter((0..self.keys.len()).filter(|at| set.contains(&self.keys[*at].name)))
+        };
+        let sets = Vec::from_iter(sets.iter().map(places));
+        if sets.len() <= self.keys.len() || sets.iter().any(|set| !set.iter().copied().eq(0..set.len())) {
+            self.grouping_sets = sets;
+        }
     }
 
     fn key_for(&mut self, group: &Sql, table: Table<'_>) -> Result<String> {

@@ -5,13 +5,19 @@ use std::collections::BTreeSet;
 use protocol::{Dimension, Domain};
 use question::{Expr, Question, Value};
 
-use crate::{Column, Schema, Values, narrowing::giving, set::Set};
+use crate::{Column, Schema, Values, narrowing::giving, nulls::is_ever_null, set::Set};
 
-/// Whether `schema` allows rows that pass the question's filter, and have a value that `dimension` does not list.
+/// Whether `schema` allows rows that pass the question's filter, and have NULL or a value that `dimension` does not list.
 pub(crate) fn lacks_values(dimension: &Dimension, question: &Question, schema: &Schema) -> bool {
     let own = Expr::column(&dimension.column);
+    let expr = question.select.get(&dimension.column).unwrap_or(&own);
+    if dimension.domain != Domain::Opaque
+        && is_ever_null(expr, schema.columns(&question.from), question.filter.as_ref())
+    {
+        return true;
+    }
     let mut results = Vec::new();
-    gather(question.select.get(&dimension.column).unwrap_or(&own), &mut Vec::new(), &mut results);
+    gather(expr, &mut Vec::new(), &mut results);
     let size = dimension.domain.size() - u64::from(question.rollup);
     let mut names = BTreeSet::new();
     for (result, tests) in results {

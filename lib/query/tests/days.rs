@@ -1,6 +1,6 @@
 //! What a job may ask about time, and what becomes of it when the schema grows.
 
-use protocol::{Job, Slot};
+use protocol::{Domain, Job, Slot};
 use query::{Caveat, Schema, SqlError, coverage, days::ByDay};
 
 fn compile(options: &str, rest: &str, schema: &str) -> Result<Job, SqlError> {
@@ -75,4 +75,39 @@ fn coverage_is_measured_only_by_a_job_that_asks_exactly_that() {
     );
     let question = job.question.replace(r#"{"column":"day_2_covered"}"#, r#"{"column":"warnings_seen"}"#);
     assert!(!coverage::is_measured_by(&Job { question, ..job }));
+}
+
+#[test]
+fn a_job_is_marked_if_the_schema_lets_a_case_a_test_or_a_long_list_miss_rows() {
+    let changed = |from, to| Schema::EXAMPLE.replace(from, to);
+    let web = changed(r#""android", "ios""#, r#""android", "ios", "web""#);
+    let no_platform = changed("expect = [75, 25]", "optional = true");
+    let (no_score, wider) =
+        (changed("to = 9\n", "to = 9\noptional = true\n"), changed("to = 9\n", "to = 20\n"));
+    for (key, filter, schema, is_marked) in [
+        ("platform", "", &web, true),
+        ("platform", "", &no_platform, true),
+        ("platform", "WHERE platform <> 'ios'", &no_platform, false),
+        ("platform", "WHERE platform IN ('android', 'ios')", &web, false),
+        ("IF(score >= 8, platform, 'other')", "", &no_score, false),
+        ("IF(score >= 8, platform, 'other')", "", &web, true),
+        ("IF(score >= 8, 'other', IF(score > 5, platform, 'other'))", "", &web, true),
+        ("IF(platform = 'ios', platform, 'other')", "", &web, false),
+        ("IF(score >= 8, 1, score)", "", &wider, false),
+        ("IF(score >= 8, 1, score)", "", &no_score, true),
+        ("score >= 8", "", &wider, false),
+        ("score >= 8", "", &no_score, true),
+        // Neither end of the new values passes this filter, but some between them do.
+        ("score", "WHERE score < 8 OR score BETWEEN 12 AND 13", &wider, true),
+    ] {
+        let sql = format!("{key} AS k, COUNT(*) FROM warnings {filter} GROUP BY 1");
+        let mut job = compile("", &sql, Schema::EXAMPLE).unwrap();
+        for _ in ["as it is", "with its names in a blob"] {
+            let caveats = Caveat::outgrown(&job, &schema.parse().unwrap());
+            assert_eq!(caveats.contains(&Caveat::Unlisted { column: "k".into() }), is_marked, "{sql}");
+            if let domain @ Domain::Names(_) = &mut job.dimensions[0].domain {
+                *domain = Domain::Listed { blob: Default::default(), count: domain.size(), bytes: 0 };
+            }
+        }
+    }
 }

@@ -577,3 +577,81 @@ fn the_guide_shows_the_real_example_its_real_plan_and_a_real_error() {
         assert!(guide.contains(text), "docs/jobs.md lacks:\n{text}");
     }
 }
+
+#[test]
+fn a_share_of_a_limit_is_not_cut_off_at_all_of_it() {
+    let mut plan = planned(EXAMPLE, Fleet::default());
+    (plan.phone.share_of_daily_cap, plan.servers.share_of_work) = (5.95, 1.5);
+    assert!(["595%", "150%"].iter().all(|share| plan.to_string().contains(share)), "{plan}");
+}
+
+#[test]
+fn the_servers_cost_and_a_releases_room_follow_the_fleets_size() {
+    let sql = select(
+        "noise = 14, threshold = 1000, releases = '8h'",
+        "link_domain from warnings group by link_domain",
+    );
+    let [usual, large, huge] = [40, 400, 4000]
+        .map(|millions| planned(&sql, Fleet { phones: millions * 1_000_000, ..Fleet::default() }));
+    assert_eq!((large.servers.disk_bytes, &large.servers.refusal), (10 * usual.servers.disk_bytes, &None));
+    assert!(large.to_string().contains("Counting 400 million uploads a day"));
+    assert!(huge.servers.refusal.unwrap().contains("more rows than fit"));
+}
+
+#[test]
+fn grouping_sets_become_one_rollup_whose_smallest_keys_come_first() {
+    let compiled = |groups: &str| {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*) AS n FROM check_ins GROUP BY {groups}"
+        );
+        query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), protocol::Slot(0))
+    };
+    for (groups, same) in [
+        ("GROUPING SETS ((), (platform, region), region)", "ROLLUP (region, platform)"),
+        ("GROUPING SETS ((region, platform))", "region, platform"),
+        ("region, ROLLUP (platform)", "GROUPING SETS ((region, platform), (region))"),
+    ] {
+        assert_eq!(compiled(groups).unwrap(), compiled(same).unwrap(), "{groups}");
+    }
+    let cube = compiled("CUBE (region, platform)").unwrap();
+    assert_eq!(cube.dimensions[0].column, "platform");
+    assert_eq!(question::Notes::of(&cube).grouping_sets, [vec![0, 1], vec![0], vec![1], vec![]]);
+    for (groups, why) in [
+        ("CUBE (region, platform, language, app_version)", "at most 8 grouping sets"),
+        ("GROUPING SETS ()", "something is missing"),
+        ("GROUPING SETS (region", "expected )"),
+    ] {
+        assert!(compiled(groups).unwrap_err().message.contains(why), "{groups}");
+    }
+}
+
+#[test]
+fn no_grouping_causes_a_panic_or_has_sets_that_a_front_would_drop() {
+    let (mut dice, schema, mut compiled) = (ChaCha8Rng::seed_from_u64(1), schema(), 0);
+    let forms = [
+        "GROUPING SETS ( ( platform , language ) , ( 1 ) , language , ( ) )",
+        "GROUPING SETS ( () , () , () ) , GROUPING SETS ( () , () , () )",
+        "platform , CUBE ( language , app_version ) , ROLLUP ( 1 )",
+    ];
+    let words =
+        Vec::from_iter(forms.iter().flat_map(|it| it.split(' ')).chain(["", "2", "0", "n", "ALL", "*"]));
+    for _ in 0..3000 {
+        let mut groups = Vec::from_iter(forms.choose(&mut dice).unwrap().split(' '));
+        for _ in 0..dice.random_range(1..4) {
+            let at = dice.random_range(0..groups.len());
+            groups[at] = words.choose(&mut dice).unwrap();
+        }
+        let sql = select(
+            "days = 1",
+            &format!("platform, COUNT(*) AS n FROM check_ins GROUP BY {}", groups.join(" ")),
+        );
+        match compile("a", &sql, &schema, EARLIEST) {
+            Ok(job) => {
+                assert_eq!(question::Notes::of(&job).text(), job.notes, "{sql}");
+                compiled += 1;
+            }
+            Err(error) => drop(error.render("a", &sql)),
+        }
+    }
+    assert!(compiled >= 50, "{compiled}");
+}

@@ -2,16 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::http;
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
-use transport::{Bytes, CallError, Client, Problem};
+use transport::{Bytes, CallError, Client, Method, PlainText, Problem};
 
 use crate::{
     Answer, Call, Caller, DecodeError, End, Found, Keys, Leader, MAX_SEATS, Machine, Message, Name, Outcome,
     Owner, ProcessId, PublicKey, Read, Refusal, Request, Seats, Stamp, Status, Summary, TakeOver,
-    link::{LinkKey, MAC_HEADER},
-    wire::MAX_MESSAGE_BYTES,
+    link::LinkKey, wire::MAX_MESSAGE_BYTES,
 };
 
 /// Every request is a `POST` here, whose body and answer are [`Message`]s.
@@ -47,7 +45,6 @@ pub struct Keepers {
 
 struct Link {
     client: Client,
-    key: LinkKey,
     host: String,
     path: String,
 }
@@ -67,8 +64,6 @@ pub enum NoAnswer {
     Refused(#[from] Problem),
     #[error(transparent)]
     Garbled(#[from] DecodeError),
-    #[error("the answer is not from the keeper that has this seat's key")]
-    Forged,
 }
 
 /// Makes a machine's calls, for as long as it is polled. Nothing here gives up: wrap a wait in a timeout for that.
@@ -83,34 +78,25 @@ pub struct Driver<M> {
 }
 
 impl Keepers {
-    /// For the `owner` whose secret is `seed`. Messages are authenticated, and are secret only if `client` uses TLS.
-    pub fn of_owner(
-        client: &Client,
-        seats: &[Seat],
-        owner: Owner,
-        seed: &[u8; 32],
-    ) -> Result<Self, BadSeats> {
-        Self::new(
-            &client.clone().with_response_limit(MAX_MESSAGE_BYTES),
-            seats,
-            Keys::of_owner(owner, seed),
-            seed,
-        )
+    /// For the `owner` whose secret is `seed`.
+    pub fn of_owner(seats: &[Seat], owner: Owner, seed: &[u8; 32]) -> Result<Self, BadSeats> {
+        Self::new(seats, Keys::of_owner(owner, seed), seed, MAX_MESSAGE_BYTES)
     }
 
     pub(crate) fn new(
-        client: &Client,
         seats: &[Seat],
         keys: Keys,
         seed: &[u8; 32],
+        answer_limit: usize,
     ) -> Result<Self, BadSeats> {
         let is_unique = |seat: &Seat| seats.iter().filter(|other| other.key == seat.key).count() == 1;
         let count = Seats::of(seats.len()).filter(|_| seats.iter().all(is_unique)).ok_or(BadSeats)?;
         let link = |Seat { key, address }: &Seat| {
             let (host, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
             let path = [prefix.trim_end_matches('/'), PATH].concat();
+            let client = Client::to(key.bytes(), PlainText::Refused).with_response_limit(answer_limit);
             let key = LinkKey::to_keeper(seed, *key).ok_or(BadSeats)?;
-            Ok(Link { client: client.clone().with_token(key.token()), key, host: host.to_owned(), path })
+            Ok(Link { client: client.with_token(key.token()), host: host.to_owned(), path })
         };
         Ok(Self { seats: count, keys, links: seats.iter().map(link).collect::<Result<_, _>>()? })
     }
@@ -145,7 +131,17 @@ impl Keepers {
 
     /// Makes one call, once.
     pub async fn call(&self, seat: usize, request: &Request) -> Result<Answer, NoAnswer> {
-        let (Link { client, key, host, path }, body) = (&self.links[seat], Bytes::from(request.encode()));
+        self.call_at(seat, &self.links[seat].path, request).await
+    }
+
+    /// Says `Hello`, and which process in that seat the caller counts. See [`Server::is_counted`](crate::Server::is_counted).
+    pub async fn probe(&self, seat: usize, counted: Option<ProcessId>) -> Result<Answer, NoAnswer> {
+        let path = format!("{}?{}", self.links[seat].path, counting(counted.unwrap_or_default()));
+        self.call_at(seat, &path, &Request::Hello).await
+    }
+
+    async fn call_at(&self, seat: usize, path: &str, request: &Request) -> Result<Answer, NoAnswer> {
+        let (Link { client, host, .. }, body) = (&self.links[seat], Bytes::from(request.encode()));
         let is_long =
             body.len() > SHORT_REQUEST_BYTES || matches!(request, Request::Fetch(..) | Request::Join(_));
         let timeout = if is_long { TIMEOUT_FOR_PAGES } else { TIMEOUT };
@@ -154,15 +150,11 @@ impl Keepers {
             let summary = Summary { status: Status::Empty, horizons: Vec::new(), registers: Vec::new() };
             return Ok(Answer { stamp: Stamp::default(), outcome: Outcome::Summary(summary) });
         }
-        let mac = key.sign_request(&body);
-        let request = http::Request::post(path).header(MAC_HEADER, mac.header()).body(body);
-        let request = request.map_err(|error| CallError::Invalid(format!("{error} in {path:?}")))?;
-        let answer = client.send(host, request, timeout).await?.ok()?;
-        match key.check_answer(&mac, &answer.headers, &answer.body) {
-            true if !is_join && answer.body.len() > MAX_MESSAGE_BYTES => Err(DecodeError::Malformed.into()),
-            true => Ok(Answer::decode(&answer.body)?),
-            false => Err(NoAnswer::Forged),
+        let answer = client.call(Method::POST, host, path, body, timeout).await?.ok()?;
+        if !is_join && answer.body.len() > MAX_MESSAGE_BYTES {
+            return Err(DecodeError::Malformed.into());
         }
+        Ok(Answer::decode(&answer.body)?)
     }
 
     /// Asks each keeper once, and gives the stamps of those that were done within `patience`, by seat. That suits `Hello`, and
@@ -179,6 +171,11 @@ impl Keepers {
     pub fn take_over(&self, caller: Caller) -> Driver<TakeOver> {
         self.drive(caller.take_over(ProcessId::generate()))
     }
+}
+
+/// The query of a [probe](Keepers::probe).
+pub(crate) fn counting(process: ProcessId) -> String {
+    format!("counting={}", process.0)
 }
 
 impl<M: Machine> Driver<M> {

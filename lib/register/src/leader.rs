@@ -11,7 +11,8 @@ use crate::{
 };
 
 /// How many of a segment's votes may be on their way to one keeper. Votes with entries go one at a time, and gather meanwhile.
-const SEGMENT_WINDOW: u8 = 32;
+/// Each needs a connection of its own, so with many more, handshakes would keep a slow keeper slow.
+const SEGMENT_WINDOW: u8 = 8;
 
 /// Commits ever longer ends under one ballot. It goes on calling until every keeper has the latest.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -124,12 +125,18 @@ impl Leader {
     }
 
     /// Proposes `list` in place of the log that was taken over. Unless it extends that, the caller must have other proof
-    /// that what it leaves out was never committed. It panics if anything has been proposed.
+    /// that what it leaves out was never committed, or say the same in fewer entries. It panics if anything has been proposed.
     pub fn begin_with(&mut self, list: List) {
-        assert!(self.caller.name == Name::Log && !self.is_proposed, "under one ballot, an end only grows");
+        let is_list = matches!(self.caller.name, Name::Log | Name::Issuer { .. });
+        assert!(is_list && !self.is_proposed, "under one ballot, an end only grows");
         let hash = list.hash_at(list.length()).expect("a list has its own end");
         (self.end, self.is_proposed) = (End { length: list.length(), hash, slot: 0 }, true);
         self.caller.list = list;
+    }
+
+    /// See [`List::share_archive_of`].
+    pub fn share_archive_of(&mut self, other: &List) {
+        self.caller.list.share_archive_of(other);
     }
 
     /// Stops leading, but keeps the stamps and the entries.

@@ -13,7 +13,7 @@
 //! # async fn example(seats: &[register::Seat], seed: &[u8; 32]) -> anyhow::Result<()> {
 //! use register::{Keepers, Name, Owner};
 //!
-//! let keepers = Keepers::of_owner(&transport::Client::plain(), seats, Owner::Ledger, seed)?;
+//! let keepers = Keepers::of_owner(seats, Owner::Ledger, seed)?;
 //! let mut taking = keepers.take_over(keepers.caller(Name::Log));
 //! taking.won().await?;
 //! let mut leader = taking.into_leader();
@@ -49,7 +49,7 @@ pub use disk::{Condition, Disk, Draft, OpenError};
 pub use keeper::Keeper;
 pub use keys::{Keys, PublicKey, Scheme, Signature, Signed};
 pub use leader::{Leader, TooLong};
-pub use list::List;
+pub use list::{Archive, List};
 pub use message::{Answer, Outcome, Page, Request, Span, Stamp, State, Status, Summary};
 pub use names::{Ballot, End, Horizon, MAX_SEATS, Name, Owner, ProcessId, Seats, Vote};
 pub use read::Read;

@@ -127,6 +127,9 @@ impl ProcessId {
 }
 
 impl Name {
+    /// The only one that the issuer uses. It has all runs and all accounts, so that one commit serves them all.
+    pub const ISSUER: Self = Self::Issuer { run: 0, part: 0 };
+
     /// Who writes it.
     pub fn owner(self) -> Owner {
         match self {

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    future::pending,
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -11,28 +12,34 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::{Router, body::Body, extract::State, http, response::IntoResponse, routing::post};
+use futures_util::FutureExt;
 use platform::Seed;
 use tokio::{
     sync::{Notify, watch},
     task::{JoinHandle, spawn_blocking},
+    time::Instant,
 };
-use transport::{Client, Problem, StatusCode, read_body};
+use transport::{Problem, StatusCode, read_body};
 
 use crate::{
     Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine, Message, Name,
-    Owner, ProcessId, PublicKey, Request, Seat, Status,
-    client::PATH,
-    link::{LinkKey, MAC_HEADER, Sender},
+    Owner, ProcessId, PublicKey, Request, Seat, Status, Stored,
+    client::{PATH, counting},
+    disk::EntriesLost,
+    link::{LinkKey, Sender},
     wire::MAX_MESSAGE_BYTES,
 };
 
 /// No register takes more than 320 bytes of one.
 const MAX_SUMMARY_BYTES: usize = crate::MAX_REGISTERS * 320;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
-/// The file is written anew when it has grown by this, and to twice its size.
-const COMPACT_AFTER_BYTES: u64 = 16 << 20;
+/// The file is written anew when it has doubled, within these bounds. Until then, the new entries are in memory too.
+const MIN_GROWTH_BYTES: u64 = 16 << 20;
+const MAX_GROWTH_BYTES: u64 = 128 << 20;
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
 const REPORT_JOIN_EVERY: Duration = Duration::from_secs(60);
+/// Writers probe every second, and give a call two.
+const PROBED_WITHIN: Duration = Duration::from_secs(4);
 
 /// What a keeper is told.
 pub struct Setup {
@@ -44,8 +51,6 @@ pub struct Setup {
     pub seats: Vec<Seat>,
     /// Whose registers it keeps. All keepers must list the same, since one cannot copy what it cannot check.
     pub owners: BTreeMap<Owner, PublicKey>,
-    /// For calling its peers.
-    pub client: Client,
 }
 
 /// A keeper's process. Clones are the same one.
@@ -60,6 +65,8 @@ struct Shared {
     /// How many of the changes that were made are on the disk. What was read at the start counts as the first.
     synced: watch::Sender<u64>,
     disk_problem: watch::Sender<Option<String>>,
+    /// When it caught up, or was last probed by a writer that counts another process.
+    uncounted_at: watch::Sender<Option<Instant>>,
 }
 
 struct Memory {
@@ -72,16 +79,15 @@ impl Server {
     /// Opens the file, which blocks. The future writes it, and catches up from the peers. Nothing is answered unless it runs.
     /// A disk that cannot be written, now or later, only makes answers wait.
     pub fn open(setup: Setup) -> Result<(Self, impl Future<Output = Infallible> + Send)> {
-        let Setup { folder, seed, seats, owners, client } = setup;
+        let Setup { folder, seed, seats, owners } = setup;
         let (own, keys) = (PublicKey::of(seed.bytes()), Keys::public(owners.clone()));
         let seat = seats
             .iter()
             .position(|seat| seat.key == own)
             .context("this keeper's key is in none of the seats")?;
-        let peers =
-            Keepers::new(&client.with_response_limit(MAX_SUMMARY_BYTES), &seats, keys.clone(), seed.bytes())?;
+        let peers = Keepers::new(&seats, keys.clone(), seed.bytes(), MAX_SUMMARY_BYTES)?;
         let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
-        let disk = Disk::create(&folder, &stored.snapshot());
+        let disk = Disk::create(&folder, &stored);
         if condition == Condition::Damaged {
             tracing::warn!(
                 "the registers in {} are damaged, and will be copied from the other keepers",
@@ -102,12 +108,10 @@ impl Server {
             has_changes: Notify::new(),
             synced: watch::Sender::new(disk.is_ok().into()),
             disk_problem: watch::Sender::new(None),
+            uncounted_at: watch::Sender::new(None),
         }));
         let running = server.clone();
-        Ok((
-            server,
-            async move { tokio::join!(running.keep_writing(folder, disk), running.catch_up(peers)).0 },
-        ))
+        Ok((server, async move { running.run(folder, disk, peers).await }))
     }
 
     /// `POST /register`, for the owners and the peers.
@@ -120,9 +124,24 @@ impl Server {
         self.memory().keeper.status()
     }
 
+    /// Whether it has caught up, and every writer that reaches it names this process. Until then, its fellows have none to spare.
+    pub fn is_counted(&self) -> bool {
+        self.0.uncounted_at.borrow().is_some_and(|at| at.elapsed() > PROBED_WITHIN)
+    }
+
     /// Whether it holds any vote in that register, synced or not.
     pub fn has_voted(&self, name: Name) -> bool {
-        self.memory().keeper.stored().state(name).vote.is_some()
+        self.stored_state(name).vote.is_some()
+    }
+
+    /// Its promise and vote there, synced or not.
+    pub fn stored_state(&self, name: Name) -> crate::State {
+        self.memory().keeper.stored().state(name)
+    }
+
+    /// The entries under that vote. It may read the disk, so it suits only a short list.
+    pub fn entries(&self, name: Name) -> io::Result<Vec<bytes::Bytes>> {
+        Ok(self.memory().keeper.stored().entries(name)?.unwrap_or_default())
     }
 
     /// Why answers are waiting for the disk, while they are.
@@ -153,7 +172,20 @@ impl Server {
         (result, *changes_made)
     }
 
-    async fn catch_up(&self, peers: Keepers) {
+    async fn run(&self, folder: PathBuf, mut disk: io::Result<Disk>, peers: Keepers) -> Infallible {
+        loop {
+            let lost = tokio::select! {
+                lost = self.keep_writing(&folder, disk) => lost,
+                never = self.catch_up(&peers).then(|()| pending()) => return never,
+            };
+            tracing::warn!("{lost} in {}, and will be copied from the other keepers", folder.display());
+            self.change(|keeper| *keeper = keeper.without_archives(ProcessId::generate()));
+            disk = Err(io::Error::other("the file is damaged"));
+        }
+    }
+
+    async fn catch_up(&self, peers: &Keepers) {
+        self.0.uncounted_at.send_replace(None);
         let mut driver = peers.drive(self.clone());
         let is_ready = |server: &Self| (server.status() == Status::Ready).then_some(());
         while tokio::time::timeout(REPORT_JOIN_EVERY, driver.until(is_ready)).await.is_err() {
@@ -164,15 +196,19 @@ impl Server {
                 problems.join("; ")
             );
         }
+        self.0.uncounted_at.send_replace(Some(Instant::now()));
     }
 
     /// A failed sync may have lost any write before it. Memory still has them all, so the file is then written anew.
-    async fn keep_writing(&self, folder: PathBuf, mut disk: io::Result<Disk>) -> Infallible {
+    async fn keep_writing(&self, folder: &Path, mut disk: io::Result<Disk>) -> EntriesLost {
         loop {
             let error = match disk {
-                Ok(disk) => self.append_and_compact(&folder, disk).await,
+                Ok(disk) => self.append_and_compact(folder, disk).await,
                 Err(error) => error,
             };
+            if error.get_ref().is_some_and(|cause| cause.is::<EntriesLost>()) {
+                return EntriesLost;
+            }
             if self.0.disk_problem.send_replace(Some(error.to_string())).is_none() {
                 tracing::error!(
                     "cannot write the registers in {}, and answers wait: {error}",
@@ -180,7 +216,7 @@ impl Server {
                 );
             }
             tokio::time::sleep(RETRY_DISK_AFTER).await;
-            let ((_, snapshot, changes_made), folder) = (self.take_unwritten(true), folder.clone());
+            let ((_, snapshot, changes_made), folder) = (self.take_unwritten(true), folder.to_owned());
             disk = blocking(move || Disk::create(&folder, &snapshot)).await;
             if disk.is_ok() {
                 self.0.disk_problem.send_replace(None);
@@ -191,7 +227,7 @@ impl Server {
 
     /// Returns only with an error. Appends go on while a draft is written.
     async fn append_and_compact(&self, folder: &Path, mut disk: Disk) -> io::Error {
-        let mut compact_at = self.next_compaction(&disk);
+        let mut compact_at = self.take_up(&disk);
         let mut drafting: Option<(JoinHandle<io::Result<Draft>>, Vec<Change>)> = None;
         loop {
             self.0.has_changes.notified().await;
@@ -203,7 +239,7 @@ impl Server {
                 let draft = draft.await.map_err(io::Error::other);
                 blocking(move || draft??.install(&since))
                     .await
-                    .inspect(|disk| compact_at = self.next_compaction(disk))
+                    .inspect(|disk| compact_at = self.take_up(disk))
             } else {
                 if let Some((_, since)) = &mut drafting {
                     since.extend(changes.iter().cloned());
@@ -230,15 +266,17 @@ impl Server {
         }
     }
 
-    /// All keepers' files grow alike. Each seat waits a little longer than the last, so that a quorum is seldom slowed at once.
-    fn next_compaction(&self, disk: &Disk) -> u64 {
-        disk.length() + disk.length().max(COMPACT_AFTER_BYTES) * (8 + self.0.seat as u64) / 8
+    /// Leaves the old entries to a file that has just been written. Returns the length at which to write the next.
+    fn take_up(&self, disk: &Disk) -> u64 {
+        self.memory().keeper.share_archives(disk.archives());
+        // All keepers' files grow alike. Each seat waits a little longer than the last, so that a quorum is seldom slowed at once.
+        disk.length() + disk.length().clamp(MIN_GROWTH_BYTES, MAX_GROWTH_BYTES) * (8 + self.0.seat as u64) / 8
     }
 
     /// Also a snapshot that includes them, if that is wanted, and how many changes there have then been.
-    fn take_unwritten(&self, with_snapshot: bool) -> (Vec<Change>, Vec<Change>, u64) {
+    fn take_unwritten(&self, with_snapshot: bool) -> (Vec<Change>, Stored, u64) {
         let mut memory = self.memory();
-        let snapshot = if with_snapshot { memory.keeper.stored().snapshot() } else { Vec::new() };
+        let snapshot = if with_snapshot { memory.keeper.stored().clone() } else { Stored::default() };
         (std::mem::take(&mut memory.unwritten), snapshot, memory.changes_made)
     }
 
@@ -262,16 +300,14 @@ async fn serve(
     request: http::Request<Body>,
 ) -> Result<impl IntoResponse, Problem> {
     let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
-    let (http::request::Parts { headers, .. }, body) = request.into_parts();
-    let (sender, key) = server.0.senders.iter().find(|(_, key)| key.is_shown(&headers)).ok_or_else(|| {
+    let (http::request::Parts { headers, uri, .. }, body) = request.into_parts();
+    let (sender, _) = server.0.senders.iter().find(|(_, key)| key.is_shown(&headers)).ok_or_else(|| {
         refuse(
             "wrong_token",
             "this keeper does not know that token; check its key and address, and the owners that it lists",
         )
     })?;
     let body = read_body(body, MAX_MESSAGE_BYTES, BODY_TIMEOUT).await?;
-    let mac = key.check_request(&headers, &body);
-    let mac = mac.ok_or_else(|| refuse("wrong_mac", "the request is not as the token's holder sent it"))?;
     let request = Request::decode(&body).map_err(|error| match error {
         DecodeError::Newer(_) => Problem::bad_request("newer_version", error),
         DecodeError::Malformed => Problem::bad_request("malformed", error),
@@ -283,8 +319,11 @@ async fn serve(
             "this token may not make that request",
         ));
     }
-    let answer = server.answer(request).await.encode();
-    Ok(([(MAC_HEADER, key.sign_answer(&mac, &answer))], answer))
+    let answer = server.answer(request).await;
+    if uri.query().is_some_and(|query| query != counting(answer.stamp.process)) {
+        server.0.uncounted_at.send_modify(|at| *at = at.and(Some(Instant::now())));
+    }
+    Ok(answer.encode())
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {

@@ -1,5 +1,7 @@
 //! Putting one batch on several stores.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use register::Vote;
 
@@ -32,6 +34,17 @@ impl Copies {
         if name == self.name {
             end_attempt(&mut self.attempts, store, is_synced);
         }
+    }
+
+    /// Has each holder confirm it anew. Returns the other stores, whose next answers may be to earlier puts.
+    pub fn put_again(&mut self) -> BTreeSet<NodeId> {
+        let others = self.attempts.iter().filter(|it| it.1 != Attempt::Done).map(|it| it.0).collect();
+        self.attempts.iter_mut().filter(|it| it.1 == Attempt::Done).for_each(|it| it.1 = Attempt::Due);
+        others
+    }
+
+    pub fn excuse(&mut self, store: NodeId) {
+        self.attempts.retain(|it| it.0 != store);
     }
 
     /// The stores that have synced it.

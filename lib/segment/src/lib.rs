@@ -6,7 +6,7 @@
 //!
 //! A node runs one [`Writer`]. It decides when to start three machines which have no clock, and on which alone that
 //! promise rests: an [`Opener`], an [`Appender`] and a [`Sealer`]. [`Segments`] replays the ledger's [`Record`]s, and
-//! tells a counter what a slot holds. `docs/segments.md` gives the argument.
+//! tells a counter what a slot holds. `lib/segment/README.md` gives the argument.
 
 mod appender;
 mod batch;
@@ -21,8 +21,9 @@ mod sealer;
 mod writer;
 
 pub use appender::{AppendError, Appender};
-pub use batch::{Batch, BatchError, Digest, MAX_BATCH_BYTES, Section};
+pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, Section};
 pub use call::{Call, Machine, Reply, Request};
+pub use digests::Digest;
 pub use listing::Listing;
 pub use names::{BatchName, NodeId, Purpose, SegmentId};
 pub use opener::{Opener, Placement};

@@ -56,6 +56,11 @@ impl Opener {
         &self.stamps
     }
 
+    /// Whether the ledger may have been asked to log it.
+    pub fn has_chosen(&self) -> bool {
+        self.chosen.is_some()
+    }
+
     /// From now on a quorum of each will do, though others have neither answered nor failed.
     pub fn stop_waiting(&mut self) {
         self.is_patient = false;

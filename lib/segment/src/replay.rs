@@ -2,11 +2,14 @@
 
 use protocol::{Slot, Slots};
 use register::{Horizon, Vote};
+use serde::{Deserialize, Serialize};
 
 use crate::{Open, Record, Round, RoundError, SegmentId};
 
 /// The segments that the ledger knows. Writers, sealers and counters must give it only **witnessed** entries.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+///
+/// It is in the snapshots of `log-copy`, so a change to its fields needs a new version of those.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Segments {
     floor: Slot,
     forgotten_below: Slot,
@@ -15,7 +18,7 @@ pub struct Segments {
 }
 
 /// A segment whose `Open` has taken effect. Only a replay makes one.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Segment {
     open: Open,
     mark: Vote,
@@ -23,7 +26,7 @@ pub struct Segment {
 }
 
 /// How a segment ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Seal {
     /// With the chain that ends here.
     At(Vote),

@@ -4,7 +4,7 @@
 //! become of its disk. So the stores matter only if a whole quorum of the named processes has ended or did not answer.
 //! Then it lists **every** named store, since any one may be the only good one, and follows their chain beyond the vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use register::{Answer, Ballot, Caller, Found, Keys, Machine as _, Outcome, Stamp, TakeOver, Vote};
@@ -39,6 +39,8 @@ enum Stage {
     Listing(Vec<(NodeId, Attempt)>),
     Fetching(BatchName, Vec<(NodeId, Attempt)>),
     Copying(Copies),
+    /// With the stores whose next answers do not count.
+    Confirming(Copies, BTreeSet<NodeId>),
     Logging(Attempt),
 }
 
@@ -63,10 +65,16 @@ impl Sealer {
 
     /// Stops waiting for a store, which may have had the only good copy. **Only a person may decide that.**
     pub fn excuse(&mut self, store: NodeId) {
-        if self.stores.remove(&store).is_some()
-            && !matches!(self.stage, Stage::Fencing(_) | Stage::Logging(_))
-        {
-            self.plan();
+        if self.stores.remove(&store).is_none() {
+            return;
+        }
+        match &mut self.stage {
+            Stage::Fencing(_) | Stage::Logging(_) => {}
+            Stage::Listing(_) | Stage::Fetching(..) => self.plan(),
+            Stage::Copying(copies) | Stage::Confirming(copies, _) => {
+                copies.excuse(store);
+                if self.stores.is_empty() { self.plan() } else { self.confirm_copies() }
+            }
         }
     }
 
@@ -75,7 +83,7 @@ impl Sealer {
         let is_awaited = |store: &NodeId| match &self.stage {
             Stage::Listing(_) => self.stores[store].is_none(),
             Stage::Fetching(_, attempts) => attempts.iter().any(|it| it.0 == *store),
-            Stage::Copying(copies) => copies.holders().all(|it| it != *store),
+            Stage::Copying(copies) | Stage::Confirming(copies, _) => copies.holders().all(|it| it != *store),
             Stage::Fencing(_) | Stage::Logging(_) => false,
         };
         self.stores.keys().copied().filter(is_awaited)
@@ -168,16 +176,28 @@ impl Sealer {
         }
         let mut copies = Copies::new(&batch, Purpose::Copy, self.stores.keys().copied());
         self.holders(name.ballot, name.index).for_each(|store| copies.on_put(store, name, true));
-        self.stage = Stage::Copying(copies);
-        self.pass_copied_batch();
-    }
-
-    fn pass_copied_batch(&mut self) {
-        if let Stage::Copying(copies) = &self.stage
-            && copies.holders().count() >= self.copies_needed()
-        {
+        if copies.holders().count() < self.copies_needed() {
+            self.stage = Stage::Copying(copies);
+        } else {
             self.tip = Some(copies.tip);
             self.plan();
+        }
+    }
+
+    /// The first holder may have been wiped, and refilled, before the second had the batch. So once a quorum has confirmed it,
+    /// any quorum must do so again.
+    fn confirm_copies(&mut self) {
+        let needed = self.copies_needed();
+        match &mut self.stage {
+            Stage::Copying(copies) if copies.holders().count() >= needed => {
+                let late = copies.put_again();
+                self.stage = Stage::Confirming(copies.clone(), late);
+            }
+            Stage::Confirming(copies, _) if copies.holders().count() >= needed => {
+                self.tip = Some(copies.tip);
+                self.plan();
+            }
+            _ => {}
         }
     }
 
@@ -209,7 +229,7 @@ impl Machine for Sealer {
                     .map(|(store, is_retry)| from.call(Request::List(store, segment), is_retry)),
                 Stage::Fetching(name, attempts) => next_due(attempts)
                     .map(|(store, is_retry)| from.call(Request::Get(store, *name), is_retry)),
-                Stage::Copying(copies) => copies.next_call(from, |_| true),
+                Stage::Copying(copies) | Stage::Confirming(copies, _) => copies.next_call(from, |_| true),
                 Stage::Logging(attempt) => attempt
                     .send()
                     .map(|is_retry| from.call(Request::Log(Record::Seal(segment, self.tip)), is_retry)),
@@ -247,7 +267,13 @@ impl Machine for Sealer {
             }
             (Request::Put(store, name, ..), Stage::Copying(copies), reply) => {
                 copies.on_put(store, name, reply.is_some());
-                self.pass_copied_batch();
+                self.confirm_copies();
+            }
+            (Request::Put(store, name, ..), Stage::Confirming(copies, late), reply)
+                if name == copies.name =>
+            {
+                copies.on_put(store, name, !late.remove(&store) && reply.is_some());
+                self.confirm_copies();
             }
             // Only a witnessed checkpoint shows that the ledger will keep it.
             (Request::Log(_), Stage::Logging(attempt), _) => attempt.end(false),

@@ -13,8 +13,8 @@ use register::{Ballot, Keys, ProcessId, Refusal};
 
 use self::{sealing::Sealing, watch::Watch};
 use crate::{
-    AppendError, Appender, BatchName, Call, Machine, NodeId, Opener, Placement, Record, Reply, Request,
-    Section, SegmentId, Segments, call::Part,
+    AppendError, Appender, BatchName, Call, Machine, NodeId, Open, Opener, Placement, Record, Reply, Request,
+    Section, Segment, SegmentId, Segments, call::Part,
 };
 
 /// How many batches may wait for their fates.
@@ -51,6 +51,7 @@ pub struct Writer {
     lanes: Vec<Lane>,
     opening: Option<Opener>,
     openings: u64,
+    has_opened: bool,
     last_opening: Duration,
     /// How long after the last opening one that is only desirable may begin.
     back_off: Duration,
@@ -96,6 +97,7 @@ impl Writer {
             lanes: Vec::from_iter(newest.map(Lane::new)),
             opening: None,
             openings: 0,
+            has_opened: false,
             last_opening: now,
             back_off: timing.patience,
             next_mark: now,
@@ -124,8 +126,8 @@ impl Writer {
         self.watch.tick(now, &self.placement, open, &self.timing);
         self.consider_opening(ledger.floor());
         self.mark(ledger);
-        let is_silent = |store| self.watch.has_ignored_probes(store, now, self.timing.silence);
-        let due = self.sealing.due(now, ledger, self.placement.node, self.timing.silence, is_silent);
+        let silent_since = |store| self.watch.silent_since(store);
+        let due = self.sealing.due(now, ledger, self.placement.node, self.timing.silence, silent_since);
         self.awaits_publishing = !is_publishing && !due.is_empty();
         for segment in due.into_iter().filter(|_| is_publishing) {
             self.sealing.begin(segment, self.keys.clone(), self.watch.stamps());
@@ -138,10 +140,20 @@ impl Writer {
         Some(appender.open().segment.first_slot)
     }
 
+    /// The segment that it writes.
+    pub fn open(&self) -> Option<&Open> {
+        self.lanes.last().map(|lane| lane.appender.open())
+    }
+
     /// Whether it takes batches, and enough of the named stores and processes answered their last probes.
     pub fn has_quorums(&self) -> bool {
         let appender = self.lanes.last().map(|lane| &lane.appender);
         appender.is_some_and(|it| it.is_ready() && self.watch.has_quorums(it.open()))
+    }
+
+    /// The segment for which it is gathering stores' confirmations of a first batch.
+    pub fn opening(&self) -> Option<SegmentId> {
+        self.opening.as_ref().filter(|opener| !opener.has_chosen()).map(Opener::segment)
     }
 
     /// Whether a sealer would have begun at the last tick, had the ledger been publishing.
@@ -151,6 +163,8 @@ impl Writer {
 
     /// Changes [`Placement::stores`] for its next segments, as when a machine has been replaced.
     pub fn use_stores(&mut self, stores: Vec<NodeId>) {
+        // Too few of the old ones may be left for an opening ever to end.
+        self.opening.take_if(|opener| !opener.has_chosen() && stores != self.placement.stores);
         self.placement.stores = stores;
     }
 
@@ -184,7 +198,8 @@ impl Writer {
         self.fates.pop_front()
     }
 
-    /// Has this process's sealers do without a store from now on. See [`Sealer::excuse`](crate::Sealer::excuse).
+    /// Has this process's sealers do without a store from now on, and seal its node's segments. See
+    /// [`Sealer::excuse`](crate::Sealer::excuse).
     pub fn excuse(&mut self, store: NodeId) {
         self.sealing.excuse(store);
     }
@@ -199,6 +214,15 @@ impl Writer {
         let is_urgent = self.lanes.last().is_some_and(|lane| lane.is_stalled(self.now, &self.timing));
         let patience = if is_urgent { self.timing.patience / 5 } else { self.timing.patience };
         if let Some(segment) = ledger.get(opener.segment()) {
+            // It may have started from a log that lacked them. Only once, or two copies of a node would never stop.
+            if !std::mem::replace(&mut self.has_opened, true) {
+                let earlier = ledger.unsealed().take_while(|it| it.id() != segment.id());
+                let is_left = |it: &&Segment| {
+                    it.open().node == self.placement.node
+                        && self.lanes.iter().all(|lane| lane.segment() != it.id())
+                };
+                earlier.filter(is_left).for_each(|it| self.sealing.owe(it.id(), None));
+            }
             self.lanes.push(Lane::new(Appender::new(
                 segment,
                 self.process,

@@ -11,7 +11,10 @@ use std::{
 use bytes::Bytes;
 use h2::RecvStream;
 use hyper::body::{Body, Frame, SizeHint};
-use tokio::time::{Interval, interval};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Interval, interval},
+};
 use transport::Claim;
 
 use crate::{lag, permits::Permits};
@@ -27,8 +30,23 @@ pub struct RequestBody {
 }
 
 enum Source {
-    Http1(transport::RequestBody),
+    Whole(Bytes),
+    Fed(FedBody),
     Http2(Http2Body),
+}
+
+/// An HTTP/1.1 body that had not all come when its head did.
+struct FedBody {
+    /// `None` is the end, so that a connection which breaks off does not pass for one.
+    pieces: mpsc::Receiver<Option<Bytes>>,
+    want: Option<oneshot::Sender<()>>,
+    left: Option<u64>,
+}
+
+/// The connection's end of such a body.
+pub(crate) struct Feed {
+    pieces: mpsc::Sender<Option<Bytes>>,
+    want: oneshot::Receiver<()>,
 }
 
 struct Http2Body {
@@ -61,9 +79,31 @@ impl AwaitedBodies {
     }
 }
 
+impl Feed {
+    /// Waits until the body is first read, or is dropped. Ask once.
+    pub async fn is_wanted(&mut self) -> bool {
+        (&mut self.want).await.is_ok()
+    }
+
+    /// `None` ends the body.
+    pub async fn send(&self, piece: Option<Bytes>) {
+        _ = self.pieces.send(piece).await;
+    }
+
+    pub async fn dropped(&self) {
+        self.pieces.closed().await;
+    }
+}
+
 impl RequestBody {
-    pub(crate) fn http1(body: transport::RequestBody, is_first: bool, claim: Claim) -> Self {
-        Self { source: Source::Http1(body), is_first, claim: claim.into() }
+    pub(crate) fn whole(body: Bytes, is_first: bool, claim: Claim) -> Self {
+        Self { source: Source::Whole(body), is_first, claim: claim.into() }
+    }
+
+    pub(crate) fn fed(length: Option<u64>, is_first: bool, claim: Claim) -> (Self, Feed) {
+        let ((sender, pieces), (want, wanted)) = (mpsc::channel(1), oneshot::channel());
+        let source = Source::Fed(FedBody { pieces, want: Some(want), left: length });
+        (Self { source, is_first, claim: claim.into() }, Feed { pieces: sender, want: wanted })
     }
 
     /// What the request is charged to its connection, until it is answered. A handler that will need more than a few
@@ -78,7 +118,7 @@ impl RequestBody {
     }
 
     /// Whether the calling thread is so far behind that this request should be refused, if it begins new work. Ask once.
-    /// Never for a connection's first: the time to refuse that was before the handshake, which is most of its cost.
+    /// Never for a connection's first: a thread that is behind accepts fewer, and the handshake was most of the cost.
     pub fn is_unwelcome(&self) -> bool {
         !self.is_first && lag::refuses()
     }
@@ -91,7 +131,16 @@ impl Body for RequestBody {
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let Self { source, claim, .. } = &mut *self;
         match source {
-            Source::Http1(body) => Pin::new(body).poll_frame(cx).map_err(io::Error::other),
+            Source::Whole(body) => {
+                Poll::Ready((!body.is_empty()).then(|| Ok(Frame::data(std::mem::take(body)))))
+            }
+            Source::Fed(body) => {
+                let piece = ready!(body.poll_piece(cx))?;
+                if piece.is_none() {
+                    *source = Source::Whole(Bytes::new());
+                }
+                Poll::Ready(piece.map(Frame::data).map(Ok))
+            }
             Source::Http2(body) => body.poll_piece(cx).map_ok(|piece| {
                 claim.grow(piece.len());
                 // A copy, since a short piece is a slice of the connection's much larger buffer.
@@ -102,9 +151,21 @@ impl Body for RequestBody {
 
     fn size_hint(&self) -> SizeHint {
         match &self.source {
-            Source::Http1(body) => body.size_hint(),
-            Source::Http2(_) => SizeHint::default(),
+            Source::Whole(body) => SizeHint::with_exact(body.len() as u64),
+            Source::Fed(FedBody { left: Some(left), .. }) => SizeHint::with_exact(*left),
+            _ => SizeHint::default(),
         }
+    }
+}
+
+impl FedBody {
+    fn poll_piece(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
+        if let Some(want) = self.want.take() {
+            _ = want.send(());
+        }
+        let piece = ready!(self.pieces.poll_recv(cx)).ok_or(ErrorKind::UnexpectedEof)?;
+        self.left = self.left.map(|left| left - piece.as_ref().map_or(0, Bytes::len) as u64);
+        Poll::Ready(Ok(piece))
     }
 }
 

@@ -1,73 +1,52 @@
-//! The X25519 of all the handshakes that a thread has in hand, computed together in vector lanes.
+//! The key exchanges of all the handshakes that a thread has in hand, computed together in vector lanes.
 //!
-//! rustls asks for one exchange at a time and cannot wait. So each connection first *announces* the key share that it
-//! expects to be asked about, and lets the others run. The first question then answers them all. Every connection
-//! gets a secret of its own, used once.
+//! rustls asks for one exchange at a time and cannot wait. So each connection first names the key share that it will be
+//! asked about, and lets the others run. The first to come back answers them all. Every connection gets secrets of its
+//! own, used once.
 
-use std::{cell::RefCell, future::poll_fn, sync::Arc, task::Poll};
+use std::{cell::RefCell, future::poll_fn, task::Poll};
 
+use ml_kem_batch::{KEY_BYTES, Lanes};
 use rustls::{
-    Error, NamedGroup, PeerMisbehaved,
-    crypto::{
-        ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup,
-        aws_lc_rs::kx_group::{MLKEM768, X25519, X25519MLKEM768},
-    },
+    Error, NamedGroup,
+    crypto::{ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup, aws_lc_rs::kx_group::MLKEM768},
 };
+use tokio::sync::oneshot;
 use x25519_batch::{Exchange, Point, exchange_all};
 use zeroize::Zeroizing;
 
-/// Enough to fill the lanes many times, and few enough to search.
-const MAX_TOGETHER: usize = 64;
-/// Handshakes that may wait for a place among those. Their turns are so quick that `lag` cannot see them queue.
-const MAX_WAITING: usize = 4 * MAX_TOGETHER;
-/// Each kind of key share that ends in an X25519 point: its group, how it begins, and the bytes before the point.
-const SHARES: [(NamedGroup, [u8; 4], usize); 2] = [
-    (NamedGroup::X25519, [0x00, 0x1d, 0x00, 0x20], 0),
-    (NamedGroup::X25519MLKEM768, [0x11, 0xec, 0x04, 0xc0], 1184),
-];
+/// With fewer keys than this, aws-lc is quicker than the lanes.
+const FEWEST_IN_LANES: usize = 4;
 
 thread_local! {
-    /// Each announced share, with its exchange once that is computed.
-    static ANNOUNCED: RefCell<Vec<(Point, Option<Exchange>)>> = const { RefCell::new(Vec::new()) };
-    /// Each handshake that waits to announce its share holds a clone.
-    static WAITING: Arc<()> = Arc::default();
+    static ASKED: RefCell<Vec<(Vec<u8>, oneshot::Sender<Prepared>)>> = const { RefCell::new(Vec::new()) };
+    static ON_OFFER: RefCell<Prepared> = const { RefCell::new(Prepared(None)) };
 }
 
-/// X25519 for rustls, quicker for shares that were announced.
+/// A key share and our answer to it, unless none was found or it is invalid.
+#[derive(Default)]
+pub(crate) struct Prepared(Option<(Vec<u8>, CompletedKeyExchange)>);
+
+/// A group for rustls, which takes the [`Prepared`] answer if that is for the very share that rustls has read.
 #[derive(Debug)]
-pub(crate) struct Together;
+pub(crate) struct Together(pub &'static &'static dyn SupportedKxGroup);
 
-/// X25519MLKEM768 for rustls, with [`Together`] for its X25519. Phones' own systems offer it first.
-#[derive(Debug)]
-pub(crate) struct HybridTogether;
-
-/// Withdraws an announcement when it is dropped, on the same thread, so that no secret outlives its handshake.
-pub(crate) struct Announced(Point);
-
-/// What looks like the X25519 point in a ClientHello's share for `group`. A wrong guess only wastes an exchange.
-pub(crate) fn guess_share(hello: &[u8], group: NamedGroup) -> Option<Point> {
-    let (_, prefix, skipped) = SHARES.into_iter().find(|(known, ..)| *known == group)?;
-    let start = hello.windows(prefix.len()).position(|window| window == prefix)? + prefix.len();
-    hello.get(start + skipped..)?.first_chunk().copied()
-}
-
-/// Says that rustls will soon ask this thread about `share`, and lets other connections say the same.
-pub(crate) async fn announce(share: Point) -> Announced {
-    // Those that fill the list are ahead in the queue. To go on alone would make a rush dearer than a lull.
-    let waiting = WAITING.with(Arc::clone);
-    while ANNOUNCED.with_borrow(Vec::len) >= MAX_TOGETHER {
-        let_others_run().await;
+/// Answers `share`, if its `group` is one that has lanes.
+pub(crate) async fn prepare(group: NamedGroup, share: &[u8]) -> Prepared {
+    let before_point = share.len().checked_sub(size_of::<Point>());
+    if !matches!(
+        (group, before_point),
+        (NamedGroup::X25519, Some(0)) | (NamedGroup::X25519MLKEM768, Some(KEY_BYTES))
+    ) {
+        return Prepared(None);
     }
-    drop(waiting);
-    ANNOUNCED.with_borrow_mut(|all| all.push((share, None)));
-    let announced = Announced(share);
+    let (asker, mut answer) = oneshot::channel();
+    ASKED.with_borrow_mut(|asked| asked.push((share.to_vec(), asker)));
     let_others_run().await;
-    announced
-}
-
-/// Whether this thread has as many handshakes waiting as it can finish soon.
-pub(crate) fn are_backed_up() -> bool {
-    WAITING.with(Arc::strong_count) > MAX_WAITING
+    if answer.is_empty() {
+        answer_all(ASKED.take());
+    }
+    answer.try_recv().unwrap_or_default()
 }
 
 /// Goes to the back of the thread's queue. Tokio's `yield_now` would also look for new events, and so start the next
@@ -84,66 +63,62 @@ async fn let_others_run() {
     .await;
 }
 
-impl Drop for Announced {
-    fn drop(&mut self) {
-        ANNOUNCED.with_borrow_mut(|all| all.retain(|(share, _)| *share != self.0));
+/// Whatever it leaves unanswered, rustls's own group then answers or refuses.
+fn answer_all(asked: Vec<(Vec<u8>, oneshot::Sender<Prepared>)>) -> Option<()> {
+    let points: Vec<Point> =
+        asked.iter().map(|(share, _)| share.last_chunk().copied()).collect::<Option<_>>()?;
+    let keys: Vec<&[u8; KEY_BYTES]> = asked.iter().filter_map(|(share, _)| share.first_chunk()).collect();
+    let mut random = Zeroizing::new(vec![[0; 32]; points.len() + keys.len()]);
+    aws_lc_rs::rand::fill(random.as_flattened_mut()).ok()?;
+    let (secrets, messages) = random.split_at(points.len());
+    let exchanges = exchange_all(secrets, &points);
+    let lanes = Lanes::detect().filter(|_| keys.len() >= FEWEST_IN_LANES);
+    let encapsulated = lanes.map(|lanes| lanes.encapsulate_all(&keys, messages)).unwrap_or_default();
+    let mut encapsulated = encapsulated.iter();
+
+    for ((share, asker), exchange) in asked.into_iter().zip(&exchanges) {
+        // In the hybrid, both our share and the secret are ML-KEM's followed by X25519's.
+        let join = |group, ciphertext: &[u8], secret: &[u8]| {
+            let Exchange { public, shared } = exchange.as_ref()?;
+            let (pub_key, secret) = ([ciphertext, public].concat(), [secret, &shared[..]].concat().into());
+            Some(CompletedKeyExchange { group, pub_key, secret })
+        };
+        let answer = match share.get(..KEY_BYTES).map(|key| (key, encapsulated.next())) {
+            None => join(NamedGroup::X25519, &[], &[]),
+            Some((_, Some(made))) => made
+                .as_ref()
+                .and_then(|made| join(NamedGroup::X25519MLKEM768, &made.ciphertext, &*made.shared)),
+            Some((key, None)) => (MLKEM768.start_and_complete(key).ok())
+                .and_then(|made| join(NamedGroup::X25519MLKEM768, &made.pub_key, made.secret.secret_bytes())),
+        };
+        _ = asker.send(Prepared(answer.map(|answer| (share, answer))));
     }
+    Some(())
 }
 
-/// A fresh exchange with `share`, unless that has low order. Answers every other announcement on the way.
-fn exchange(share: &Point, all: &mut Vec<(Point, Option<Exchange>)>) -> Option<Exchange> {
-    let place = all.iter().position(|(announced, _)| announced == share).unwrap_or_else(|| {
-        all.push((*share, None));
-        all.len() - 1
-    });
-    if all[place].1.is_none() {
-        let (shares, answers): (Vec<Point>, Vec<_>) = all
-            .iter_mut()
-            .filter(|(_, answer)| answer.is_none())
-            .map(|(share, answer)| (*share, answer))
-            .unzip();
-        let mut secrets = Zeroizing::new(vec![[0; 32]; shares.len()]);
-        aws_lc_rs::rand::fill(secrets.as_flattened_mut()).ok()?;
-        answers.into_iter().zip(exchange_all(&secrets, &shares)).for_each(|(answer, made)| *answer = made);
+impl Prepared {
+    /// Lets `handshake` use it, once. No secret outlives the call.
+    pub fn offer_during<T>(self, handshake: impl FnOnce() -> T) -> T {
+        ON_OFFER.set(self);
+        let outcome = handshake();
+        ON_OFFER.take();
+        outcome
     }
-    all.swap_remove(place).1
 }
 
 impl SupportedKxGroup for Together {
     fn name(&self) -> NamedGroup {
-        NamedGroup::X25519
+        self.0.name()
     }
 
     fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        X25519.start()
+        self.0.start()
     }
 
     fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
-        let exchange = |share| ANNOUNCED.with_borrow_mut(|all| exchange(share, all));
-        let Exchange { public, shared } =
-            share.try_into().ok().and_then(exchange).ok_or(PeerMisbehaved::InvalidKeyShare)?;
-        Ok(CompletedKeyExchange { group: self.name(), pub_key: public.to_vec(), secret: shared[..].into() })
-    }
-}
-
-impl SupportedKxGroup for HybridTogether {
-    fn name(&self) -> NamedGroup {
-        NamedGroup::X25519MLKEM768
-    }
-
-    fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        X25519MLKEM768.start()
-    }
-
-    /// Both shares, and the secret, are ML-KEM's followed by X25519's.
-    fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
-        let (key, point) = share.split_last_chunk::<32>().ok_or(PeerMisbehaved::InvalidKeyShare)?;
-        let (first, second) = (MLKEM768.start_and_complete(key)?, Together.start_and_complete(point)?);
-        let secret = [first.secret.secret_bytes(), second.secret.secret_bytes()].concat().into();
-        Ok(CompletedKeyExchange {
-            group: self.name(),
-            pub_key: [first.pub_key, second.pub_key].concat(),
-            secret,
-        })
+        match ON_OFFER.take().0 {
+            Some((guess, answer)) if guess == share && answer.group == self.name() => Ok(answer),
+            _ => self.0.start_and_complete(share),
+        }
     }
 }

@@ -97,11 +97,6 @@ pub fn expect_burst(silence: Duration) {
     }
 }
 
-/// Whether the calling thread is working off what piled up during a stall.
-pub(crate) fn is_catching_up() -> bool {
-    LAG.with_borrow(|lag| lag.is_catching_up(Instant::now()))
-}
-
 impl Lag {
     fn is_catching_up(&self, now: Instant) -> bool {
         self.catching_up_until.is_some_and(|until| now < until)

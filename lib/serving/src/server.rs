@@ -1,7 +1,6 @@
 //! From an accepted socket to a conversation, on the thread that suits it.
 
 use std::{
-    cell::Cell,
     convert::Infallible,
     future::poll_fn,
     sync::Arc,
@@ -10,26 +9,36 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use http::{Request, header::CONNECTION};
-use http_body_util::Full;
-use hyper::service::service_fn;
+use http::Request;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
-use transport::{Activity, Handler, Limits, Watched, converse};
+use transport::{Activity, Limits, Watched};
 
 use crate::{
     RequestBody, Site, Threads, Tls,
     accept::accept,
-    charges::{outgoing, request_bytes},
+    admission::{Admission, Shed, Ticket},
+    any_origin::AnyOrigin,
+    http1::Conversation,
     multiplexed,
-    pacing::{AFTER_HANDSHAKE, Shed},
     permits::Permits,
     socket::{Ending, Socket},
+    stream::TlsStream,
 };
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
 const MAX_STREAMS_IN_ALL: usize = 1 << 16;
 /// An HTTP/2 connection that is over this soon, as a phone's is, stays on its first thread.
 const SHORT_LIFE: Duration = Duration::from_millis(100);
+
+/// What all connections share.
+struct Server<T> {
+    tls: Tls,
+    site: Arc<T>,
+    limits: Limits,
+    threads: Arc<Threads>,
+    permits: Permits,
+    admission: Arc<Admission>,
+}
 
 /// Serves HTTP/1.1 and HTTP/2 over TLS. Call it on [`Threads::first`], with a listener from [`Threads::listen`].
 pub async fn serve(
@@ -39,55 +48,55 @@ pub async fn serve(
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
+    let cap = limits.connections.min(transport::raise_file_limit() / 2);
+    let admission = Arc::new(Admission::new(cap, threads.count(), Instant::now()));
     let permits = Permits::new(MAX_STREAMS_IN_ALL);
-    let shared = Arc::new((tls, site, threads.clone()));
-    let start = move |socket, activity: Arc<Activity>| {
-        let (shared, permits) = (shared.clone(), permits.clone());
-        tokio::spawn(async move {
-            let ((tls, site, threads), ending) = (&*shared, Ending::default());
-            let site = site.clone();
-            let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
-            // Each stage is boxed, so that a connection is as small as the one that it is in.
-            let Ok(stream) = Box::pin(tls.accept(socket, || threads.sheds_one())).await else { return };
-            if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let conversation =
-                    multiplexed::converse(stream, activity, site, permits, limits.idle_timeout);
-                follow_the_load(Box::pin(conversation), threads.clone()).await;
-            } else {
-                let service = service(site, activity.clone(), ending, threads.clone());
-                Box::pin(converse(stream, activity, None, service)).await;
-            }
-        })
+    let server = Arc::new(Server {
+        tls,
+        site: Arc::new(AnyOrigin(site)),
+        limits,
+        threads: threads.clone(),
+        permits,
+        admission: admission.clone(),
+    });
+    let start = move |socket, activity: Arc<Activity>, ticket| {
+        let ending = Ending::default();
+        let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
+        // Boxed, since a task's own memory is freed only by the next sweep.
+        tokio::spawn(Box::pin(server.clone().converse(socket, activity, ending, ticket)))
     };
-    let Err(why) = accept(listener, limits, &threads, start).await;
+    let Err(why) = accept(listener, limits, &threads, admission, start).await;
     panic!("the runtime cannot watch the listener that it made: {why}")
 }
 
-/// `site`, for one HTTP/1.1 connection.
-fn service(
-    site: Arc<impl Site>,
-    activity: Arc<Activity>,
-    ending: Ending,
-    threads: Arc<Threads>,
-) -> impl Handler {
-    let is_first = Cell::new(true);
-    service_fn(move |request: Request<transport::RequestBody>| {
-        let claim = activity.claim(request_bytes(&request));
-        let payer = is_first.get().then(|| threads.clone());
-        let request = request.map(|body| RequestBody::http1(body, is_first.take(), claim));
-        let (site, activity, ending) = (site.clone(), activity.clone(), ending.clone());
-        async move {
-            let _claim = request.body().claim();
-            let answer = site.answer(request).await;
-            if let Some(threads) = payer.filter(|_| answer.extensions().get::<Shed>().is_some()) {
-                threads.pacing.charge(AFTER_HANDSHAKE, Instant::now());
-            }
-            if answer.headers().get(CONNECTION).is_some_and(|value| value == "close") {
-                ending.announce();
-            }
-            Ok::<_, Infallible>(outgoing(answer, &activity).map(Full::new))
+impl<T: Site> Server<T> {
+    /// How a connection ends is the client's business, and no error.
+    async fn converse(
+        self: Arc<Self>,
+        socket: Watched<Socket>,
+        activity: Arc<Activity>,
+        ending: Ending,
+        mut ticket: Ticket,
+    ) {
+        let Ok(mut stream) = TlsStream::accept(socket, &self.tls).await else { return };
+        if stream.alpn_protocol() == Some(b"h2") {
+            ticket.redeem();
+            let (site, permits) = (self.site.clone(), self.permits.clone());
+            let conversation =
+                Box::pin(multiplexed::converse(stream, activity, site, permits, self.limits.idle_timeout));
+            return Box::pin(follow_the_load(conversation, self.threads.clone())).await;
         }
-    })
+        let handler = |request: Request<RequestBody>| {
+            ticket.redeem();
+            let admission = request.body().is_first().then_some(&*self.admission);
+            self.site.answer(request).inspect(move |answer| {
+                if let Some(admission) = admission.filter(|_| answer.extensions().get::<Shed>().is_some()) {
+                    admission.note_refusal(Instant::now());
+                }
+            })
+        };
+        _ = Conversation { stream: &mut stream, activity: &activity, ending }.run(handler).await;
+    }
 }
 
 /// Runs a lasting `connection` a stint at a time. One ends when it is woken and `threads` would have it elsewhere.

@@ -41,7 +41,7 @@ enum State {
     Closed,
 }
 
-/// Tells a [`Socket`] that it will be shut down straight after what is written next.
+/// Tells a [`Socket`] that it will be closed or shut down straight after what is written next.
 #[derive(Clone, Default)]
 pub(crate) struct Ending(Arc<AtomicBool>);
 

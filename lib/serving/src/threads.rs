@@ -19,16 +19,9 @@ use tokio::{
     runtime::{Builder, Handle},
 };
 
-use crate::{
-    exchanges, lag,
-    pacing::{BEFORE_HANDSHAKE, Pacing},
-};
-
 /// The usual length of a round. A thread that runs out of work sooner naps for the rest.
 const ROUND: Duration = Duration::from_millis(3);
-/// A thread with this many tasks takes no more if another can. Connections that are quiet now may all be busy later.
-const CROWDED_TASKS: usize = 192;
-/// Connections are spread over enough threads to keep each no busier than this.
+/// HTTP/2 connections are spread over enough threads to keep each no busier than this.
 const TARGET_LOAD: f64 = 0.5;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 
@@ -36,9 +29,8 @@ const MEASURE_EVERY: Duration = Duration::from_millis(50);
 pub struct Threads {
     workers: Vec<Worker>,
     seats: AtomicUsize,
-    shed: AtomicUsize,
     demand: Mutex<Demand>,
-    pub(crate) pacing: Pacing,
+    round: Duration,
 }
 
 /// How many threads connections are spread over, and the reading that said so.
@@ -51,8 +43,6 @@ struct Demand {
 struct Worker {
     handle: Handle,
     timesheet: Arc<Mutex<Timesheet>>,
-    /// Connections that are on their way to it.
-    promised: Arc<AtomicUsize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,26 +62,18 @@ impl Threads {
     /// for a `round`.
     pub fn with_rounds_of(round: Duration) -> io::Result<Self> {
         let count = thread::available_parallelism()?.get();
-        let pacing = Pacing::new(count, Instant::now());
         let workers = (0..count).map(|_| Worker::start(round));
         let demand = Mutex::new(Demand { threads: 1, worked: Duration::ZERO, measured: Instant::now() });
-        let (seats, shed) = Default::default();
-        Ok(Self { workers: workers.collect::<io::Result<_>>()?, seats, shed, demand, pacing })
+        Ok(Self { workers: workers.collect::<io::Result<_>>()?, seats: 0.into(), demand, round })
     }
 
-    /// How many new connections they have closed unanswered, because they were swamped.
-    pub fn connections_shed(&self) -> usize {
-        self.shed.load(Relaxed)
+    pub(crate) fn round(&self) -> Duration {
+        self.round
     }
 
-    /// Whether the calling thread must close a new connection unanswered. If so, that one is counted.
-    pub(crate) fn sheds_one(&self) -> bool {
-        let sheds = is_swamped();
-        if sheds {
-            self.shed.fetch_add(1, Relaxed);
-            self.pacing.charge(BEFORE_HANDSHAKE, Instant::now());
-        }
-        sheds
+    /// All but the [first](Self::first).
+    pub(crate) fn others(&self) -> impl Iterator<Item = &Handle> {
+        self.workers[1..].iter().map(|worker| &worker.handle)
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -123,26 +105,6 @@ impl Threads {
         demand.threads
     }
 
-    /// Has a thread run `start`, which spawns a task there for each of `count` new connections.
-    pub(crate) fn hand_over(&self, count: usize, start: impl FnOnce() + Send + 'static) {
-        let worker = self.for_new();
-        if worker.handle.id() == Handle::current().id() {
-            return start();
-        }
-        let promised = worker.promised.clone();
-        promised.fetch_add(count, Relaxed);
-        worker.handle.spawn(async move {
-            start();
-            promised.fetch_sub(count, Relaxed);
-        });
-    }
-
-    fn for_new(&self) -> &Worker {
-        let emptiest = |count| self.workers[..count].iter().min_by_key(|worker| worker.tasks());
-        let in_use = emptiest(self.in_use()).filter(|worker| worker.tasks() < CROWDED_TASKS);
-        in_use.or_else(|| emptiest(self.workers.len())).expect("there is at least one")
-    }
-
     /// A number for a connection that speaks HTTP/2, and so is likely to stay, and to be busy at times.
     pub(crate) fn seat(&self) -> usize {
         self.seats.fetch_add(1, Relaxed)
@@ -154,20 +116,13 @@ impl Threads {
     }
 }
 
-/// Whether the calling thread should close a new connection unanswered, and so finish those that it has in time.
-/// One that is behind with only a few has been held up, and will catch up.
-fn is_swamped() -> bool {
-    let is_crowded = Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS;
-    is_crowded && (lag::refuses() || exchanges::are_backed_up() && !lag::is_catching_up())
-}
-
 impl Worker {
     fn start(round: Duration) -> io::Result<Self> {
         let timesheet = Arc::new(Mutex::new(Timesheet::default()));
         let (at_rest, at_work) = (timesheet.clone(), timesheet.clone());
         let runtime = Builder::new_current_thread()
             .enable_all()
-            // Receipts and new connections come from other threads. Tokio would give them one turn in 31, and they
+            // Receipts come from other threads. Tokio would give them one turn in 31, and they
             // would queue where `lag` does not look.
             .global_queue_interval(2)
             .on_thread_park(move || {
@@ -182,11 +137,7 @@ impl Worker {
         thread::Builder::new()
             .name("serving".into())
             .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        Ok(Self { handle, timesheet, promised: Arc::default() })
-    }
-
-    fn tasks(&self) -> usize {
-        self.handle.metrics().num_alive_tasks() + self.promised.load(Relaxed)
+        Ok(Self { handle, timesheet })
     }
 
     fn timesheet(&self) -> Timesheet {
@@ -215,8 +166,6 @@ impl Timesheet {
 mod tests {
     use std::sync::mpsc;
 
-    use tokio::task::{JoinSet, yield_now};
-
     use super::*;
 
     #[test]
@@ -236,26 +185,5 @@ mod tests {
         all_sent.send(()).unwrap();
         let last_waited = reports.iter().max().unwrap();
         assert!(last_waited <= 200, "{last_waited} of its own went first");
-    }
-
-    #[tokio::test]
-    async fn a_long_queue_of_handshakes_swamps_a_thread_however_quick_its_turns() {
-        let (mut handshakes, begun) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
-        for (callers, swamps) in [(CROWDED_TASKS, false), (1000, true)] {
-            while handshakes.len() < callers {
-                let begun = begun.clone();
-                handshakes.spawn(async move {
-                    begun.fetch_add(1, Relaxed);
-                    let _announced = exchanges::announce([9; 32]).await;
-                    std::future::pending::<()>().await;
-                });
-            }
-            while begun.load(Relaxed) < callers {
-                yield_now().await;
-            }
-            assert_eq!(is_swamped(), swamps);
-        }
-        handshakes.shutdown().await;
-        assert!(!exchanges::are_backed_up());
     }
 }

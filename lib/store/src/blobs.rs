@@ -51,7 +51,7 @@ impl Name for FileName {
 
 impl<N: Name> Blobs<N> {
     pub fn open(folder: Folder) -> anyhow::Result<Self> {
-        let durable = Mutex::new(folder.stems()?.iter().filter_map(|stem| from_hex(stem)).collect());
+        let durable = Mutex::new(folder.stems(from_hex)?.into_iter().collect());
         Ok(Self { folder, durable, changing: Mutex::default() })
     }
 

@@ -36,7 +36,7 @@ impl Folder {
     }
 
     /// Fails if any file is of a newer version. Files that the store did not make are passed over.
-    pub fn stems(&self) -> Result<Vec<String>> {
+    pub fn stems<T>(&self, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>> {
         let mut stems = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
@@ -46,7 +46,7 @@ impl Folder {
                 version <= VERSION,
                 "{name} is of version {version}, and this program reads only up to {VERSION}: run a newer release"
             );
-            stems.push(stem.to_owned());
+            stems.extend(parse(stem));
         }
         Ok(stems)
     }

@@ -65,12 +65,12 @@ impl Log {
     }
 
     pub fn find_all(folder: &Arc<Folder>) -> anyhow::Result<BTreeMap<SegmentId, Self>> {
-        let parse = |stem: &String| {
+        let parse = |stem: &str| {
             let (segment, number) = stem.split_once('-')?;
             Some((from_hex(segment)?, number.parse().ok()?))
         };
         let mut logs = BTreeMap::new();
-        for (segment, number) in folder.stems()?.iter().filter_map(parse) {
+        for (segment, number) in folder.stems(parse)? {
             let log = logs.entry(segment).or_insert_with(|| Self::new(folder.clone(), segment));
             lock(&log.index).files.insert(number);
         }

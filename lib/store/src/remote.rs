@@ -6,7 +6,7 @@ use bytes::Bytes;
 use protocol::{Hash, decode};
 use segment::{BatchName, Listing, NodeId, Purpose, SegmentId};
 use serde::{Serialize, de::DeserializeOwned};
-use transport::{CallError, Client, Method, Problem};
+use transport::{CallError, Client, Method, Problem, Replicas};
 
 use crate::{
     FileName, MAX_BLOB_BYTES,
@@ -17,8 +17,7 @@ use crate::{
 /// One node's [`Store`](crate::Store), with the same calls. Only that very store can make a get say `None`.
 #[derive(Clone)]
 pub struct Remote {
-    client: Client,
-    address: String,
+    servers: Replicas,
     root: String,
     timeout: Duration,
 }
@@ -40,8 +39,16 @@ pub enum RemoteError {
 impl Remote {
     /// `client` carries the caller's token, and `timeout` bounds each call.
     pub fn new(client: Client, node: NodeId, address: impl Into<String>, timeout: Duration) -> Self {
-        let client = client.with_response_limit(MAX_BLOB_BYTES);
-        Self { client, address: address.into(), root: root(node), timeout }
+        Self::through(
+            Replicas::new(client.with_response_limit(MAX_BLOB_BYTES), vec![address.into()]),
+            node,
+            timeout,
+        )
+    }
+
+    /// The same store, by way of any of some `servers` that pass calls on to it.
+    pub fn through(servers: Replicas, node: NodeId, timeout: Duration) -> Self {
+        Self { servers, root: root(node), timeout }
     }
 
     /// Returns once the batch is durable there.
@@ -131,7 +138,7 @@ impl Remote {
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, RemoteError> {
         let path = format!("{}/{path}", self.root);
-        Ok(self.client.call(method, &self.address, &path, body, self.timeout).await?.ok()?.body)
+        Ok(self.servers.call(method, &path, body, self.timeout).await?.ok()?.body)
     }
 }
 

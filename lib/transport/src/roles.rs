@@ -3,6 +3,9 @@
 //! A role never sends its token. It sends one derived from it for the kind of server that it calls, and a server keeps
 //! only the hashes of what it expects. So neither a machine's folder nor what others send it lets it act as another
 //! role towards a different kind of server. Every role's token is derived from the operator's, which no machine holds.
+//!
+//! A server shows that it knows a token's hash before it is sent the token, since its key in TLS follows from that hash. So the
+//! tokens authenticate both ends, and to rotate them rotates those keys too.
 
 use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc};
 
@@ -19,7 +22,10 @@ use http::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BearerToken, NotABearerToken, Problem, shown_bearer};
+use crate::{BearerToken, Identity, NotABearerToken, PlainText, Problem, ServerKey, shown_bearer};
+
+/// Begins every token that is never to be sent in plain text, which is all but those that release 0.1 made.
+const TLS_ONLY: &str = "tls-";
 
 /// Whoever holds a token. All the machines of one role are one party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,9 +50,10 @@ pub enum Party {
 #[serde(transparent)]
 pub struct RoleToken(BearerToken);
 
-/// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. It is no secret.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(transparent)]
+/// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. With it, one can pose as that
+/// kind of server, but as no caller.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "BTreeMap<String, Party>")]
 pub struct Callers(BTreeMap<String, Party>);
 
 /// The hash by which [`Callers`] knew a request's token.
@@ -56,7 +63,7 @@ pub struct TokenHash(pub String);
 impl RoleToken {
     /// A fresh token for an operator.
     pub fn generate() -> Self {
-        Self(BearerToken::generate())
+        Self(BearerToken::generate().prefixed(TLS_ONLY))
     }
 
     /// The secret itself, to put in a file.
@@ -64,16 +71,21 @@ impl RoleToken {
         self.0.reveal()
     }
 
+    /// What its holder's links put up with, in both directions.
+    pub fn plain_text(&self) -> PlainText {
+        self.0.plain_text()
+    }
+
     /// What its holder sends to `server`. It is of no use at any other kind of server.
     pub fn shown_to(&self, server: Party) -> BearerToken {
-        self.0.derive(&format!("tally token shown to {server} v1\n"))
+        self.derive(&format!("tally token shown to {server} v1\n"))
     }
 
     /// From the operator's token: that of `role`.
     pub fn for_role(&self, role: Party) -> Self {
         match role {
             Party::Operator => self.clone(),
-            _ => Self(self.0.derive(&format!("tally token of {role} v1\n"))),
+            _ => Self(self.derive(&format!("tally token of {role} v1\n"))),
         }
     }
 
@@ -90,9 +102,29 @@ impl RoleToken {
         let shown = shown.into_iter().chain([(Monitor, self.for_metrics())]);
         Callers(shown.map(|(party, token)| (fingerprint(token.reveal().as_bytes()), party)).collect())
     }
+
+    fn derive(&self, purpose: &str) -> BearerToken {
+        self.0.derive(purpose).prefixed(if self.plain_text().is_tolerated() { "" } else { TLS_ONLY })
+    }
+}
+
+impl BearerToken {
+    /// The key of the servers whose [`Callers`] know this token.
+    pub fn server_key(&self) -> ServerKey {
+        ServerKey::of(&server_seed(&fingerprint(self.reveal().as_bytes())))
+    }
+
+    pub(crate) fn plain_text(&self) -> PlainText {
+        if self.reveal().starts_with(TLS_ONLY) { PlainText::Refused } else { PlainText::Tolerated }
+    }
 }
 
 impl Callers {
+    /// Their server's keys: one for each of them.
+    pub fn identity(&self, plain_text: PlainText) -> Identity {
+        Identity::with_keys(&Vec::from_iter(self.0.keys().map(|hash| server_seed(hash))), plain_text)
+    }
+
     /// Recognises `others` too, as a server must while tokens are being rotated.
     pub fn extend(&mut self, others: Self) {
         self.0.extend(others.0);
@@ -141,6 +173,14 @@ impl Callers {
     }
 }
 
+impl TryFrom<BTreeMap<String, Party>> for Callers {
+    type Error = &'static str;
+
+    fn try_from(hashes: BTreeMap<String, Party>) -> Result<Self, Self::Error> {
+        if hashes.is_empty() { Err("`callers` is empty, so nobody could call") } else { Ok(Self(hashes)) }
+    }
+}
+
 impl Party {
     /// The answer to this party when it tries to do `what`, which its role does not allow.
     pub fn may_not(self, what: &str) -> Problem {
@@ -168,6 +208,11 @@ impl FromStr for RoleToken {
     fn from_str(text: &str) -> Result<Self, NotABearerToken> {
         text.parse().map(Self)
     }
+}
+
+fn server_seed(hash: &str) -> [u8; 32] {
+    let seed = digest(&SHA256, format!("tally server key v1\n{hash}").as_bytes());
+    seed.as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
 fn fingerprint(token: &[u8]) -> String {

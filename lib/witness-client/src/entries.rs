@@ -1,7 +1,8 @@
 //! The messages by which the log leaves its entries with a keeper.
 
+use merkle_tree::Tree;
 use serde::{Deserialize, Serialize};
-use tlog::{Hash, MAX_ENTRY_BYTES, ProofError, Tree, VerifierKey, verify_inclusion};
+use tlog::{Hash, MAX_ENTRY_BYTES, ProofError, VerifierKey, verify_inclusion};
 use transport::Bytes;
 
 use crate::Proposal;

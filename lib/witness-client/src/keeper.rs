@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tlog::{Policy, VerifierKey};
-use transport::{Bytes, Client, Method, StatusCode};
+use transport::{Bytes, Client, Method, PlainText, StatusCode};
 
 use crate::{
     AcceptorState, AddEntries, Error, Held, MAX_PAGE_BYTES, Proposal, Watermark, WatermarkWriter, bad_answer,
     endpoint::Endpoint, watermarks::Answer,
 };
 
-/// Bounds what the issuer can make a keeper keep: three times what 40 million accounts need, with their tags.
+/// Bounds what the issuer of release 0.1 can make a keeper keep: three times what 40 million accounts need, with their tags.
 pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
 /// The issuer begins at most one for each run of days and each start of its process.
 pub const MAX_ISSUER_FILES: usize = 4096;
@@ -30,12 +30,17 @@ pub struct Seat {
 /// One keeper of one log. Clones share their connections.
 #[derive(Clone)]
 pub struct Keeper {
-    endpoint: Endpoint,
+    pub(crate) endpoint: Endpoint,
     key: VerifierKey,
     log: VerifierKey,
 }
 
 impl Seat {
+    /// Calls only a server that proves this seat's key.
+    pub fn client(&self, plain_text: PlainText) -> Client {
+        Client::to(self.key.public_key(), plain_text)
+    }
+
     /// The seats that a configuration names as its `keepers`. If it names none they are those of the `witnesses`, whose
     /// addresses are by name. Either way there are as many as `policy` has witnesses, and they have its quorum.
     pub fn all(

@@ -1,6 +1,8 @@
 //! The clients of a [`Witness`], which cosigns the log's checkpoints, and of a [`Keeper`], which remembers what the log,
 //! the groups and the issuer leave with it. Their servers share the messages here, and `witness` and `keeper` list the routes.
 
+mod add_checkpoint;
+mod chunks;
 mod endpoint;
 mod entries;
 mod keeper;
@@ -12,9 +14,11 @@ mod stock;
 pub mod watermarks;
 mod witness;
 
+pub use add_checkpoint::AddCheckpoint;
+pub use chunks::{ChunkName, IssuerTerms, MAX_CHUNK_BYTES, Manifest, NO_ISSUER, Shelf};
 pub use entries::{AcceptorState, AddEntries, Held, MAX_PAGE_BYTES, PAGE_ENTRIES, Proven, is_entry_length};
 pub use keeper::{Keeper, MAX_ISSUER_BYTES, MAX_ISSUER_FILES, Seat};
-pub use log_key::{Ballot, LogKey, Proposal, is_from_the_issuer, is_from_the_log};
+pub use log_key::{Ballot, LogKey, Proposal, is_from_the_holder_of, is_from_the_issuer, is_from_the_log};
 pub use report::Report;
 pub use setup::{DiskProblems, KeeperSetup, MountKeeper};
 pub use stock::StockWitness;

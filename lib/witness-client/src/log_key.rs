@@ -98,19 +98,24 @@ impl Proposal {
 
 /// Whether a request to `witness` carries the token of `log`.
 pub fn is_from_the_log(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
-    carries_signature(headers, log, &token_message(witness))
+    carries_signature(headers, log.public_key(), &token_message(witness))
 }
 
 /// Whether it carries the token that `log` gave its issuer.
 pub fn is_from_the_issuer(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
-    carries_signature(headers, log, &issuer_token_message(witness))
+    is_from_the_holder_of(headers, log.public_key(), witness)
 }
 
-fn carries_signature(headers: &HeaderMap, log: &VerifierKey, message: &str) -> bool {
+/// The same for a token that the issuer made with its own `key`. Unlike the other, that has never travelled in plain text.
+pub fn is_from_the_holder_of(headers: &HeaderMap, key: &[u8; 32], witness: &VerifierKey) -> bool {
+    carries_signature(headers, key, &issuer_token_message(witness))
+}
+
+fn carries_signature(headers: &HeaderMap, key: &[u8; 32], message: &str) -> bool {
     let token = headers.get("authorization").and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     token
         .and_then(|token| hex::decode(token).ok())
-        .is_some_and(|signature| Ed25519.is_valid(log.public_key(), message.as_bytes(), &signature))
+        .is_some_and(|signature| Ed25519.is_valid(key, message.as_bytes(), &signature))
 }
 
 fn issuer_token_message(witness: &VerifierKey) -> String {

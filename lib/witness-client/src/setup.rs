@@ -1,16 +1,17 @@
 //! What a keeper is given by the process that it runs in, which may be a witness's. Neither knows more of the other.
 
-use std::{collections::BTreeMap, fmt::Display, path::PathBuf};
+use std::{collections::BTreeMap, fmt::Display, path::PathBuf, sync::Arc};
 
 use axum::Router;
 use platform::Seed;
 use tlog::{Checkpoint, VerifierKey};
 use tokio::sync::watch;
+use transport::Health;
 
-use crate::Seat;
+use crate::{IssuerTerms, Seat};
 
-/// Opens a keeper's files, which may block, and returns its routes.
-pub type MountKeeper = fn(KeeperSetup) -> anyhow::Result<Router>;
+/// Opens a keeper's files, which may block, and returns its routes and its health.
+pub type MountKeeper = fn(KeeperSetup) -> anyhow::Result<(Router, Arc<dyn Health>)>;
 
 /// Everything that a keeper needs, but for a socket.
 pub struct KeeperSetup {
@@ -22,8 +23,12 @@ pub struct KeeperSetup {
     pub log: VerifierKey,
     /// The key with which aggregators sign their segments' ends.
     pub segments_key: Option<tlog::Hash>,
+    /// Without them, nothing is kept for the issuer.
+    pub issuer: Option<IssuerTerms>,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
+    /// Whether the others may still run release 0.1, and so have no registers to copy.
+    pub may_have_old_peers: bool,
     /// The process has claimed it.
     pub folder: PathBuf,
     /// What a witness in the same process has last cosigned. The keeper never gives up those entries.
@@ -39,11 +44,16 @@ pub struct DiskProblems(watch::Sender<BTreeMap<&'static str, String>>);
 impl DiskProblems {
     /// Notes how a write to `file` ended.
     pub fn note<T, E: Display>(&self, file: &'static str, outcome: Result<T, E>) -> Result<T, E> {
-        self.0.send_modify(|failures| match &outcome {
-            Ok(_) => drop(failures.remove(file)),
-            Err(why) => drop(failures.insert(file, format!("it cannot write its {file}: {why:#}"))),
-        });
+        self.set(file, outcome.as_ref().err().map(|why| format!("it cannot write its {file}: {why:#}")));
         outcome
+    }
+
+    /// Notes any other problem, or its end.
+    pub fn set(&self, subject: &'static str, problem: Option<String>) {
+        self.0.send_modify(|all| match problem {
+            Some(words) => drop(all.insert(subject, words)),
+            None => drop(all.remove(subject)),
+        });
     }
 
     /// A sentence for each.

@@ -10,11 +10,11 @@ use std::{
 
 use platform::{ClockReading, Seed};
 use serde::{Deserialize, Serialize};
-use tlog::{AddCheckpoint, Ed25519, Hash, Signed, VerifierKey};
+use tlog::{Ed25519, Hash, Signed, VerifierKey};
 use tokio::sync::watch;
 use transport::{Client, Method, StatusCode};
 
-use crate::{Error, Report, StockWitness, bad_answer, endpoint::Endpoint, pace::Pace};
+use crate::{AddCheckpoint, Error, Report, StockWitness, bad_answer, endpoint::Endpoint, pace::Pace};
 
 /// How many sizes one witness may ask for proofs from. One of four that has just started asks for up
 /// to four, after our first guess.

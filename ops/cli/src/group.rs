@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use deployment::{Core, Group, Phase, Role, Survey};
-use protocol::{Day, GroupId, Weight};
+use protocol::{Day, GroupId, Slot, Weight};
 
 use crate::{
     output::{self, date, say, table},
@@ -35,7 +35,7 @@ pub enum Command {
     },
     /// Add a group of the build that is serving, and wait until it is ready
     Add {
-        /// Its 3 or 5 machines' addresses [default: beside the newest serving group, on other ports]
+        /// Its 3 or 5 machines' addresses, each after `REGION/` if the topology has regions [default: beside the newest serving group, on other ports]
         #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
         at: Vec<String>,
         /// Groups take uploads in proportion to their weights, from 1 to 255
@@ -71,6 +71,15 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Log an hour that no node can count as lost, for good, so that later hours are released
+    GiveUp {
+        /// The group's number
+        group: u32,
+        /// The slot that `tally status` names
+        slot: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// Stop a drained group that nothing needs any more, and take it out of the topology
     Remove {
         /// Its number
@@ -81,11 +90,12 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    use Command::{Add, Drain, List, Remove, Weigh};
+    use Command::{Add, Drain, GiveUp, List, Remove, Weigh};
     let (List { folder, .. }
     | Add { folder, .. }
     | Weigh { folder, .. }
     | Drain { folder, .. }
+    | GiveUp { folder, .. }
     | Remove { folder, .. }) = &command;
     let (survey, doubt) = &mut match command {
         List { .. } => Survey::unconfirmed(&folder.open()?).await?,
@@ -129,6 +139,14 @@ pub async fn run(command: Command) -> Result<()> {
                 survey.wait_until_finished(GroupId(group)).await?;
                 tell_drained(survey, &groups, folder).await?;
             }
+            Ok(())
+        }
+        &GiveUp { group, slot, .. } => {
+            survey.give_up(GroupId(group), Slot(slot)).await?;
+            say!(
+                "The hour from {} UTC is logged as lost, and so is every release that covers it.",
+                date(Slot(slot).time())
+            );
             Ok(())
         }
         &Remove { group, .. } => remove(survey, GroupId(group), folder).await,

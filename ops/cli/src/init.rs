@@ -15,7 +15,7 @@ pub struct Args {
     #[command(flatten)]
     folder: Folder,
     /// The machines and their roles, as in examples/topology.toml [default: all on this machine]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "core", "fronts", "relay", "tokens", "address"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "core", "fronts", "relay", "tokens", "standby", "address"])]
     topology: Option<PathBuf>,
     /// The columns that the app records [default: those of examples/schema.toml]
     #[arg(long, value_name = "FILE")]
@@ -42,6 +42,14 @@ pub struct Args {
     /// enclave link more of a phone's uploads, and keep a reinstalled phone waiting longer
     #[arg(long, value_name = "DAYS", default_value_t = RunLength::DEFAULT)]
     days_per_token: RunLength,
+    /// Add a second issuer, which takes over if the first stops. examples/topology.toml has one
+    // Off by default, since everything here is on one machine, and each issuer has a file of its own to edit. Give it to try a
+    // failover, which takes seconds where a restart can take a minute. See journal/the-issuer-on-the-register.md.
+    #[arg(long, conflicts_with = "tokens")]
+    standby: bool,
+    /// How many phones to make room for, at one upload a day [default: 40000000]
+    #[arg(long)]
+    phones: Option<std::num::NonZeroU32>,
     /// Where they all listen. A second deployment can use 127.0.0.2
     #[arg(long, default_value = "127.0.0.1")]
     address: String,
@@ -69,6 +77,8 @@ pub fn run(
         relay,
         tokens,
         days_per_token,
+        standby,
+        phones,
         address,
         aggregator,
         test_clock,
@@ -88,7 +98,8 @@ pub fn run(
                 relays: relay.is_on().into(),
                 tokens: tokens.is_on(),
             };
-            (Topology::local(shape, &address), next)
+            let topology = Topology::local(shape, &address);
+            (if standby { topology.with_local_standby() } else { topology }, next)
         }
     };
     let aggregator = aggregator.unwrap_or(Binaries::current()?.aggregator);
@@ -100,6 +111,7 @@ pub fn run(
         no_noise_jobs: test_clock.is_some(),
         clock_plan: test_clock,
         days_per_token,
+        phones,
         ..Options::default()
     };
     if let Some(path) = schema {

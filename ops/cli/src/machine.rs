@@ -114,7 +114,7 @@ async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node
         match answer {
             Ok(_) => bail!("{} still answers, so its machine is not lost", node.name),
             Err(error) => ensure!(
-                error.is::<CallError>(),
+                error.downcast_ref().is_some_and(|error| !matches!(error, CallError::Stranger { .. })),
                 "{} still answers, so its machine is not lost. It says: {error:#}",
                 node.name
             ),
@@ -141,7 +141,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     if has_replicas {
         silent_replicas(deployment, name).await?;
         if machine.nodes().iter().any(Node::writes_segments) {
-            deployment.renumber_lost_node(name).await?;
+            renumber(deployment, name).await?;
         }
         let kept = replace_machine(deployment, name)?;
         say!("What was left of the old {name} is in {}.", kept.display());
@@ -171,9 +171,19 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     if has_replicas {
         say!("Its replicas will catch up, and then vote.");
     }
-    if machine.nodes().iter().any(|node| node.role == Role::Issuer) {
-        say!("Stop the old issuer for good: whichever starts last shuts the other out.");
+    Ok(())
+}
+
+/// The ledger may be down for want of this very machine, so a replacement does not wait for it.
+async fn renumber(deployment: &Deployment, name: &str) -> Result<()> {
+    let mut replicas = deployment.topology()?.nodes();
+    replicas.retain(|node| node.role == Role::Ledger);
+    if Operator::new(deployment)?.patient_statuses(&replicas).await.iter().any(Result::is_ok) {
+        return deployment.renumber_lost_node(name).await;
     }
+    say!(
+        "The ledger is down. If {name} was declared lost, stop it and replace it again once the ledger is back."
+    );
     Ok(())
 }
 

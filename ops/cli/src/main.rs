@@ -1,7 +1,9 @@
 //! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file,
 //! except those that simulate, attack or judge, which `lab.rs` hands over to `tally-lab`.
 
+mod alerts;
 mod audit;
+mod budget;
 mod build;
 mod completions;
 mod config;
@@ -13,6 +15,7 @@ mod group;
 mod init;
 mod job;
 mod machine;
+mod migrate;
 mod model;
 mod model_files;
 mod monitoring;
@@ -20,10 +23,12 @@ mod refill_ledger;
 mod relay;
 mod release;
 mod role_tokens;
+mod rollout;
 mod run;
 mod schema;
 mod sdk;
 mod status;
+mod team;
 mod token;
 mod up;
 mod upgrade;
@@ -68,7 +73,10 @@ enum Command {
     /// Publish and retire models
     #[command(subcommand)]
     Model(model::Command),
-    /// Try, plan, create, inspect and retire jobs
+    /// Give a model to some phones, judge it, and promote it or take it back
+    #[command(subcommand)]
+    Rollout(rollout::Command),
+    /// Try, plan, create, inspect, amend and retire jobs
     #[command(subcommand)]
     Job(job::Command),
     /// Show and add to the tables and columns that jobs may use
@@ -80,10 +88,17 @@ enum Command {
     /// Read a job's results
     #[command(subcommand)]
     Release(release::Command),
+    /// List the last week's outbreaks
+    Alerts(alerts::Args),
+    /// Show who holds the privacy budget, what is free, and the largest epsilon that would fit
+    Budget(budget::Args),
+    /// Make teams, which own their jobs and have a quota of the budget
+    #[command(subcommand)]
+    Team(team::Command),
     /// Create, list and revoke the API's tokens
     #[command(subcommand)]
     Token(token::Command),
-    /// Show and change the endorsers, the sign-in and the relays' tokens
+    /// Show and change the endorsers, the sign-in and the fleet's size
     #[command(subcommand)]
     Config(config::Command),
     /// Print what an account shows the issuer, until an account service takes over
@@ -95,6 +110,8 @@ enum Command {
     Group(group::Command),
     /// Move new uploads to another aggregator build, without stopping
     Upgrade(upgrade::Args),
+    /// Give a folder that release 0.1 made the settings that this release needs
+    Migrate(migrate::Args),
     /// Set up a witness of someone else's deployment
     #[command(subcommand)]
     Witness(witness::Command),
@@ -151,14 +168,19 @@ async fn main() -> ExitCode {
         Command::Schema(command) => schema::run(command).await,
         Command::Sdk(command) => sdk::run(command),
         Command::Model(command) => model::run(command).await,
+        Command::Rollout(command) => rollout::run(command).await,
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
+        Command::Alerts(args) => alerts::run(args).await,
+        Command::Budget(args) => budget::run(args).await,
+        Command::Team(command) => team::run(command).await,
         Command::Token(command) => token::run(command).await,
         Command::Config(command) => config::run(command).await,
         Command::Credential(args) => credential::run(&args),
         Command::Audit(args) => return audit::run(args).await,
         Command::Group(command) => group::run(command).await,
         Command::Upgrade(args) => upgrade::run(args).await,
+        Command::Migrate(args) => migrate::run(&args).await,
         Command::Witness(command) => witness::run(command),
         Command::Endorse(command) => endorse::run(command).await,
         Command::Gateway(command) => gateway::run(command).await,

@@ -104,6 +104,12 @@ pub fn measured(value: f64, is_rate: bool, width: f64) -> String {
     format!("{:.decimals$}{unit}", scale * value)
 }
 
+/// The width to which an interval's numbers are rounded. One long side does not round away a value that the other shows to be there.
+pub fn width(query::Interval { value, low, high }: query::Interval) -> f64 {
+    let fine = (2.0 * (value - low).min(high - value)).max(value.abs());
+    if fine > 0.0 { fine.min(high - low) } else { high - low }
+}
+
 /// What goes before a number that is only a lower bound.
 pub fn at_least(is_lower_bound: bool) -> &'static str {
     if is_lower_bound { "at least " } else { "" }
@@ -112,7 +118,7 @@ pub fn at_least(is_lower_bound: bool) -> &'static str {
 /// What goes below a table that lacks so many released `rows`.
 pub fn left_out(rows: usize) -> String {
     format!(
-        "{rows} more row(s) were released, which the job's HAVING or LIMIT leaves out by their noisy numbers."
+        "{rows} more row(s) were released, which are in none of the job's grouping sets, or which HAVING or LIMIT leaves out by their noisy numbers."
     )
 }
 

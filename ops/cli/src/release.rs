@@ -1,5 +1,6 @@
 //! `tally release`.
 
+mod sync;
 mod wait;
 mod words;
 
@@ -7,7 +8,7 @@ use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
 use front::api::{
-    self, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob, VerifiedRelease,
+    self, Page, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob, VerifiedRelease,
     VerifyingClient,
 };
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
@@ -21,13 +22,18 @@ use crate::{
     target::Target,
 };
 
+/// The latest release that is out is nearly always among so many.
+const RECENT: usize = 12;
+
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
   tally release get warnings-by-region --wait
   tally release get warnings-by-region 3 --format csv
   tally release get new-model-trial --compare model_version=3,4
   tally release sum warnings-by-region --hours 24 --from 2030-01-01 --to 2030-02-01 --by region
-  tally release export warnings-by-region --hours 24 --format parquet > daily.parquet")]
+  tally release sum warnings-by-region --hours 24 --per month --by
+  tally release export warnings-by-region --hours 24 --format parquet > daily.parquet
+  tally release sync warehouse/")]
 pub enum Command {
     /// List a job's releases, past and to come
     ///
@@ -43,12 +49,23 @@ pub enum Command {
     Sum(Sum),
     /// Print a job's releases as one table, for pandas, DuckDB or a spreadsheet
     Export(Export),
+    /// Keep every job's releases in a folder, for a warehouse. Each run fetches only what is new
+    ///
+    /// A release is the file NAME/LENGTH/START-ID.FORMAT, with an export's columns. A job that groups by event_date has a
+    /// file for each day of events, which is rewritten as its instalments come. Delete a file to have it fetched again.
+    Sync(sync::Args),
 }
 
 #[derive(clap::Args)]
 pub struct List {
     /// A name, which covers every job that has had it, or the start of one job's id
     job: String,
+    /// Only the last N that have begun, or that come before --before
+    #[arg(long, value_name = "N")]
+    last: Option<usize>,
+    /// Only those with lower numbers
+    #[arg(long, value_name = "NUMBER")]
+    before: Option<usize>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -100,6 +117,9 @@ pub struct Sum {
     /// Keep only these of the columns that the job groups by, and add up over the others. With none, add up everything
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', num_args = 0..=1)]
     by: Option<Vec<String>>,
+    /// Print a sum for each week from Monday, or each calendar month, in UTC. A release counts where it starts
+    #[arg(long, value_name = "week|month")]
+    per: Option<api::Period>,
     /// Print how the second value's cohorts differ from the first's, as in model_version=3,4
     #[arg(long, value_name = "COLUMN=A,B", conflicts_with = "json")]
     compare: Option<Comparison>,
@@ -146,13 +166,18 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Get(args) => get(args).await,
         Command::Sum(args) => sum(args).await,
         Command::Export(args) => export(args).await,
+        Command::Sync(args) => sync::run(args).await,
     }
 }
 
-async fn list(List { job, json, target }: List) -> Result<()> {
+async fn list(List { job, last, before, json, target }: List) -> Result<()> {
     let client = target.client(Role::Reader)?;
     let series = job::find(&client, &job).await?;
-    let releases = target.verifying_client().await?.releases(&series).await?;
+    let releases = target
+        .verifying_client()
+        .await?
+        .page_of_releases(&series, Page { last, before, hours: None })
+        .await?;
     if json {
         return output::json(&releases);
     }
@@ -163,8 +188,11 @@ async fn list(List { job, json, target }: List) -> Result<()> {
 async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Result<()> {
     let client = target.client(Role::Reader)?;
     let job = job::find(&client, &job).await?;
-    let releases =
-        if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
+    let releases = if wait {
+        wait::until_out(&client, &job, number).await?
+    } else {
+        candidates(&client, &job, number).await?
+    };
     let &ReleaseSummary { job: id, slots, .. } = choose(&releases, number)?;
     let verifying = target.verifying_client().await?;
     let verified = verifying.job(&job, id).await?;
@@ -200,27 +228,42 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     print_file(&table.write(format), format)
 }
 
-async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
+async fn sum(Sum { job, range, by, per, compare, json, target }: Sum) -> Result<()> {
     let series = job::find(&target.client(Role::Reader)?, &job).await?;
     let releases = target.verifying_client().await?.reports(&series, range.into()).await?;
-    let report = api::sum(
-        &releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(),
-        by.as_deref(),
-        range.into(),
-    )?;
-    if json {
-        return output::json(&report);
+    let releases = Vec::from_iter(releases.iter().map(|(job, report)| (job, report)));
+    let sums = match per {
+        None => {
+            let sum = api::sum(&releases, by.as_deref(), range.into())?;
+            if json {
+                return output::json(&sum);
+            }
+            vec![(format!("the sum of {} release(s)", releases.len()), sum)]
+        }
+        Some(per) => {
+            let sums = per.sums(&releases, by.as_deref(), range.into())?;
+            if json {
+                return output::json(&sums);
+            }
+            let name = if per == api::Period::Week { "week" } else { "month" };
+            Vec::from_iter(
+                sums.into_iter()
+                    .map(|it| (format!("{}a whole {name}", if it.is_whole { "" } else { "not " }), it.sum)),
+            )
+        }
+    };
+    let (job, mut tables) = (releases.first().ok_or(api::SumError::Nothing)?.0, String::new());
+    for (what, sum) in sums {
+        let table = compare.as_ref().map_or_else(|| Ok(as_table(&sum)), |it| it.table(&sum))?;
+        tables += &format!("{}, {}: {what}\n\n{table}\n\n", one_line(&job.name), period(sum.slots));
     }
-    let (job, count) = (&releases[0].0, releases.len());
-    let title = format!("{}, {}: the sum of {count} release(s)", one_line(&job.name), period(report.slots));
-    let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
     let lacking = match query::days::ByDay::of(job) {
         Some(_) => {
             "A day's count is a lower bound for a week, while late phones still send it. Its rate is of those that have."
         }
         None => "A count is also a lower bound if its cohort was withheld from any of the releases.",
     };
-    print(harmless(&format!("{title}\n\n{table}\n{lacking}\n\n{}\n", job::definition(job))).as_bytes())
+    print(harmless(&format!("{}\n{lacking}\n\n{}\n", tables.trim_end(), job::definition(job))).as_bytes())
 }
 
 async fn export(Export { job, format, range, target }: Export) -> Result<()> {
@@ -301,13 +344,24 @@ fn print(bytes: &[u8]) -> Result<()> {
 }
 
 fn listing(releases: &[ReleaseSummary]) -> String {
-    let row = |(number, ReleaseSummary { slots, standing, hours_missed, .. }): (usize, &ReleaseSummary)| {
+    let row = |ReleaseSummary { number, slots, standing, hours_missed, .. }: &ReleaseSummary| {
         let (from, to) = (date(slots.start.time()), date(slots.end.time()));
         let missed = if *hours_missed > 0 { format!("{hours_missed}h") } else { String::new() };
         let standing = standing.code().replace('_', " ");
         vec![number.to_string(), from, to, length(slots.len()), standing, missed]
     };
-    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED"], (1..).zip(releases).map(row))
+    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED"], releases.iter().map(row))
+}
+
+/// A page that has the release to [`choose`], or else the whole list.
+async fn candidates(
+    client: &api::Client,
+    job: &str,
+    number: Option<usize>,
+) -> Result<Vec<ReleaseSummary>, api::Error> {
+    let (last, before) = number.map_or((RECENT, None), |number| (1, Some(number.min(i32::MAX as usize) + 1)));
+    let page = client.page_of_releases(job, Page { last: Some(last), before, hours: None }).await?;
+    if choose(&page, number).is_ok() { Ok(page) } else { client.releases(job).await }
 }
 
 fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&ReleaseSummary> {
@@ -317,6 +371,6 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&Release
         return latest
             .context("none of this job's releases is out; add --wait to wait for the first, or see where each stands with `tally release list`");
     };
-    let release = number.checked_sub(1).and_then(|index| releases.get(index));
+    let release = releases.iter().find(|release| release.number == number);
     release.with_context(|| format!("this job's releases are numbered 1 to {}", releases.len()))
 }

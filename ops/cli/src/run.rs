@@ -37,29 +37,29 @@ pub async fn run(args: Args) -> Result<()> {
     match args.role {
         Role::Witness => {
             let config: witness::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen).await?;
-            tokio::select! {
-                outcome = witness::run(config, keeper::routes) => outcome,
-                // A write that is under way runs to its end, and the ledger asks again for what it did not get.
-                () = platform::shutdown_signal() => Ok(()),
-            }
+            wait_for_room(&config.folder, &config.listen, || config.identity()).await?;
+            // A write that is under way runs to its end, and the ledger asks again for what it did not get.
+            on_one_thread(async || until_stopped(witness::run(config, keeper::routes)).await).await
         }
         Role::Keeper => {
             let config: keeper::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen).await?;
-            tokio::select! {
-                outcome = keeper::run(config) => outcome,
-                () = platform::shutdown_signal() => Ok(()),
-            }
+            wait_for_room(&config.folder, &config.listen, || config.identity()).await?;
+            on_one_thread(async || until_stopped(keeper::run(config)).await).await
         }
         Role::Ledger => {
             let config: ledger::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen).await?;
-            ledger::run(config, platform::shutdown_signal()).await
+            wait_for_room(&config.folder, &config.listen, || {
+                config.callers.identity(config.token.plain_text())
+            })
+            .await?;
+            on_one_thread(async || ledger::run(config, platform::shutdown_signal()).await).await
         }
         Role::Issuer => {
             let config: issuer::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen_status).await?;
+            wait_for_room(&config.folder, &config.listen_status, || {
+                config.callers.identity(config.token.plain_text())
+            })
+            .await?;
             issuer::run(config).await
         }
         // These two serve phones without writing to a disk.
@@ -74,7 +74,8 @@ pub async fn run(args: Args) -> Result<()> {
                 return run_node(tee_emulator::Config { binary, ..config }).await;
             }
             let host: aggregator_host::HostConfig = read_host(&config)?;
-            wait_for_room(&host.folder, &host.listen_host).await?;
+            wait_for_room(&host.folder, &host.listen_host, || host.callers.identity(host.token.plain_text()))
+                .await?;
             let config = tee_emulator::Config { binary: build_for(&host.folder, binary)?, ..config };
             on_one_thread(async move || {
                 let (trust, (_enclave, socket)) = (read_trust(&config)?, tee_emulator::launch(&config)?);
@@ -87,7 +88,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn run_node(config: tee_emulator::Config) -> Result<()> {
     let host: node::NodeConfig = read_host(&config)?;
-    wait_for_room(&host.folder, &host.listen_host).await?;
+    wait_for_room(&host.folder, &host.listen_host, || host.callers.identity(host.token.plain_text())).await?;
     let launcher = std::sync::Arc::new(launcher::KeptBuilds::new(config.clone(), &host.folder)?);
     on_one_thread(async move || node::run(host, read_trust(&config)?, launcher).await).await
 }
@@ -96,6 +97,13 @@ async fn run_node(config: tee_emulator::Config) -> Result<()> {
 async fn on_one_thread(host: impl AsyncFnOnce() -> Result<()> + Send + 'static) -> Result<()> {
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     tokio::task::spawn_blocking(move || runtime()?.block_on(host())).await?
+}
+
+async fn until_stopped(role: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::select! {
+        outcome = role => outcome,
+        () = platform::shutdown_signal() => Ok(()),
+    }
 }
 
 fn read_host<T: DeserializeOwned>(config: &tee_emulator::Config) -> Result<T> {

@@ -3,8 +3,11 @@
 mod causes;
 mod clocks;
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use deployment::{Deployment, FrontStatus, Node, NodeStatus, Operator, Role};
+use futures_util::future::join_all;
 use ledger::{Missing, Why};
 use protocol::{Hash, Trust};
 use serde::Serialize;
@@ -65,15 +68,27 @@ pub async fn run(args: Args) -> Result<()> {
         })
         .collect();
     lines.extend(stock_witnesses(&up));
-    let ledger = up.iter().find(|(node, status)| node.role == Role::Ledger && status.waiting_for().is_none());
+    let ledger = up.iter().find(|(node, status)| node.role == Role::Ledger && status.is_serving());
     let missing = match ledger {
         Some((node, _)) => (operator.backlog(node).await)
             .map_err(|error| format!("{} cannot say which releases are overdue: {error}", node.name)),
         None => Err("No ledger replica can say which releases are overdue.".to_owned()),
     };
     let weights = ledger.map(|(_, status)| &status.weights);
-    let missing_builds = ledger.map(|(_, status)| &status.missing_builds);
-    let causes = Findings {
+    let missing_builds = ledger.map(|(_, status)| {
+        // A new blob is on most of the replicas at first.
+        let replicas = || up.iter().filter(|(node, status)| node.role == Role::Ledger && status.is_serving());
+        Vec::from_iter(
+            status
+                .missing_builds
+                .iter()
+                .filter(|build| replicas().all(|(_, it)| it.missing_builds.contains(build))),
+        )
+    });
+    let serving = up.iter().filter(|(node, status)| node.writes_segments() && status.is_serving());
+    let settlings = join_all(serving.map(|(node, _)| operator.settling(node))).await;
+    let unnamed = BTreeSet::from_iter(settlings.into_iter().flatten().flat_map(|it| it.unnamed_keepers));
+    let mut causes = Findings {
         nodes: &nodes,
         answers: &answers,
         wrong_clocks: &wrong_clocks,
@@ -81,6 +96,9 @@ pub async fn run(args: Args) -> Result<()> {
         witness_quorum: policy.quorum,
     }
     .causes();
+    causes.extend(unnamed.iter().map(|name| {
+        format!("some node's segment does not name the keeper {name} yet, so leave the other keepers running")
+    }));
     let back = deployment::written_off_but_back(&deployment, &nodes, &answers).unwrap_or_default();
     if args.json {
         output::json(&json!({
@@ -103,6 +121,11 @@ pub async fn run(args: Args) -> Result<()> {
             say!(
                 "\nThe ledger lacks the binary of build {}: run `tally build publish` with it again.",
                 build.short()
+            );
+        }
+        if deployment.operator_token()?.plain_text().is_tolerated() {
+            say!(
+                "\nThe roles' tokens are from release 0.1, so links may do without TLS: rotate them with `tally role-tokens`."
             );
         }
         for machine in back {
@@ -151,7 +174,8 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clo
     let is_cut_off = |front: &FrontStatus| !front.follows_ledger || !front.unreachable_groups.is_empty();
     let state = match &status.replica {
         Some(replica) => format!("{:?}", replica.role).to_lowercase(),
-        None if status.waiting_for().is_some() => "starting".to_owned(),
+        None if !status.is_serving() => "starting".to_owned(),
+        None if status.waiting_for().is_some() => "refilling".to_owned(),
         None if status.front.as_ref().is_some_and(is_cut_off) => "cut off".to_owned(),
         None => "serving".to_owned(),
     };

@@ -74,6 +74,10 @@ impl Survey {
                 let (at, beside) =
                     if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
                 let core = core.unwrap_or(like.core());
+                ensure!(
+                    core == Core::Raft || runs_on_nodes(&binary),
+                    "the serving build is of release 0.1, and cannot run on nodes; `tally upgrade --core segments` makes the first ones"
+                );
                 if core == Core::Segments && self.config.document.triples.is_empty() {
                     self.deployment.ready_keepers(&editing).await?;
                 }
@@ -148,6 +152,12 @@ impl Survey {
     ) -> Result<Upgrade> {
         let build = Hash::of(&binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
+        let has_nodes = self.undrained_groups()?.iter().any(|group| group.core() == Core::Segments);
+        ensure!(
+            core == Core::Raft && !has_nodes || runs_on_nodes(&binary),
+            "build {} is of release 0.1, and cannot run on nodes. Nothing was logged",
+            build.short()
+        );
         let publish = || async {
             match self.deployment.publish_build_as(publisher, binary.clone(), commit).await {
                 Err(error) if error.downcast_ref().is_some_and(api::Error::is_transient) => Err(error),
@@ -156,6 +166,15 @@ impl Survey {
         };
         persist(publish).await??;
         let mut editing = self.begin_change().await?;
+        // The first nodes of an earlier upgrade, if they never started. The switch of builds would wait for them.
+        let is_abandoned = |group: &Group| {
+            group.core() == Core::Segments
+                && group.machines[0].build.is_some_and(|theirs| theirs != build)
+                && self.keys_of(group.id).next().is_none()
+        };
+        let abandoned =
+            Vec::from_iter(self.undrained_groups()?.into_iter().filter(is_abandoned).map(|it| it.id));
+        self.amend(|config| config.drained.extend(&abandoned)).await?;
         self.make_successors(&mut editing, &binary, core, |_| true).await
     }
 
@@ -374,11 +393,17 @@ impl Survey {
     /// Has offers leave a model out for good, and waits for the first that does.
     pub async fn retire_model(&mut self, version: u32) -> Result<()> {
         let models = self.catalog.models().iter().filter(|(_, model)| model.version == version);
-        let retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
+        let mut retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
         ensure!(!retired.is_empty(), "no model of version {version} is logged");
+        // A rollout would go on giving it to phones.
+        let is_given = |job| question::Stage::of(job).is_some_and(|stage| retired.contains(&stage.candidate));
+        let stages = self.catalog.jobs().iter().filter(|(_, it)| is_given(&it.job));
+        retired.extend(Vec::from_iter(stages.map(|(id, _)| *id)));
         self.amend(|config| config.retired.extend(&retired)).await?;
         self.wait_until(|survey| {
-            survey.offer().is_none_or(|offer| !offer.offer().models.iter().any(|id| retired.contains(id)))
+            survey.offer().is_none_or(|offer| {
+                !offer.offer().models.iter().chain(&offer.offer().jobs).any(|id| retired.contains(id))
+            })
         })
         .await
     }
@@ -425,7 +450,7 @@ impl Survey {
 
     fn upgrade_to(&self, build: Hash, core: Core) -> Result<Upgrade> {
         let is_new = |group: &Group| match group.core() {
-            Core::Raft => group.build == Some(build),
+            Core::Raft => core == Core::Raft && group.build == Some(build),
             Core::Segments => group.machines[0].build == Some(build),
         };
         let (new, mut old): (_, Vec<_>) = self.undrained_groups()?.into_iter().partition(is_new);
@@ -515,7 +540,11 @@ impl Survey {
         let (made, triples) = (groups_of(&topology), triples_of(&topology)?);
         self.amend(|Configuration { document, .. }| {
             for (id, group) in made.iter().filter(|(id, _)| !document.removed.contains(id)) {
-                document.groups.entry(*id).or_insert_with(|| group.clone());
+                let listed = document.groups.entry(*id).or_insert_with(|| group.clone());
+                // Release 0.1's ledger did not know these for its first groups, and nodes have them from nowhere else.
+                if listed.partials.is_empty() {
+                    listed.partials.clone_from(&group.partials);
+                }
                 if let Some(triple) = triples.get(id) {
                     document.triples.entry(*id).or_insert_with(|| triple.clone());
                 }
@@ -533,13 +562,23 @@ impl Survey {
     }
 }
 
+/// False if `binary` has the marker of release 0.1's aggregator, and not the longer one from today's `main.rs`. They are spelt
+/// otherwise here, so that `tally` does not have them.
+fn runs_on_nodes(binary: &[u8]) -> bool {
+    let has = |words: &str| {
+        let marker = words.replace(' ', "_");
+        binary.windows(marker.len()).any(|bytes| bytes == marker.as_bytes())
+    };
+    has("this program is a tally aggregator for nodes too") || !has("this program is a tally aggregator")
+}
+
 impl Group {
     /// How its aggregators save uploads.
     pub fn core(&self) -> Core {
-        self.machines.iter().find_map(|machine| machine.aggregator).expect("a group has aggregators").core
+        self.machines.iter().find_map(|machine| machine.aggregator).expect("a group has aggregators").core()
     }
 
     fn addresses(&self) -> Vec<String> {
-        self.machines.iter().map(|machine| machine.address.clone()).collect()
+        self.machines.iter().map(crate::regions::place_of).collect()
     }
 }

@@ -94,6 +94,7 @@ impl MachineFolder {
 
     /// Takes effect when the aggregator next starts.
     pub(crate) fn set_chip_endorsements(&self, endorsements: Vec<Endorsement>) -> Result<()> {
+        self.note_revision(crate::revisions::Rotated::ChipEndorsements)?;
         self.edit_host(json!({ ENDORSEMENTS: endorsements }))
     }
 }

@@ -1,22 +1,15 @@
 //! A whole deployment running on this host.
 
-use std::{
-    fs, iter,
-    sync::OnceLock,
-    time::{Duration, Instant},
-};
+mod readiness;
 
-use anyhow::{Context, Result, bail};
+use std::{fs, iter, sync::OnceLock};
+
+use anyhow::{Context, Result};
 use front::api;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::GroupId;
-use tokio::time::sleep;
-use transport::{Bytes, Client, Method};
 
 use crate::{Binaries, Deployment, Node, NodeStatus, Operator, Process, Role};
-
-const POLL: Duration = Duration::from_millis(50);
-const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A [`Process`] for every node. Dropping it kills them all, and leaves the folder.
 pub struct Cluster {
@@ -34,7 +27,7 @@ struct Later(OnceLock<Box<(Process, Later)>>);
 impl Cluster {
     /// With nothing started.
     pub fn new(deployment: Deployment, binaries: Binaries) -> Result<Self> {
-        crate::probes::add_files(&deployment)?;
+        crate::migrate(&deployment)?;
         let processes = (deployment.topology()?.own_nodes().into_iter())
             .map(|node| Process::new(node.clone(), deployment.machine(&node.machine), binaries.clone()))
             .collect();
@@ -131,32 +124,6 @@ impl Cluster {
         None
     }
 
-    /// Waits until every node that was started is serving. Fails at once if one dies.
-    pub async fn wait_until_ready(&self, limit: Duration) -> Result<()> {
-        let deadline = Instant::now() + limit;
-        loop {
-            self.check_alive()?;
-            let started: Vec<_> = self.present().filter(|process| process.pid().is_some()).collect();
-            let nodes: Vec<_> = started.iter().map(|process| process.node()).collect();
-            let mut complaints = Vec::new();
-            for (process, status) in started.iter().zip(self.operator.statuses(nodes).await) {
-                let complaint = match status {
-                    Ok(status) => status.waiting_for().map(|what| format!("waits for {what}")),
-                    Err(error) => Some(format!("does not answer: {error}")),
-                };
-                complaints.extend(complaint.map(|complaint| (process, complaint)));
-            }
-            if complaints.is_empty() {
-                return self.check_alive();
-            }
-            if Instant::now() > deadline {
-                let quoted: String = complaints.iter().map(|(process, what)| quote(process, what)).collect();
-                bail!("the cluster is not ready after {} s:{quoted}", limit.as_secs());
-            }
-            sleep(POLL).await;
-        }
-    }
-
     /// Fails, quoting its log, if any node has ended without being told to.
     pub fn check_alive(&self) -> Result<()> {
         self.present().try_for_each(Process::check_alive)
@@ -167,28 +134,6 @@ impl Cluster {
         let path = &self.binaries.aggregator;
         let binary = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         self.deployment.publish_build(binary.into(), commit).await
-    }
-
-    /// Waits until every front has an offer for phones.
-    pub async fn wait_for_offer(&self, limit: Duration) -> Result<()> {
-        let (client, deadline) = (Client::tls(self.deployment.tls()?), Instant::now() + limit);
-        for front in self.deployment.fronts()? {
-            let view = || async {
-                anyhow::Ok(
-                    client.call(Method::GET, &front, "/v1/view/0", Bytes::new(), VIEW_TIMEOUT).await?.ok()?,
-                )
-            };
-            while let Err(error) = view().await {
-                self.check_alive()?;
-                if Instant::now() > deadline {
-                    let logs: String =
-                        self.with_role(Role::Ledger).map(|p| quote(p, "may say why")).collect();
-                    bail!("the front at {front} has no offer after {} s: {error}{logs}", limit.as_secs());
-                }
-                sleep(POLL).await;
-            }
-        }
-        Ok(())
     }
 }
 
@@ -203,8 +148,4 @@ impl Later {
             None => &self.0.get_or_init(|| Box::new((process, Self::default()))).0,
         }
     }
-}
-
-fn quote(process: &Process, what: &str) -> String {
-    format!("\n  {}", process.quote(what))
 }

@@ -85,7 +85,8 @@ impl Editing {
     ) -> Result<Topology> {
         let mut topology = self.topology.clone();
         let moves = Moves::read(&self.deployment)?;
-        for (number, address) in (1..).zip(addresses) {
+        for (number, place) in (1..).zip(addresses) {
+            let (region, ref address) = topology.locate(place)?;
             let here = || topology.machines.iter().filter(|machine| machine.address == *address);
             let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
             let usual = topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
@@ -93,8 +94,9 @@ impl Editing {
             let mut machine = Machine {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
+                region,
                 listen: here().find_map(|machine| machine.listen.clone()),
-                aggregator: Some(AggregatorPort { group, port, core }),
+                aggregator: Some(AggregatorPort { group, port, core: Some(core) }),
                 build: Some(build),
                 ..Machine::default()
             };

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File},
     io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -45,6 +45,12 @@ pub(crate) fn write(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Resul
         [file, File::open(folder)?, File::open(above)?].iter().try_for_each(File::sync_all)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes a file at a stroke, in place of any that is there.
+pub(crate) fn replace(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Result<()> {
+    replace_file(path, contents.as_ref())?;
+    Ok(fs::set_permissions(path, fs::Permissions::from_mode(mode))?)
 }
 
 pub(crate) fn edit<T: Serialize + DeserializeOwned>(

@@ -79,7 +79,12 @@ impl Deployment {
 
     /// Its issuer, as `host:port`, if uploads need tokens.
     pub fn issuer(&self) -> Result<Option<String>> {
-        Ok(self.read_addresses(ISSUER)?.into_iter().next())
+        Ok(self.issuers()?.into_iter().next())
+    }
+
+    /// That issuer, and its standbys.
+    pub fn issuers(&self) -> Result<Vec<String>> {
+        self.read_addresses(ISSUER)
     }
 
     /// What makes [credentials](issuer::credential), until the issuer is given an account service.

@@ -99,8 +99,10 @@ async fn current_seeds(deployment: &Deployment) -> Result<Vec<Seed>> {
 async fn running_keys(deployment: &Deployment) -> Result<Vec<(String, Vec<PublicKey>)>> {
     let (operator, mut keys) = (Operator::new(deployment)?, Vec::new());
     for front in deployment.topology()?.nodes().into_iter().filter(|node| node.role == Role::Front) {
-        let status =
-            operator.status(&front).await.with_context(|| format!("{} does not answer", front.name))?;
+        let status = operator
+            .patient_status(&front)
+            .await
+            .with_context(|| format!("{} does not answer", front.name))?;
         keys.push((front.name, status.gateway_keys));
     }
     Ok(keys)

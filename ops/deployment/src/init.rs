@@ -8,13 +8,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Access, Document, Gateway, TokenGrant};
+use enclave_host::peers::Pass;
 use front::api;
 use platform::Seed;
 use protocol::{Endorsers, GroupId, RunLength, Trust};
 use serde_json::json;
 use tee_emulator::Vendor;
-use tlog::{Policy, Signer};
-use transport::{BearerToken, Party, RoleToken};
+use tlog::{Policy, Signer, VerifierKey};
+use transport::{BearerToken, Identity, Party, PlainText, RoleToken};
 use witness_client::{Seat, StockWitness};
 
 use crate::{
@@ -26,8 +27,9 @@ use crate::{
     files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     host::Common,
+    keeper_settings::{KeeperSettings, issuer_seed},
+    links::{SERVER_KEYS, server_key_entry},
     outside_witness::Witnesses,
-    segments_key::{SEGMENTS_KEY, segments_key},
     topology::WITNESS_QUORUM,
     triples::{node_config, triples_of},
 };
@@ -40,6 +42,8 @@ pub struct Options<'a> {
     pub no_noise_jobs: bool,
     /// See [`Trust::days_per_token`].
     pub days_per_token: RunLength,
+    /// See [`Document::phones()`].
+    pub phones: Option<std::num::NonZeroU32>,
     /// A [`platform::ClockPlan`] for every node to follow. It must exist before they start.
     pub clock_plan: Option<PathBuf>,
     /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
@@ -65,6 +69,8 @@ pub struct Link<'a> {
     pub to: &'a Node,
     /// Where it listens is `to.address(service)`.
     pub service: Service,
+    /// What the callee proves, for a proxy that is to read the link. Public ports and [`Service::Peers`] prove other keys.
+    pub identity: &'a Identity,
 }
 
 impl Default for Options<'_> {
@@ -73,6 +79,7 @@ impl Default for Options<'_> {
             schema: query::Schema::EXAMPLE.into(),
             no_noise_jobs: false,
             days_per_token: RunLength::DEFAULT,
+            phones: None,
             clock_plan: None,
             checkpoint_every_bytes: 64 << 20,
             probe_hour_ms: None,
@@ -84,6 +91,11 @@ impl Default for Options<'_> {
 
 /// Makes a new deployment in `folder`, which must be empty or absent.
 pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>) -> Result<Deployment> {
+    let mut topology = topology.clone();
+    for aggregator in topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut()) {
+        aggregator.core.get_or_insert_default();
+    }
+    let topology = &topology;
     topology.check()?;
     let deployment = Deployment { path: absolute(folder)? };
     ensure!(
@@ -116,11 +128,16 @@ struct Secrets {
     watermark_key: witness_client::WatermarkKey,
     /// Behind the credentials that the issuer takes, if there is one.
     accounts: Option<Seed>,
+    /// Behind the keys with which it signs.
+    run_keys: Seed,
+    phones: u64,
     gateway: Option<Seed>,
     /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
     /// By machine.
     keepers: BTreeMap<String, Seed>,
+    /// By machine.
+    relays: BTreeMap<String, Seed>,
     authority: Authority,
     operator: RoleToken,
     tokens: [(api::Role, BearerToken); 3],
@@ -139,9 +156,9 @@ impl Secrets {
     fn generate(topology: &Topology, options: &Options<'_>) -> Result<Self> {
         // Data folders remember this name, so no two deployments may share it.
         let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
-        let [witnesses, keepers]: [BTreeMap<_, _>; 2] = [Role::Witness, Role::Keeper].map(|role| {
+        let [witnesses, keepers, relays] = [Role::Witness, Role::Keeper, Role::Relay].map(|role| {
             let nodes = topology.own_nodes().into_iter().filter(|node| node.role == role);
-            nodes.map(|node| (node.machine, Seed::generate())).collect()
+            nodes.map(|node| (node.machine, Seed::generate())).collect::<BTreeMap<_, _>>()
         });
         let (vendor_seed, log) = (Seed::generate(), Seed::generate());
         let vendor = Vendor::from_seed(vendor_seed.bytes());
@@ -180,12 +197,34 @@ impl Secrets {
             ledger_peers: Seed::generate(),
             aggregator_peers: Seed::generate(),
             accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
+            run_keys: Seed::generate(),
+            phones: Document { phones: options.phones, ..Document::default() }.phones(),
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
             keepers,
+            relays,
             operator: RoleToken::generate(),
             tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
         })
+    }
+
+    fn keeper_key(&self, node: &Node) -> VerifierKey {
+        Signer::witness(&node.name, self.keepers[&node.machine].bytes()).vkey()
+    }
+
+    fn identity(&self, node: &Node, service: Service) -> Identity {
+        let refused = PlainText::Refused;
+        match (node.role, node.role.party()) {
+            _ if service == Service::Partials => Pass::of(&self.aggregator_peers, refused).identity().clone(),
+            (_, Some(party)) => self.operator.callers_of(party).identity(refused),
+            (Role::Witness, _) => Identity::of(self.witnesses[&node.machine].bytes(), refused),
+            (Role::Keeper, _) => Identity::of(self.keepers[&node.machine].bytes(), refused),
+            _ => Identity::of(self.relays[&node.machine].bytes(), refused),
+        }
+    }
+
+    fn keeper_settings(&self) -> KeeperSettings {
+        KeeperSettings::new(&self.aggregator_peers, self.accounts.is_some().then_some(&self.log), self.phones)
     }
 
     fn write_admin(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
@@ -201,19 +240,24 @@ impl Secrets {
         if let Some(seed) = &self.accounts {
             write_toml(&path(ACCOUNTS), &BTreeMap::from([("seed", seed)]))?;
         }
+        let keys = topology.own_nodes().into_iter().filter_map(|node| match node.role {
+            Role::Keeper => Some(server_key_entry(&node, &self.keepers[&node.machine])),
+            Role::Relay => Some(server_key_entry(&node, &self.relays[&node.machine])),
+            _ => None,
+        });
+        write_toml(&path(SERVER_KEYS), &BTreeMap::from_iter(keys))?;
         write(&path(CA_KEY), SECRET, self.authority.key_pem())?;
         write_toml(&path(TOPOLOGY), topology)
     }
 
     fn write_public(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
         let path = |name| deployment.path().join(name);
-        for (name, text) in public_addresses(topology)? {
+        for (name, text) in public_addresses(topology, PlainText::Refused, Some(self.keeper_settings()))? {
             write(&path(name), PUBLIC, text)?;
         }
         write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
         write(&path("public/policy.txt"), PUBLIC, self.trust.ledger.text())?;
         write(&path(ENDORSERS), PUBLIC, toml::to_string_pretty(&self.endorsers)?)?;
-        write(&path(SEGMENTS_KEY), PUBLIC, format!("{}\n", segments_key(&self.aggregator_peers)))?;
         // Last, since it is what makes the folder a deployment.
         write(&path(TRUST), PUBLIC, toml::to_string_pretty(&self.trust)?)
     }
@@ -245,7 +289,9 @@ impl<'a> Writer<'a, '_> {
             listen: listen(Service::Main),
             folder: MachineFolder::relative_data(node.role),
             clock_plan: self.clock_plan()?,
-            segments_key: Some(segments_key(&self.secrets.aggregator_peers)),
+            segments_key: Some(self.secrets.keeper_settings().segments_key),
+            issuer: self.secrets.keeper_settings().issuer,
+            plain_text: PlainText::Refused,
             policy: self.secrets.trust.ledger.clone(),
             peers: self.witnesses(node),
         })
@@ -259,7 +305,8 @@ impl<'a> Writer<'a, '_> {
             listen: listen(Service::Main),
             folder: MachineFolder::relative_data(node.role),
             log: self.secrets.trust.ledger.log.clone(),
-            segments_key: Some(segments_key(&self.secrets.aggregator_peers)),
+            segments_key: Some(self.secrets.keeper_settings().segments_key),
+            issuer: self.secrets.keeper_settings().issuer,
             seats: self.keepers(node),
         }
     }
@@ -358,6 +405,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             certificates,
+            webhook: None,
             behind_relay: false,
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             trust: self.secrets.trust.clone(),
@@ -391,6 +439,7 @@ impl<'a> Writer<'a, '_> {
                 oidc: None,
             }),
             schema: self.options.schema.clone(),
+            phones: self.options.phones,
             ..Document::default()
         })
     }
@@ -403,23 +452,36 @@ impl<'a> Writer<'a, '_> {
     ) -> Result<issuer::Config> {
         let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
         let (log, addresses) = (witness_client::LogKey::new(&self.secrets.log), self.witnesses(node));
-        let link = |key, address| issuer::WitnessLink { address, token: log.issuer_token_for(key) };
+        let link =
+            |key, address| issuer::WitnessLink { address, token: log.issuer_token_for(key), key: None };
         let witnesses = self.secrets.trust.ledger.witnesses.iter();
         let witnesses = witnesses
             .filter_map(|key| Some((key.name().to_owned(), link(key, addresses.get(key.name())?.clone()))));
         let seats = self.keepers_for_all(node);
-        let keepers = seats.iter().map(|seat| link(&seat.key, seat.address.clone()));
+        let keepers = seats.iter().map(|seat| issuer::WitnessLink {
+            key: Some(seat.key.clone()),
+            ..link(&seat.key, seat.address.clone())
+        });
+        let register = issuer::RegisterConfig {
+            seed: issuer_seed(&self.secrets.log),
+            imports: false,
+            chunk_every_bytes: Some(self.options.checkpoint_every_bytes)
+                .filter(|bytes| *bytes < issuer::RegisterConfig::CHUNK_EVERY_BYTES),
+        };
+        let peers = self.dial(node, Service::Status, |to| to.role == Role::Issuer && to != node);
         let accounts = issuer::Accounts::Signed { seed };
         Ok(issuer::Config {
             witnesses: witnesses.collect(),
             keepers: keepers.collect(),
+            peers: peers.into_iter().map(|(_, address)| address).collect(),
+            register: Some(register),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             ledger: self.ledger_replicas(node),
             token: self.secrets.operator.for_role(Party::Issuer),
             callers: self.secrets.operator.callers_of(Party::Issuer),
-            seeds: vec![Seed::generate()],
+            seeds: vec![self.secrets.run_keys.clone()],
             first_accounts: accounts.hash(0),
             accounts_revision: 0,
             accounts,
@@ -435,14 +497,18 @@ impl<'a> Writer<'a, '_> {
         folder: &MachineFolder,
     ) -> Result<relay::Config> {
         let fronts = self.dial(node, Service::Main, |to| to.role == Role::Front);
+        let region = self.topology.region_of(node);
+        let near = fronts.iter().filter(|(to, _)| region.is_some() && self.topology.region_of(to) == region);
         let fronts_ca = PathBuf::from("ca.pem");
         write(&folder.path().join(&fronts_ca), SECRET, self.secrets.authority.certificate_pem())?;
         Ok(relay::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
+            preferred_fronts: near.map(|(_, address)| address.clone()).collect(),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
             token: None,
+            status_seed: Some(self.secrets.relays[&node.machine].clone()),
             clock_plan: self.clock_plan()?,
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,
@@ -461,8 +527,7 @@ impl<'a> Writer<'a, '_> {
     /// Those that run alone.
     fn keepers(&mut self, from: &Node) -> Vec<Seat> {
         let links = self.dial(from, Service::Main, |to| to.role == Role::Keeper);
-        let key = |to: &Node| Signer::witness(&to.name, self.secrets.keepers[&to.machine].bytes()).vkey();
-        links.into_iter().map(|(to, address)| Seat { key: key(to), address }).collect()
+        links.into_iter().map(|(to, address)| Seat { key: self.secrets.keeper_key(to), address }).collect()
     }
 
     /// The same, if they keep the log's entries and the issuer's lines too.
@@ -519,7 +584,13 @@ impl<'a> Writer<'a, '_> {
         let address = |to: &'a Node| match &mut self.options.dial {
             Some(dial) if to != from => {
                 let link = self.links.entry((from.clone(), to, service));
-                (to, link.or_insert_with(|| dial(Link { from, to, service })).clone())
+                (
+                    to,
+                    link.or_insert_with(|| {
+                        dial(Link { from, to, service, identity: &self.secrets.identity(to, service) })
+                    })
+                    .clone(),
+                )
             }
             _ => (to, to.address(service)),
         };
@@ -528,13 +599,18 @@ impl<'a> Writer<'a, '_> {
 }
 
 /// The public files that say where machines are, by name.
-pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 4]> {
+pub(crate) fn public_addresses(
+    topology: &Topology,
+    plain_text: PlainText,
+    settings: Option<KeeperSettings>,
+) -> Result<[(&'static str, String); 4]> {
     let addresses = |role| {
         let nodes = topology.nodes().into_iter().filter(move |node| node.role == role);
         nodes.map(|node| node.address(Service::Main) + "\n").collect()
     };
     let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
     let witnesses = witnesses.map(|all| Machine {
+        region: None,
         keeper: None,
         ledger: None,
         aggregator: None,
@@ -549,10 +625,14 @@ pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, St
         (ISSUER, addresses(Role::Issuer)),
         (
             WITNESSES,
-            toml::to_string_pretty(&Witnesses {
-                machine: witnesses.collect(),
-                stock_witness: topology.stock_witnesses.clone(),
-            })?,
+            settings.map(|it| it.lines()).unwrap_or_default()
+                + &toml::to_string_pretty(&Witnesses {
+                    segments_key: None,
+                    issuer: None,
+                    plain_text,
+                    machine: witnesses.collect(),
+                    stock_witness: topology.stock_witnesses.clone(),
+                })?,
         ),
     ])
 }

@@ -3,21 +3,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, Permissions},
+    fs,
     io::ErrorKind,
-    os::unix::fs::PermissionsExt,
 };
 
 use anyhow::{Context, Result, ensure};
 use platform::replace_file;
 use serde_json::json;
-use transport::{MOVES_FILE, WRITTEN_OFF};
+use transport::{MOVES_FILE, PlainText, WRITTEN_OFF};
 
 use crate::{
     Deployment, Machine, Node, NodeStatus, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
-    files::{PUBLIC, edit},
+    files::{PUBLIC, edit, replace},
     folder::{CA_KEY, MOVES},
     init::public_addresses,
 };
@@ -44,9 +43,7 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
         replace_file(deployment.machine(name).description(), toml::to_string_pretty(&machine)?.as_bytes())?;
     }
     moves.write(deployment, &editing.topology)?;
-    for (name, text) in public_addresses(&editing.topology)? {
-        write_public(deployment, name, &text)?;
-    }
+    publish_addresses(deployment, &editing.topology, deployment.operator_token()?.plain_text())?;
     // Commit point. All the above is done again if it is not reached.
     editing.save()
 }
@@ -96,11 +93,14 @@ pub fn written_off_but_back(
     Ok(&marked - &absent)
 }
 
-/// It is no secret, and a copy that root makes must be readable by the user that the roles run as.
-fn write_public(deployment: &Deployment, name: &str, text: &str) -> Result<()> {
-    let path = deployment.path().join(name);
-    replace_file(&path, text.as_bytes())?;
-    Ok(fs::set_permissions(path, Permissions::from_mode(PUBLIC))?)
+pub(crate) fn publish_addresses(
+    deployment: &Deployment,
+    topology: &Topology,
+    plain_text: PlainText,
+) -> Result<()> {
+    public_addresses(topology, plain_text, deployment.keeper_settings()?)?
+        .iter()
+        .try_for_each(|(name, text)| replace(&deployment.path().join(name), PUBLIC, text))
 }
 
 impl Moves {
@@ -110,7 +110,7 @@ impl Moves {
         for folder in folders.filter(|folder| folder.path().exists()) {
             replace_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
         }
-        write_public(deployment, MOVES, &self.text())
+        replace(&deployment.path().join(MOVES), PUBLIC, self.text())
     }
 
     pub fn read(deployment: &Deployment) -> Result<Self> {

@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use protocol::GroupId;
 use serde::{Deserialize, Serialize};
+use transport::Party;
 
 /// What a process does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -99,7 +100,18 @@ impl Role {
 
     /// Whether it may be run by another party, and so holds none of the operator's tokens.
     pub fn is_outside(self) -> bool {
-        matches!(self, Self::Witness | Self::Keeper | Self::Relay)
+        self.party().is_none()
+    }
+
+    /// Whose token it holds.
+    pub fn party(self) -> Option<Party> {
+        match self {
+            Self::Ledger => Some(Party::Ledger),
+            Self::Aggregator => Some(Party::Aggregator),
+            Self::Front => Some(Party::Front),
+            Self::Issuer => Some(Party::Issuer),
+            Self::Witness | Self::Keeper | Self::Relay => None,
+        }
     }
 
     /// Whether its nodes are replicas with a leader.

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
 use tlog::{Signer, VerifierKey};
+use transport::PlainText;
 use witness_client::StockWitness;
 
 use crate::{
@@ -24,6 +25,10 @@ const KEY: &str = "witness-key.toml";
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Witnesses {
+    pub segments_key: Option<protocol::Hash>,
+    pub issuer: Option<witness_client::IssuerTerms>,
+    #[serde(default, skip_serializing_if = "PlainText::is_tolerated")]
+    pub plain_text: PlainText,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub machine: Vec<Machine>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -49,6 +54,11 @@ pub fn stock_witnesses(path: &Path) -> Result<Vec<StockWitness>> {
     Ok(read_toml::<Witnesses>(path)?.stock_witness)
 }
 
+/// Whether, by the same file, some may still be of release 0.1.
+pub fn plain_text_at_witnesses(path: &Path) -> Result<PlainText> {
+    Ok(read_toml::<Witnesses>(path)?.plain_text)
+}
+
 /// Makes a witness's key in `folder`, and returns its public half, for the topology's `witness_key`.
 pub fn make_witness_key(folder: &Path, name: &str) -> Result<VerifierKey> {
     check_name(name)?;
@@ -68,10 +78,13 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         "this deployment does not name your key; its topology must say: witness_key = \"{}\"",
         key.public()
     );
-    let Witnesses { machine: machines, .. } = read_toml(&deployment.path().join(WITNESSES))?;
+    let Witnesses { machine: machines, plain_text, .. } = read_toml(&deployment.path().join(WITNESSES))?;
     let nodes: Vec<_> = machines.iter().flat_map(Machine::nodes).collect();
     let own = machines.iter().zip(&nodes).find(|(machine, _)| machine.name == key.name);
     let (machine, node) = own.with_context(|| format!("{WITNESSES} gives no address for {}", key.name))?;
+    let settings = deployment.keeper_settings()?;
+    let settings = settings
+        .with_context(|| format!("release 0.1 wrote {WITNESSES}; ask for it again after `tally migrate`"))?;
     let config = witness::Config {
         listen: machine.listens_at(node, Service::Main),
         folder: MachineFolder::relative_data(Role::Witness),
@@ -79,7 +92,9 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         peers: nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
         name: key.name,
         seed: key.seed,
-        segments_key: deployment.segments_key()?,
+        segments_key: Some(settings.segments_key),
+        issuer: settings.issuer,
+        plain_text,
         policy,
     };
     // Both follow from the key and from `public/`, so joining again, after an address has changed, loses nothing.

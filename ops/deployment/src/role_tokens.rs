@@ -11,7 +11,10 @@ use platform::replace_file;
 use protocol::Hash;
 use transport::{Party, RoleToken};
 
-use crate::{Deployment, Operator, Role, extend::Editing, files::edit, folder::OPERATOR, read_toml};
+use crate::{
+    Deployment, Operator, Role, extend::Editing, files::edit, folder::OPERATOR, moves::publish_addresses,
+    read_toml, revisions::Rotated,
+};
 
 /// The holder of the token that is accepted already, but not yet sent.
 const NEXT_OPERATOR: &str = "next-operator";
@@ -34,17 +37,22 @@ pub fn add_role_tokens(deployment: &Deployment) -> Result<()> {
 pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     let editing = Editing::begin(deployment)?;
     let new: RoleToken = deployment.read_token(NEXT_OPERATOR).context("run `tally role-tokens add` first")?;
-    let operator = Operator::with_token(new.clone());
-    for node in editing.topology.nodes().iter().filter(|node| !node.role.is_outside()) {
+    let (before, operator) = (Operator::new(deployment)?, Operator::with_token(deployment, new.clone()));
+    for node in &editing.topology.nodes() {
+        // These are sent no token, so one that is down is no obstacle. One that lacks TLS is.
+        if node.role.is_outside() && before.status(node).await.is_err() {
+            continue;
+        }
         let advice = || {
             format!(
                 "{} does not accept the new tokens; run `tally machine update` there, and restart it",
                 node.name
             )
         };
-        operator.status(node).await.with_context(advice)?;
+        operator.patient_status(node).await.with_context(advice)?;
     }
     configure(deployment, &editing, &new, Some(&deployment.operator_token()?))?;
+    publish_addresses(deployment, &editing.topology, new.plain_text())?;
     // Commit point. All the above is done again if it is not reached.
     Ok(fs::rename(deployment.token_path(NEXT_OPERATOR), deployment.token_path(OPERATOR))?)
 }
@@ -83,8 +91,15 @@ fn configure(
     for node in editing.topology.nodes() {
         let folder = deployment.machine(&node.machine);
         let path = folder.config(node.role);
+        // Another party runs it.
+        if node.role.is_outside() && !path.exists() {
+            continue;
+        }
+        folder.note_revision(Rotated::RoleTokens)?;
         match node.role {
-            Role::Witness | Role::Keeper | Role::Relay => {}
+            Role::Keeper => {}
+            Role::Witness => edit(&path, |old| Ok(witness::Config { plain_text: sent.plain_text(), ..old }))?,
+            Role::Relay => deployment.give_relay_a_key(&node)?,
             Role::Ledger => {
                 let (token, callers) = of(Party::Ledger);
                 edit(&path, |old| Ok(ledger::Config { token, callers, ..old }))?;

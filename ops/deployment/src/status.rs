@@ -1,15 +1,20 @@
 //! Asking nodes how they are, wherever they run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
+use node::Settling;
 use platform::ClockReading;
 use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
-use transport::{Bytes, CallError, Client, Method, Party, RoleToken};
+use transport::{Bytes, CallError, Client, Method, RoleToken};
 
-use crate::{Deployment, Node, Role, Service};
+use crate::{Deployment, Node, Service};
 
 /// A paused node never answers, and callers ask every node at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,6 +62,16 @@ pub struct NodeStatus {
     pub missing_builds: Vec<Hash>,
     /// The key by which a keeper knows segments.
     pub segments_key: Option<Hash>,
+    /// Whether a node's store takes no new batches.
+    #[serde(default)]
+    pub is_disk_full: bool,
+    /// Whether a node leaves all uploads to other triples, as a drained one does.
+    #[serde(default)]
+    pub is_resting: bool,
+    /// Whether a ledger replica has witnessed offers for today and tomorrow, or a relay has today's.
+    pub has_offers: Option<bool>,
+    /// See [`ledger::Status::planned_size`].
+    pub planned_size: Option<u64>,
     /// Of a front.
     pub front: Option<FrontStatus>,
     /// How many receipts an aggregator with no leader has just given.
@@ -64,6 +79,8 @@ pub struct NodeStatus {
     pub uploads_lately: u64,
     /// What keeps an issuer from signing, or such an aggregator from serving.
     lacks: Option<String>,
+    /// What a store must still copy before another disk can safely be lost.
+    refilling: Option<String>,
     /// The name of a keeper that runs alone, and so follows no checkpoints.
     seat: Option<String>,
 }
@@ -86,8 +103,9 @@ pub struct FrontStatus {
 /// Reaches nodes with the operator's token. Clones share their connections.
 #[derive(Clone)]
 pub struct Operator {
+    deployment: Deployment,
     token: RoleToken,
-    client: Client,
+    clients: Arc<Mutex<BTreeMap<Node, Client>>>,
 }
 
 impl NodeStatus {
@@ -96,14 +114,23 @@ impl NodeStatus {
         self.replica.as_ref().is_some_and(|replica| replica.role == replica::Role::Leader && replica.in_touch)
     }
 
-    /// What it is waiting for, in words. `None` means that it is serving, and voting if it is a replica.
+    /// What it is waiting for, in words. `None` means that it is ready: it serves, and has caught up.
     pub fn waiting_for(&self) -> Option<&str> {
+        self.obstacle().or(self.refilling.as_deref())
+    }
+
+    /// Whether it serves, and votes if it is a replica. Its store may not be refilled yet.
+    pub fn is_serving(&self) -> bool {
+        self.obstacle().is_none()
+    }
+
+    fn obstacle(&self) -> Option<&str> {
         use replica::Role::{Learner, Starting};
         match &self.replica {
             Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
             Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
             Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
-            _ if self.seat.is_some() => None,
+            _ if self.seat.is_some() => self.lacks.as_deref(),
             _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
             _ => self.lacks.as_deref(),
         }
@@ -113,11 +140,11 @@ impl NodeStatus {
 impl Operator {
     /// Needs the deployment's `admin/` folder.
     pub fn new(deployment: &Deployment) -> Result<Self> {
-        deployment.operator_token().map(Self::with_token)
+        deployment.operator_token().map(|token| Self::with_token(deployment, token))
     }
 
-    pub(crate) fn with_token(token: RoleToken) -> Self {
-        Self { token, client: Client::plain() }
+    pub(crate) fn with_token(deployment: &Deployment, token: RoleToken) -> Self {
+        Self { deployment: deployment.clone(), token, clients: Arc::default() }
     }
 
     /// How `node` is. It has a second to say.
@@ -133,16 +160,23 @@ impl Operator {
 
     /// As [`statuses`](Self::statuses), for a person to read: a node that is silent is asked again.
     pub async fn patient_statuses(&self, nodes: &[Node]) -> Vec<Result<NodeStatus>> {
-        let ask = async |node| {
-            for _ in 1..STATUS_TRIES {
-                match self.status(node).await {
-                    Err(error) if matches!(error.downcast_ref(), Some(CallError::TimedOut { .. })) => {}
-                    answer => return answer,
-                }
+        join_all(nodes.iter().map(|node| self.patient_status(node))).await
+    }
+
+    pub(crate) async fn patient_status(&self, node: &Node) -> Result<NodeStatus> {
+        for _ in 1..STATUS_TRIES {
+            match self.status(node).await {
+                Err(error) if matches!(error.downcast_ref(), Some(CallError::TimedOut { .. })) => {}
+                answer => return answer,
             }
-            self.status(node).await
-        };
-        join_all(nodes.iter().map(ask)).await
+        }
+        self.status(node).await
+    }
+
+    /// What the aggregator `node` has still to do, though it may serve.
+    pub async fn settling(&self, node: &Node) -> Result<Settling> {
+        let answer = self.call(node, Method::GET, Settling::PATH, COMMAND_TIMEOUT).await?;
+        serde_json::from_slice(&answer).context("its answer makes no sense")
     }
 
     /// The releases that should be out and are not, by the ledger replica `node`.
@@ -158,16 +192,21 @@ impl Operator {
             .map(drop)
     }
 
-    async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
-        let with_token = |server| self.client.clone().with_token(self.token.shown_to(server));
-        let client = match node.role {
-            Role::Ledger => with_token(Party::Ledger),
-            Role::Aggregator => with_token(Party::Aggregator),
-            Role::Front => with_token(Party::Front),
-            Role::Issuer => with_token(Party::Issuer),
-            // These belong to other parties, who are not to see any token.
-            Role::Witness | Role::Keeper | Role::Relay => self.client.clone(),
+    fn client(&self, node: &Node) -> Result<Client> {
+        let mut clients = self.clients.lock().expect("nothing panics with it");
+        if let Some(known) = clients.get(node) {
+            return Ok(known.clone());
+        }
+        let client = match node.role.party() {
+            Some(server) => Client::holding(self.token.shown_to(server)),
+            None => (self.deployment.server_key(node)?)
+                .map_or_else(Client::plain, |key| Client::to(key, self.token.plain_text())),
         };
+        Ok(clients.entry(node.clone()).or_insert(client).clone())
+    }
+
+    async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
+        let client = self.client(node)?;
         Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
     }
 }

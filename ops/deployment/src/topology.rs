@@ -48,6 +48,8 @@ pub struct Machine {
     pub name: String,
     /// The host name or IP address at which others reach it.
     pub address: String,
+    /// The machines of one region may be lost together. Every machine has one, or none does.
+    pub region: Option<String>,
     /// The address on which it listens, if not `address`.
     pub listen: Option<String>,
     /// If another party runs this machine, which is then only a witness: the key that `tally witness keygen` gave it.
@@ -64,7 +66,7 @@ pub struct Machine {
     pub aggregator: Option<AggregatorPort>,
     /// A front. It also takes the next port.
     pub front: Option<Port>,
-    /// The issuer. It also takes the next port. If no machine has it, uploads need no tokens.
+    /// An issuer. It also takes the next port. If no machine has one, uploads need no tokens.
     pub issuer: Option<Port>,
     /// A relay of the operator's own, which hides nothing from him. It also takes the next port.
     pub relay: Option<Port>,
@@ -86,9 +88,15 @@ pub struct AggregatorPort {
     pub group: GroupId,
     /// Its first port.
     pub port: u16,
-    /// The same for all of a group.
-    #[serde(default)]
-    pub core: Core,
+    /// The same for all of a group. `tally init` writes in the default.
+    pub core: Option<Core>,
+}
+
+impl AggregatorPort {
+    /// The core of an aggregator that exists. Release 0.1 stored none.
+    pub fn core(&self) -> Core {
+        self.core.unwrap_or(Core::Raft)
+    }
 }
 
 /// Who keeps what. It follows from the topology, and decides what survives a restore of all the operator's disks.
@@ -147,8 +155,11 @@ impl Topology {
                     Role::Ledger => machine.ledger = Some(Port { port }),
                     Role::Aggregator => {
                         machine.name = format!("{role}-{group}-{number}");
-                        machine.aggregator =
-                            Some(AggregatorPort { group: GroupId(group.into()), port, core: shape.core });
+                        machine.aggregator = Some(AggregatorPort {
+                            group: GroupId(group.into()),
+                            port,
+                            core: Some(shape.core),
+                        });
                     }
                 }
                 machines.push(machine);
@@ -179,6 +190,19 @@ impl Topology {
             keeper: Some(Port { port: last.port + last.role.services().len() as u16 + number }),
             ..Machine::default()
         }));
+        self
+    }
+
+    /// A [local](Self::local) topology with one more machine, `issuer-2`, at the ports after its last.
+    pub fn with_local_standby(mut self) -> Self {
+        let last = self.nodes().into_iter().max_by_key(|node| node.port).expect("it has witnesses");
+        let issuer = Some(Port { port: last.port + last.role.services().len() as u16 });
+        self.machines.push(Machine {
+            name: "issuer-2".into(),
+            address: last.host,
+            issuer,
+            ..Machine::default()
+        });
         self
     }
 
@@ -248,7 +272,8 @@ impl Topology {
             let is_repeat = self.stock_witnesses[..at].iter().any(|other| other.shares_url_with(witness));
             ensure!(!is_repeat, "two stock witnesses have the URL {}, and would fail together", witness.url);
         }
-        check_counts(&nodes, self.stock_witnesses.len())
+        check_counts(&nodes, self.stock_witnesses.len())?;
+        self.check_regions()
     }
 }
 
@@ -270,7 +295,7 @@ impl Machine {
             machine: self.name.clone(),
             role,
             group,
-            core: self.aggregator.filter(|_| role == Role::Aggregator).map(|at| at.core),
+            core: self.aggregator.filter(|_| role == Role::Aggregator).map(|at| at.core()),
             host: self.address.clone(),
             port,
         };
@@ -352,7 +377,7 @@ fn check_counts(nodes: &[Node], stock_witnesses: usize) -> Result<()> {
     ensure!([0, WITNESSES].contains(&keepers), "there must be {WITNESSES} keepers or none, not {keepers}");
     ensure!(REPLICA_COUNTS.contains(&ledgers), "the ledger needs 3 or 5 replicas, not {ledgers}");
     ensure!(count(Role::Front) > 0, "there must be at least one front");
-    ensure!(count(Role::Issuer) <= 1, "of two issuers one would shut the other out; keep one");
+
     ensure!(count(Role::Aggregator) > 0, "there must be at least one group of aggregators");
     for group in nodes.iter().filter_map(|node| node.group) {
         let replicas = nodes.iter().filter(|node| node.group == Some(group)).count();

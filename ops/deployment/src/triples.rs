@@ -15,7 +15,7 @@ use transport::{Client, Party};
 
 use crate::{
     Deployment, MachineFolder, Node, Operator, Service, Survey, Topology, host::Common,
-    segments_key::segments_seed,
+    keeper_settings::segments_seed,
 };
 
 /// Group 2's nodes are 2001 and so on. So two copies of `admin/` cannot give out one number.
@@ -89,8 +89,7 @@ impl Survey {
     /// Fails if the triple of `group` keeps another shard's counts, as it does after that shard's own triple was down.
     pub(crate) async fn require_no_others_counts(&self, group: GroupId) -> Result<()> {
         let document = &self.config.document;
-        let client =
-            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
+        let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let (mut asked, mut answered) = (0, 0);
         for node in self.writers_of(group)? {
             let Ok((_, id)) = find(&document.triples, &node.machine) else { continue };
@@ -106,7 +105,7 @@ impl Survey {
                 files.iter().filter_map(node::shard_of).find(|it| *it != group && document.is_shard(*it))
             {
                 bail!(
-                    "group {group} is still needed, since it keeps counts of group {other} until their releases are out"
+                    "group {group} is still needed, since it keeps counts of group {other} for a week, and until their releases are out"
                 );
             }
         }
@@ -121,7 +120,7 @@ impl Survey {
     pub(crate) async fn has_started(&self, group: GroupId) -> Result<bool> {
         let writers = self.writers_of(group)?;
         let statuses = Operator::new(&self.deployment)?.statuses(&writers).await;
-        Ok(writers.is_empty() || statuses.iter().flatten().any(|status| status.waiting_for().is_none()))
+        Ok(writers.is_empty() || statuses.iter().flatten().any(|status| status.is_serving()))
     }
 
     fn writers_of(&self, group: GroupId) -> Result<Vec<Node>> {

@@ -17,7 +17,10 @@ use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
 const GATEWAY_SEEDS: &str = "gateway_seeds";
 /// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 4] = ["token", "callers", GATEWAY_SEEDS, "chip_endorsements"];
+const ROTATED: [&str; 6] =
+    ["token", "callers", "status_seed", "plain_text", GATEWAY_SEEDS, "chip_endorsements"];
+/// What `tally migrate` adds. A machine that has one of these keeps its own.
+const ADDED: [&str; 3] = ["segments_key", "issuer", "register"];
 
 /// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
 /// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
@@ -28,7 +31,7 @@ pub fn update_machine(
     let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
     let stays = |own: &Node| offered.iter().any(|node| node.machine == own.machine && node.role == own.role);
     let keeps_a_role = nodes.iter().any(stays);
-    nodes.retain(|node| !node.role.is_outside());
+    nodes.retain(|node| node.role != Role::Keeper);
     let mut files = Vec::new();
     for own @ Node { role, name, .. } in &nodes {
         // The operator has removed its group.
@@ -59,10 +62,16 @@ pub fn update_machine(
         files.push((ours, theirs, path));
     }
 
+    installed.catch_up_with(source)?;
+    crate::probes::copy_files(source, installed)?;
     let mut differences = Vec::new();
     for (mut ours, theirs, path) in files {
         let before = ours.clone();
         ours.extend(ROTATED.iter().filter_map(|&name| Some((name.to_owned(), theirs.get(name)?.clone()))));
+        for (name, value) in theirs.iter().filter(|(name, _)| ADDED.contains(&name.as_str())) {
+            ours.entry(name).or_insert_with(|| value.clone());
+        }
+        crate::migrate::finish::follow(&mut ours, &theirs);
         if ours != before {
             write_settings(&path, &ours)?;
         }
@@ -76,7 +85,9 @@ pub fn update_machine(
 /// Both lists are oldest first. Only a copy that knows of the newest key held may retire any. `None` if it is plainly older.
 fn updated_seeds(held: &[Value], given: &[Value]) -> Option<Vec<Value>> {
     if held.last().is_none_or(|newest| given.contains(newest)) {
-        return Some(given.to_vec());
+        // Any before the oldest held have been retired.
+        let oldest = given.iter().position(|seed| held.contains(seed)).unwrap_or(0);
+        return Some(given[oldest..].to_vec());
     }
     let unknown = given.last().filter(|newest| !held.contains(newest))?;
     Some(held.iter().chain([unknown]).cloned().collect())
@@ -94,7 +105,8 @@ fn trust_of(folder: &MachineFolder, role: Role) -> Result<Value> {
         let path = folder.path().join(read_toml::<tee_emulator::Config>(&folder.config(role))?.trust);
         return Ok(std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?.into());
     }
-    Ok(read_settings(&folder.config(role))?.remove("trust").unwrap_or_default())
+    let name = if role == Role::Witness { "policy" } else { "trust" };
+    Ok(read_settings(&folder.config(role))?.remove(name).unwrap_or_default())
 }
 
 fn is_json(path: &Path) -> bool {

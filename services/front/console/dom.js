@@ -77,7 +77,30 @@ export function table(columns, rows) {
 
 /** Replaces what `parent` holds, and leaves the keyboard on the control that it was on. */
 export function redraw(parent, ...children) {
-  const focused = parent.contains(document.activeElement) && document.activeElement.id;
-  parent.replaceChildren(...children.flat().filter(isGiven));
-  if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
+  const next = h("div", {}, children);
+  const twin = ({ id }) => id && next.querySelector(`#${CSS.escape(id)}`);
+  for (const details of parent.querySelectorAll("details[id][open]")) twin(details)?.setAttribute("open", "");
+  const old = document.activeElement;
+  const focused = parent.contains(old) && twin(old);
+  // A list that left the page, even for a moment, would close and forget what has been typed into it.
+  if (focused && old.matches("select") && depth(old, parent) === depth(focused, next)) {
+    const { value } = focused;
+    if (old.textContent !== focused.textContent) old.replaceChildren(...focused.children);
+    if (old.value !== value) old.value = value;
+    return replaceAround(old, focused, parent);
+  }
+  parent.replaceChildren(...next.childNodes);
+  if (focused) focused.focus({ preventScroll: true });
+}
+
+const depth = (node, root) => (node === root ? 0 : 1 + depth(node.parentNode, root));
+
+/** Gives `old`, and each of its ancestors below `root`, the siblings of its `twin`. */
+function replaceAround(old, twin, root) {
+  if (old === root) return;
+  const [parent, siblings] = [twin.parentNode, [...twin.parentNode.childNodes]];
+  [...old.parentNode.childNodes].filter((node) => node !== old).forEach((node) => node.remove());
+  old.before(...siblings.slice(0, siblings.indexOf(twin)));
+  old.after(...siblings.slice(siblings.indexOf(twin) + 1));
+  replaceAround(old.parentNode, parent, root);
 }

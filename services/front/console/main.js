@@ -2,10 +2,13 @@
 
 import { Problem, session } from "./api.js";
 import { h, loading, notice } from "./dom.js";
+import { alerts } from "./pages/alerts.js";
+import { budget } from "./pages/budget.js";
 import { health } from "./pages/health.js";
 import { jobs } from "./pages/jobs.js";
 import { newJob } from "./pages/new-job.js";
 import { results } from "./pages/results.js";
+import { rollouts } from "./pages/rollouts.js";
 import { signIn } from "./pages/sign-in.js";
 import { transparency } from "./pages/transparency.js";
 
@@ -13,6 +16,9 @@ const PAGES = new Map([
   ["jobs", { title: "Jobs", render: jobs }],
   ["new", { title: "New job", render: newJob, under: "jobs" }],
   ["results", { title: "Results", render: results }],
+  ["alerts", { title: "Alerts", render: alerts }],
+  ["rollouts", { title: "Rollouts", render: rollouts }],
+  ["budget", { title: "Budget", render: budget }],
   ["transparency", { title: "Transparency", render: transparency, isPublic: true }],
   ["health", { title: "Health", render: health }],
 ]);
@@ -103,6 +109,14 @@ signOut.onclick = () => {
   session.end();
   show();
 };
+// A tab inherits the session only if a script opens it.
+for (const kind of ["click", "auxclick"]) {
+  addEventListener(kind, (event) => {
+    const link = event.target.closest?.('a[href^="#/"]');
+    const isForNewTab = event.button === 1 || (event.button === 0 && (event.ctrlKey || event.metaKey || event.shiftKey));
+    if (link && isForNewTab && open(link.href)) event.preventDefault();
+  });
+}
 addEventListener("hashchange", () => {
   scrollTo(0, 0);
   show();

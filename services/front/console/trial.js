@@ -1,13 +1,14 @@
 // A trial of a job: its noisy answer from a simulated fleet, beside the true one. `tally job try --json` is the same report.
 
 import { aside, h, table } from "./dom.js";
+import { nameOf } from "./results/result.js";
 import { beyondBounds, chip, figures, markChip } from "./results/states.js";
-import { label, number, spaced } from "./words.js";
+import { number, spaced } from "./words.js";
 
-export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld }) {
-  const cells = ({ labels, numbers, is_withheld: isWithheld, beyond_bounds: beyond }) => [
+export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts }) {
+  const cells = ({ numbers, is_withheld: isWithheld, beyond_bounds: beyond, ...row }) => [
     [
-      dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
+      nameOf(dimensions, row),
       beyond && [" ", markChip(beyondBounds(beyond), beyondBounds(beyond).words)],
     ],
     ...columns.flatMap(({ kind }, at) => pair(kind, numbers[at], isWithheld)),
@@ -15,16 +16,17 @@ export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered,
   const headings = columns.flatMap(({ name }) => [spaced(name), `true ${spaced(name)}`]);
   return [
     rows.length > 0 && table([dimensions.map(spaced).join(" · ") || "Cohort", ...headings], rows.map(cells)),
-    rows.length < released + withheld && aside(`These are the ${isOrdered ? "first" : "largest"} ${rows.length} of ${number(released + withheld)} cohorts.`),
+    rows.length < cohorts && aside(`These are the ${isOrdered ? "first" : "largest"} ${rows.length} of ${number(cohorts)} cohorts.`),
     aside(notes.join(" ")),
   ];
 }
 
 /** What was released, and the truth to as many decimals. */
-function pair(kind, { released, at_least: atLeast, true: truth }, isWithheld) {
+function pair(kind, { released, at_least: atLeast, of_lower_bounds: isUnsure, true: truth }, isWithheld) {
   const { value, low, high } = released ?? { value: truth, low: truth, high: 1.1 * truth };
-  const look = kind === "count" ? { margin: high - value } : { low, high, isRate: kind === "rate" };
-  const [[figure, interval], [exact]] = [figures({ ...look, value, atLeast }), figures({ ...look, value: truth })];
+  const look = kind === "count" ? { low, high, margin: Math.max(high - value, value - low) } : { low, high, isRate: kind === "rate" };
+  const bound = isUnsure && "of_lower_bounds";
+  const [[figure, interval], [exact]] = [figures({ ...look, value, atLeast, bound }), figures({ ...look, value: truth })];
   return [
     released
       ? [h("strong", {}, figure), " ", h("span", { class: "aside" }, interval)]

@@ -7,6 +7,9 @@ const MONTHS = "Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec".split(" ");
 
 export const number = (value) => NUMBER.format(value).replace("-", "−");
 
+/** Never rounds a little down to nothing. @param {number} value */
+export const small = (value) => (value > 1e-6 && value < 0.01 ? String(Number(value.toPrecision(2))) : number(value));
+
 export const count = (value, thing) => `${number(value)} ${thing}${value === 1 ? "" : "s"}`;
 
 /** Never rounds nearly all up to all, or a little down to nothing. */
@@ -78,7 +81,7 @@ export function question(job) {
 
 /** All that one phone gives the job, and what protects it: a sentence each. */
 export function terms(job) {
-  const { select, sample } = parsed(job.question);
+  const { select, sample, rollout, attach } = parsed(job.question);
   const computed = (name) => Object.hasOwn(select ?? {}, name) && expression(select[name]);
   const counter = ({ name, cap }) =>
     name === sample?.cut
@@ -86,14 +89,15 @@ export function terms(job) {
       : `“${name}” counts ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap} a day in each.`;
   return [
     `A phone adds itself to at most ${count(job.max_cohorts, "cohort")} a day${sample && job.dimensions.length > 0 ? ", drawn at random, and weights its counts" : ""}.`,
-    ...job.dimensions.filter(({ column }) => computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
+    ...(rollout ? [`It gives a candidate model to ${JSON.stringify(rollout.percent)}% of phones. Each picks its own arm, and names it every day.`] : []),
+    ...job.dimensions.filter(({ column }) => !rollout && computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
     ...job.dimensions
       .filter(({ domain }) => domain === "opaque")
       .map(() => "Only phones that have turned it on name a domain, and never a subdomain or a path."),
     ...job.counters.map(counter),
     `Cohorts of fewer than ${count(job.k, "phone")} are withheld.`,
     job.budget
-      ? `Noise limits what all its releases together reveal about one phone to ε = ${job.budget.epsilon}, δ = ${job.budget.delta.toExponential()}.`
+      ? `Noise limits what all its releases together reveal about one phone to ε = ${job.budget.epsilon}, δ = ${Number(job.budget.delta.toPrecision(3)).toExponential()}.`
       : "It adds no noise, which only a test deployment allows.",
   ];
 }

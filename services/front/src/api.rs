@@ -3,11 +3,17 @@
 //! Every request is safe to repeat. A refusal is an RFC 9457 problem. A release that is not out has its
 //! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
 
+mod alerts;
+mod bounds;
+mod budget;
 mod client;
 mod console;
 mod export;
 mod lists;
+mod page;
+mod periods;
 mod prometheus;
+mod rollouts;
 mod selection;
 mod verified_log;
 mod verifying;
@@ -17,23 +23,30 @@ use std::sync::Arc;
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
 use query::{Caveat, Interval, coverage::Census};
-use question::{Formula, Measure, Term, Value};
+use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
     coverage::{Context, Logged},
-    report::{label, label_rows},
+    report::{label, label_rows, labels},
     sql::why_refused_by_any,
     sums::{SumError, sum},
 };
 pub use admission::spending::Spending;
 pub use admission::{earliest_start, hours_missed};
+pub use alerts::{Alert, AlertKind, Watched};
+pub(crate) use alerts::{Watcher, watched_names};
+pub use bounds::{Bound, interval_in_words};
+pub use budget::{BudgetReport, JobBudget, TeamBudget};
 pub use client::{Client, Error};
 pub use configuration::Role;
 pub use console::*;
 pub use export::{Export, Format, Table};
 pub use lists::move_long_lists_out;
+pub use page::Page;
+pub use periods::{Period, PeriodSum};
 pub(crate) use prometheus::Samples;
+pub use rollouts::{DayReport, NewRollout, NextStage, RolloutReport, RolloutState, StageReport};
 pub use selection::{Selection, SumQuery, summed_by};
 pub use verified_log::VerifiedLog;
 pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
@@ -81,14 +94,23 @@ pub struct JobSummary {
     pub name: String,
     /// Whom to ask about it. For a job in SQL that names nobody, the person or the token that created it.
     pub owner: String,
+    /// The team that its entry names. It may be empty.
+    #[serde(default)]
+    pub team: String,
     /// What it is for. It may be empty.
     pub description: String,
     /// Whether it is a term of a job that will go on renewing itself. One that is retired or replaced will not.
     pub renews: bool,
+    /// Whether it is watched for outbreaks.
+    #[serde(default)]
+    pub alerts: bool,
     /// The term before, if the ledger logged this one as a renewal.
     pub renewal_of: Option<Hash>,
     /// When it collects.
     pub slots: Slots,
+    /// The slot from which an amendment takes its place, if one does.
+    #[serde(default)]
+    pub amended_at: Option<protocol::Slot>,
     /// Where witnessed time lies against those slots.
     pub state: JobState,
     /// How many releases it will have.
@@ -127,6 +149,9 @@ pub struct JobReport {
 /// One line about a scheduled release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseSummary {
+    /// Its place in the whole list, from 1.
+    #[serde(default)]
+    pub number: usize,
     /// The id of its job, which matters when a name covers several.
     pub job: Hash,
     /// What it covers.
@@ -245,8 +270,12 @@ pub struct ReleaseReport {
     pub rows: Vec<LabelledRow>,
     /// The subtotals of a `ROLLUP` that were released. Each has labels only for its first few dimensions, and covers
     /// every value of the rest. Phones counted them directly, so they include the cohorts that were withheld.
+    /// Other grouping sets' rows are sums of released cohorts, and say what they are [`grouped_by`](LabelledRow::grouped_by).
     pub totals: Vec<LabelledRow>,
-    /// The cohorts and subtotals that were released, and that the job's `HAVING` or `LIMIT` leaves out of the two lists above.
+    /// For each subtotal, what is left of its counts after the rows under it: withheld cohorts, unlisted values and noise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rest: Vec<LabelledRow>,
+    /// The cohorts and subtotals that were released, and that the job's `GROUPING SETS`, `HAVING` or `LIMIT` leave out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_out: Vec<LabelledRow>,
 }
@@ -269,14 +298,23 @@ pub struct LabelledRow {
     pub cohort: Option<u64>,
     /// Its value in each dimension.
     pub labels: Vec<Value>,
+    /// The places of the dimensions that those are in, unless they are the first few.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub grouped_by: Vec<usize>,
+    /// In the [rest](ReleaseReport::rest) of a subtotal, the places of the dimensions by which the rows beside it differ.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rest_of: Vec<usize>,
     /// One for each column.
     pub estimates: Vec<Estimate>,
     /// One for each measure. `None` where the noise hides whether there is anything to divide by, and for an estimate
     /// for each hour in a release that has missed hours.
     pub measures: Vec<Option<Interval>>,
-    /// The places of those that are [only lower bounds](Self::is_lower_bound).
+    /// The places of those that are only lower bounds.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub measures_at_least: Vec<usize>,
+    /// The places of those that are worked out from lower bounds, and may be too high or too low.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub measures_of_lower_bounds: Vec<usize>,
     /// About how many of its uploads were over even the wide caps, if there surely were some.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond_bounds: Option<u64>,
@@ -297,6 +335,10 @@ pub struct Rate {
     pub interval: Interval,
     /// Whether it is only a lower bound.
     pub at_least: bool,
+    /// It is an upper bound if the phone-days may lack days on which apps were offline. After an outage, one for
+    /// each 1,000 check-ins can be either bound.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bound: Option<Bound>,
 }
 
 /// What a release is from. After an outage there is less of it, and counts for each 1,000 stay comparable.
@@ -306,6 +348,9 @@ pub struct Coverage {
     pub check_ins: u64,
     /// Those of the same hours a day earlier, or as many days earlier as the release is long. It is 0 in a sum of releases.
     pub check_ins_before: u64,
+    /// About how many more hours than usual each of them holds, by the uploads of the day before. It can be negative.
+    #[serde(default)]
+    pub extra_hours: f64,
     /// The time that the uploads of the phones that can answer cover, if that is measured.
     pub phone_days: Option<Interval>,
     /// What the counts for each 1,000 are of.
@@ -342,21 +387,6 @@ impl ReleaseReport {
     /// The places among its columns of the counts that the job selected, or of `uploads` if it has no other column.
     pub fn counts(&self) -> impl Iterator<Item = usize> {
         (usize::from(self.columns.len() > 1)..self.columns.len()).filter(|at| !self.columns[*at].is_part)
-    }
-}
-
-impl LabelledRow {
-    /// Whether the measure with this `formula` scales up a count that is only a lower bound.
-    pub fn is_lower_bound(&self, formula: &Formula) -> bool {
-        let is_low = |column: &usize| self.estimates.get(*column).is_some_and(|it| it.at_least);
-        match formula {
-            Formula::Hourly { column, .. } => is_low(column),
-            Formula::Arithmetic(term) => {
-                term.rises_with_counts()
-                    && term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_low(at)))
-            }
-            _ => false,
-        }
     }
 }
 

@@ -24,6 +24,11 @@ const MAX_KEPT_BLOBS: usize = 4096;
 /// With those that have been dropped, but are still on their way to slow callers.
 const MAX_HELD_BYTES: usize = 2 * MAX_KEPT_BYTES;
 const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_secs(15);
+/// A start reads the whole log in the background, so many entries at a time.
+const PAGE: usize = 1024;
+const PAGE_PAUSE: Duration = Duration::from_millis(10);
+/// How many spare copies are asked about when the ledger is regained.
+const SAMPLE: usize = 2048;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A release's numbers are stored just after it is logged, and some never are. So the pause between two looks for a
 /// blob starts short, and grows by half.
@@ -55,7 +60,7 @@ impl Blobs {
         tokio::spawn(async move {
             while contact.changed().await.is_ok() {
                 let regained = contact.borrow_and_update().is_some();
-                while regained && keeper.give_back(|_| true).await.is_err() {
+                while regained && keeper.check(keeper.names(SAMPLE).await).await.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -113,20 +118,29 @@ impl Blobs {
 
     /// Fetches the blobs that the log names, whether or not anyone has asked for them.
     async fn collect(self, mirror: Mirror) {
-        let mut known: HashSet<Name> = self.spares.names().await.unwrap_or_default().into_iter().collect();
         // When to look for each missing blob, and the pause after that.
-        let (mut wanted, mut read) = (BTreeSet::new(), 0);
+        let (mut wanted, mut read, mut pages) = (BTreeSet::new(), 0, Vec::new());
         loop {
             let changed = mirror.changed();
-            let entries = mirror.read(|catalog| catalog.entries()[read..].to_vec()).unwrap_or_default();
-            read += entries.len();
-            let named = entries.iter().filter_map(|entry| decode(entry).ok()).flat_map(blobs_named_by);
-            let named = Vec::from_iter(named);
-            let public =
-                named.iter().filter(|(shelf, _)| *shelf == Visibility::Public).map(|(_, hash)| *hash);
-            self.for_phones.lock().expect("no holder panics").extend(public);
-            let new = named.into_iter().filter(|name| known.insert(*name));
-            wanted.extend(new.map(|name| (Instant::now(), SHORTEST_PAUSE, name)));
+            let size = mirror.look(|log| log.tree.size()).unwrap_or(0);
+            if read < size {
+                let public = mirror.read(named_for_phones).unwrap_or_default();
+                *self.for_phones.lock().expect("no holder panics") = public;
+            }
+            // The newest first, since the old ones are here already, unless the disk is new.
+            pages.extend((read..size).step_by(PAGE).map(|from| from..size));
+            read = size;
+            if let Some(page) = pages.pop() {
+                let page = mirror.look(|log| Vec::from_iter(log.entries().range(page).take(PAGE)));
+                let named =
+                    page.iter().flatten().filter_map(|entry| decode(entry).ok()).flat_map(blobs_named_by);
+                let new = self.spares.lacking(named.collect()).await;
+                wanted.extend(new.into_iter().map(|name| (Instant::now(), SHORTEST_PAUSE, name)));
+                if !pages.is_empty() && wanted.first().is_none_or(|(due, ..)| *due > Instant::now()) {
+                    sleep(PAGE_PAUSE).await;
+                    continue;
+                }
+            }
 
             let Some(&(due, pause, name)) = wanted.first() else {
                 changed.await;
@@ -156,29 +170,55 @@ impl Blobs {
             sleep(LOOK_FOR_LOSSES_EVERY).await;
             // Releases are too many to ask about one by one.
             let Ok(unstored) = self.ledger.unstored_releases().await else { continue };
-            let unstored: HashSet<_> = unstored.into_iter().collect();
-            _ = self.give_back(|(shelf, hash)| *shelf == Visibility::Public || unstored.contains(hash)).await;
+            let public = self.for_phones.lock().expect("no holder panics").clone();
+            let public = public.into_iter().map(|hash| (Visibility::Public, hash));
+            let names = public.chain(unstored.into_iter().map(|hash| (Visibility::Private, hash)));
+            _ = self.check(names.collect()).await;
         }
     }
 
-    async fn give_back(&self, may_be_lost: impl FnMut(&Name) -> bool) -> Result<(), LedgerError> {
-        let mut names: BTreeSet<_> = self.spares.names().await.unwrap_or_default().into_iter().collect();
-        names.extend(self.kept().keys());
-        // Releases first: they are small, and cannot be published again.
-        for name @ (shelf, hash) in names.into_iter().rev().filter(may_be_lost) {
-            if !self.ledger.has_blob(shelf, &hash).await?
-                && let Some(blob) = self.spares.load(name).await.or_else(|| self.kept_copy(shelf, &hash))
-            {
-                self.ledger.put_blob(shelf, blob).await?;
-                tracing::warn!("the ledger had lost blob {}, and has it back", hash.short());
+    /// Asks about these, and about all the others if any of these is lost.
+    async fn check(&self, names: BTreeSet<Name>) -> Result<(), LedgerError> {
+        if self.give_back(names).await? {
+            while self.give_back(self.names(usize::MAX).await).await.is_err() {
+                sleep(RETRY_PAUSE).await;
             }
         }
         Ok(())
     }
 
+    async fn names(&self, most: usize) -> BTreeSet<Name> {
+        let mut names: BTreeSet<_> = self.spares.names(most).await.unwrap_or_default().into_iter().collect();
+        names.extend(self.kept().keys());
+        names
+    }
+
+    /// Returns whether the ledger had lost any of them.
+    async fn give_back(&self, names: BTreeSet<Name>) -> Result<bool, LedgerError> {
+        let mut was_lost = false;
+        // Releases first: they are small, and cannot be published again.
+        for name @ (shelf, hash) in names.into_iter().rev() {
+            if !self.ledger.has_blob(shelf, &hash).await?
+                && let Some(blob) = self.spares.load(name).await.or_else(|| self.kept_copy(shelf, &hash))
+            {
+                self.ledger.put_blob(shelf, blob).await?;
+                tracing::warn!("the ledger had lost blob {}, and has it back", hash.short());
+                was_lost = true;
+            }
+        }
+        Ok(was_lost)
+    }
+
     fn kept(&self) -> MutexGuard<'_, HashMap<Name, Bytes>> {
         self.kept.lock().expect("no holder panics")
     }
+}
+
+fn named_for_phones(catalog: &protocol::Catalog) -> HashSet<Hash> {
+    let dimensions = catalog.jobs().values().flat_map(|logged| &logged.job.dimensions);
+    let lists = dimensions
+        .filter_map(|it| if let Domain::Listed { blob, .. } = it.domain { Some(blob) } else { None });
+    catalog.models().values().flat_map(|model| model.files.values().copied()).chain(lists).collect()
 }
 
 /// A build is left out: it is large, and can be built and published again.

@@ -15,7 +15,7 @@ use transport::{Callers, RoleToken};
 pub struct Config {
     /// Where it serves HTTPS.
     pub listen: String,
-    /// Where it tells the operator its status, over plain HTTP.
+    /// Where it tells the operator its status.
     pub listen_status: String,
     /// Where it keeps a spare copy of the ledger's blobs. A front that starts without them fetches them.
     pub folder: PathBuf,
@@ -40,6 +40,10 @@ pub struct Config {
     // measured; it costs a front 13 to 14 µs for each such upload. See journal/oblivious-http.md.
     #[serde(default)]
     pub gateway_seeds: Vec<Seed>,
+    /// Where it sends each alert.
+    // Off by default, since it needs the receiver's address. Set it on two fronts once a job has `alert = TRUE`: someone then
+    // hears of an outbreak within seconds of its release, and not when they next look. See journal/outbreak-alerts.md.
+    pub webhook: Option<WebhookConfig>,
     /// Version 0.1 wrote this, and it has no effect.
     #[serde(default, skip_serializing)]
     pub behind_relay: bool,
@@ -60,6 +64,16 @@ pub struct Config {
     pub oidc: Option<OidcConfig>,
     /// Release 0.1's.
     pub powers: Option<Powers>,
+}
+
+/// A receiver of alerts. It is in this file and not in the logged configuration, since such URLs are often secrets.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebhookConfig {
+    /// It is `https`, or `http` to a loopback address.
+    pub url: String,
+    /// A PEM file of certificate authorities that may vouch for it, besides the system's.
+    pub ca: Option<PathBuf>,
 }
 
 /// A group of aggregators.

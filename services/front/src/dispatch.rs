@@ -44,6 +44,7 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// A replica with slow disks or witnesses may take longer.
 const LONGEST_CALL: Duration = Duration::from_secs(6);
 const REMIND_EVERY: Duration = Duration::from_millis(250);
+const REMIND_SPARES_EVERY: Duration = Duration::from_secs(2);
 const REMINDER_PATIENCE: Duration = Duration::from_secs(1);
 /// A replica counts as live for this long after it said that it has a quorum.
 const LIVE_FOR: Duration = Duration::from_millis(500);
@@ -140,8 +141,9 @@ impl Dispatcher {
 
     /// Starts the tasks that ask each replica whether it has a quorum, and the one that looks into unanswered batches.
     pub fn with_reminders(mut self) -> Self {
-        for replica in &self.replicas {
-            self.reminders.spawn(replica.clone().keep_reminding(self.heard_of_quorum.clone()));
+        for (place, replica) in self.replicas.iter().enumerate() {
+            let preferred = self.replicas[..place].to_vec();
+            self.reminders.spawn(replica.clone().keep_reminding(preferred, self.heard_of_quorum.clone()));
         }
         self.reminders.spawn(self.blockage.clone().keep_testing(self.replicas.clone()));
         self
@@ -193,18 +195,18 @@ impl Dispatcher {
                 break;
             }
             let hedge_after = self.hedge_after(calls.len());
-            calls.push(replica.call_until(body.clone(), deadline));
+            calls.push(async move { Some((replica, replica.call_until(body.clone(), deadline).await?)) });
             tokio::select! {
-                answer = calls.next() => if let Some(Some(outcomes)) = answer {
-                    return Some(self.with_second_opinion(replica, body, outcomes).await);
+                answer = calls.next() => if let Some(Some((first, outcomes))) = answer {
+                    return Some(self.with_second_opinion(first, body, outcomes).await);
                 },
                 () = replica.fails_to_answer(), if !self.are_nodes => {}
                 () = replica.falls_silent(hedge_after), if self.are_nodes => {}
             }
         }
         while let Some(answer) = calls.next().await {
-            if answer.is_some() {
-                return answer;
+            if let Some((first, outcomes)) = answer {
+                return Some(self.with_second_opinion(first, body, outcomes).await);
             }
         }
         None
@@ -234,7 +236,11 @@ impl Dispatcher {
 
 impl Replica {
     /// Each replica has a task of its own for this, so a frozen one delays nothing.
-    async fn keep_reminding(self: Arc<Self>, heard_of_quorum: Arc<Mutex<Option<Instant>>>) {
+    async fn keep_reminding(
+        self: Arc<Self>,
+        preferred: Vec<Arc<Self>>,
+        heard_of_quorum: Arc<Mutex<Option<Instant>>>,
+    ) {
         let mut complained = false;
         loop {
             let asked = self.round_trips().ask(Instant::now());
@@ -248,7 +254,7 @@ impl Replica {
             if has_quorum {
                 *heard_of_quorum.lock().expect("no holder panics") = Some(Instant::now());
             }
-            sleep(REMIND_EVERY).await;
+            sleep(if self.is_spare(&preferred) { REMIND_SPARES_EVERY } else { REMIND_EVERY }).await;
         }
     }
 

@@ -1,6 +1,9 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
+mod alerts;
+mod amend;
 mod auth;
+mod budget;
 mod clauses;
 pub(crate) mod coverage;
 mod create;
@@ -13,11 +16,14 @@ mod metrics;
 mod publish;
 mod releases;
 pub(crate) mod report;
+mod rollouts;
 mod room;
 mod schema;
 mod series;
 pub(crate) mod sql;
+mod subtotals;
 pub(crate) mod sums;
+mod teams;
 mod transparency;
 mod trial;
 
@@ -36,6 +42,7 @@ use axum::{
 };
 use http::header::CONTENT_TYPE;
 use ledger_client::{Ledger, LedgerError};
+use log_copy::{About, LogCopy};
 use protocol::{Catalog, Endorsers, Hash};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Semaphore, task::spawn_blocking};
@@ -48,6 +55,7 @@ use crate::{
     groups::Groups,
     mirror::Mirror,
     oidc::{self, SignIn},
+    webhook::Webhook,
 };
 
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -75,15 +83,17 @@ struct Shared {
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
     last_endorsements: Arc<Mutex<Option<transparency::Listed>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
+    watched: Arc<tokio::sync::Mutex<alerts::Kept>>,
 }
 
-/// Every route under `/api/`.
+/// Every route under `/api/`. It also starts to tell the `webhook` of alerts.
 pub fn router(
     mirror: Mirror,
     ledger: Ledger,
     blobs: Blobs,
     groups: Arc<Groups>,
     sign_in: Arc<SignIn>,
+    webhook: Option<Arc<Webhook>>,
 ) -> Router {
     let tokens = Arc::new(auth::Tokens::new(sign_in.clone(), groups.settings.clone(), ledger.clone()));
     let guard = |role, in_doubt| from_fn_with_state((role, in_doubt, tokens.clone()), auth::require);
@@ -91,26 +101,58 @@ pub fn router(
     let publishing = Router::new()
         .route("/api/files", post(publish::file))
         .route("/api/builds", post(publish::build))
-        .route("/api/models", post(publish::model));
+        .route("/api/models", post(publish::model))
+        .route("/api/candidates", post(publish::candidate))
+        .route("/api/rollouts", post(rollouts::start))
+        .route("/api/rollouts/{job}/stages", post(rollouts::widen))
+        .route("/api/rollouts/{job}/promote", post(rollouts::promote));
     let creating = Router::new()
         .route("/api/jobs", post(create::from_json))
         .route("/api/sql/jobs", post(sql::create))
+        .route("/api/rollouts/{job}/back", post(rollouts::back))
         .route("/api/sql/try", post(trial::run))
         .route("/api/jobs/{job}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))
+        .route("/api/budget", get(budget::report))
+        .route("/api/fleet", get(sql::fleet))
         .route("/api/schema", get(schema::described))
         .route("/api/schema.toml", get(schema::text))
         .route("/api/sql/plan", post(sql::plan))
+        .route("/api/alerts", get(alerts::list))
         .route("/api/metrics", get(metrics::results))
         .route("/api/jobs", get(jobs::list))
-        .route("/api/jobs/{job}", get(jobs::show))
         .route("/api/jobs/{job}/export/{format}", get(export::export))
+        .route("/api/rollouts/{job}", get(rollouts::show))
         .route("/api/jobs/{job}/sum", get(export::sum))
+        .route("/api/jobs/{job}/sums/{period}", get(export::sums))
         .route("/api/jobs/{job}/held-back/{end}", get(held_back::estimate))
-        .route("/api/jobs/{job}/releases", get(releases::list))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(releases::labelled))
         .route("/api/jobs/{job}/releases/{start}/{end}/raw", get(releases::raw));
+    let shared = Shared {
+        mirror,
+        ledger,
+        blobs,
+        groups,
+        tokens: tokens.clone(),
+        released: Arc::default(),
+        last_record: Arc::default(),
+        last_endorsements: Arc::default(),
+        rendered: Arc::default(),
+        watched: Arc::default(),
+    };
+    if let Some(webhook) = webhook {
+        let shared = shared.clone();
+        tokio::spawn(webhook.keep_telling(move || {
+            let shared = shared.clone();
+            async move { shared.alerts().await }
+        }));
+    }
+    // Only these two say no more of a job than the public log does.
+    let reading = reading
+        .route_layer(from_fn_with_state(shared.clone(), teams::require_reader))
+        .route("/api/jobs/{job}", get(jobs::show))
+        .route("/api/jobs/{job}/releases", get(releases::list));
     publishing
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
@@ -119,17 +161,7 @@ pub fn router(
         .route("/api/endorsements", get(transparency::endorsements).post(publish::endorsement))
         .route("/api/transparency", get(transparency::record))
         .route("/api/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
-        .with_state(Shared {
-            mirror,
-            ledger,
-            blobs,
-            groups,
-            tokens,
-            released: Arc::default(),
-            last_record: Arc::default(),
-            last_endorsements: Arc::default(),
-            rendered: Arc::default(),
-        })
+        .with_state(shared)
         .merge(oidc::router(sign_in))
 }
 
@@ -156,9 +188,16 @@ impl Shared {
     ) -> Result<T, Problem> {
         let unknown =
             || Problem::not_found("unknown_job", "no job has that name or id; see `tally job list`");
-        self.read(|catalog| {
-            look(catalog, &Series::find(catalog, job, |job| self.groups.is_retired(job)).ok_or_else(unknown)?)
+        self.look(|log| {
+            look(
+                &log.catalog,
+                &Series::find(log, job, |job| self.groups.is_retired(job)).ok_or_else(unknown)?,
+            )
         })
+    }
+
+    fn look<T>(&self, look: impl FnOnce(&LogCopy) -> Result<T, Problem>) -> Result<T, Problem> {
+        self.mirror.look(|log| look(log)).ok_or_else(starting)?
     }
 }
 
@@ -195,6 +234,13 @@ async fn read_document<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
 fn parse_document<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     serde_json::from_slice(body).map_err(|error| {
         Problem::bad_request("bad_json", format!("the body is not the JSON expected: {error}"))
+    })
+}
+
+/// A catalog that knows all about `job`. It may read the disk.
+fn about<'a>(log: &'a LogCopy, job: &protocol::Job) -> Result<About<'a>, Problem> {
+    log.about(job).ok_or_else(|| {
+        Problem::unavailable("log_unreadable", "this front cannot read its copy of the log; try another")
     })
 }
 
@@ -237,8 +283,10 @@ mod tests {
     /// A front whose ledger has only the given routes.
     async fn front_before(routes: Router, folder: &tempfile::TempDir) -> Shared {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
-        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &RoleToken::generate());
-        tokio::spawn(transport::serve(listener, routes));
+        let token = RoleToken::generate();
+        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &token);
+        let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
+        tokio::spawn(transport::serve_as(listener, identity, routes));
         let spares = Spares::open(folder.path(), "test").unwrap();
         let mirror = Mirror::follow(ledger.clone(), keyless_trust().into(), platform::Clock::system());
         let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
@@ -254,6 +302,7 @@ mod tests {
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
             rendered: Arc::default(),
+            watched: Arc::default(),
         }
     }
 
@@ -310,7 +359,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let shared = front_before(ledger_with(|| (2, Configuration::default()), || ()), &folder).await;
         let first = hear_of(&shared.mirror, &job(0.5, START));
-        let caller = Extension(auth::Caller("engineer".into()));
+        let caller = Extension(teams::Caller::named("engineer"));
         let retiring = jobs::retire(State(shared.clone()), caller, Path("weekly".into()));
         let (outcome, successor) = while_behind(&shared, &job(0.25, START.plus(7 * 24)), retiring).await;
         _ = outcome.unwrap();
@@ -327,7 +376,7 @@ mod tests {
         let last_day = START.plus(6 * 24).day();
         let due = shared.read(|catalog| Ok(admission::renewals_due(catalog, &[].into(), last_day)));
         *RENEWAL.lock().unwrap() = Some((shared.mirror.clone(), due.unwrap().remove(0)));
-        let caller = Extension(auth::Caller("engineer".into()));
+        let caller = Extension(teams::Caller::named("engineer"));
         _ = jobs::retire(State(shared.clone()), caller, Path("weekly".into())).await.unwrap();
         assert_eq!(shared.groups.configuration().retired.len(), 2);
     }
@@ -341,7 +390,7 @@ mod tests {
         let routes = ledger_with(latest, || ()).route("/v1/jobs/{count}", post(async || ()));
         let shared = front_before(routes, &folder).await;
         shared.mirror.hear_of(vec![vec![0].into()], START.time());
-        let caller = auth::Caller("engineer".into());
+        let caller = teams::Caller::named("engineer");
         let (outcome, _) = while_behind(&shared, &job, create::log(&shared, job.clone(), &caller)).await;
         assert_eq!(outcome.err().map(|problem| problem.code.to_string()), Some("retired".into()));
     }
@@ -354,7 +403,7 @@ mod tests {
         let jobs = [14, 7, 0].map(|day| encode(&Entry::Job(job(0.5, START.plus(24 * day)))).into());
         let now = START.plus(24 * 15);
         shared.mirror.hear_of(jobs.into(), now.time());
-        let caller = Extension(auth::Caller("engineer".into()));
+        let caller = Extension(teams::Caller::named("engineer"));
         _ = jobs::retire(State(shared.clone()), caller, Path("weekly".into())).await.unwrap();
         let retired = &shared.groups.configuration().retired;
         let due = shared.read(|catalog| Ok(admission::renewals_due(catalog, retired, now.day()).len()));
@@ -371,7 +420,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let shared = front_before(retiring_ledger(), &folder).await;
         let [_, middle, last] = three_in_a_row(&shared);
-        let caller = Extension(auth::Caller("engineer".into()));
+        let caller = Extension(teams::Caller::named("engineer"));
         let outcome = jobs::retire(State(shared.clone()), caller, Path(middle.to_string())).await;
         let refusal = outcome.expect_err("it is refused");
         assert!(refusal.status == 409 && refusal.detail.contains(&last.short()), "{refusal:?}");
@@ -386,7 +435,7 @@ mod tests {
         let shared = front_before(ledger_with(|| (0, Configuration::default()), race), &folder).await;
         MIRROR.get_or_init(|| shared.mirror.clone());
         let [_, middle] = [0, 7].map(|day| hear_of(&shared.mirror, &job(0.25, START.plus(24 * day))));
-        let caller = Extension(auth::Caller("engineer".into()));
+        let caller = Extension(teams::Caller::named("engineer"));
         let outcome = jobs::retire(State(shared.clone()), caller, Path(middle.to_string())).await;
         let problem = outcome.expect_err("it tells of the gap");
         assert!(problem.status == 409 && problem.detail.contains("is not renewed"), "{problem:?}");
@@ -415,7 +464,7 @@ mod tests {
 
         // As other retirements would hold them, each waiting for a second.
         let _others = ASKING.acquire_many(15).await;
-        let caller = Extension(auth::Caller("engineer".into()));
+        let caller = Extension(teams::Caller::named("engineer"));
         let mut retiring = pin!(jobs::retire(State(shared.clone()), caller, Path(id.to_string())));
         poll_fn(|context| {
             assert!(retiring.as_mut().poll(context).is_pending());

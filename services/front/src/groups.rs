@@ -25,6 +25,8 @@ pub struct Route {
     pub batcher: Arc<Batcher>,
     /// For anything else.
     pub replicas: Replicas,
+    /// The addresses of the group's own machines.
+    pub members: Vec<String>,
 }
 
 impl Groups {
@@ -95,7 +97,9 @@ impl Groups {
                 let new = || (nodes.clone(), batcher(Dispatcher::of_nodes(client.clone(), nodes.clone())));
                 let batcher = to_nodes.get_or_insert_with(new).1.clone();
                 let replicas = Replicas::new(naming(client, id), nodes.clone());
-                routes.insert(id, Arc::new(Route { batcher, replicas }));
+                let own = document.triples.get(&id).into_iter().flat_map(|triple| triple.nodes.values());
+                let members = own.map(|node| dial.get(&node.host).unwrap_or(&node.host).clone()).collect();
+                routes.insert(id, Arc::new(Route { batcher, replicas, members }));
             } else {
                 routes.entry(id).or_insert_with(|| Route::to_group(client, id, &group.hosts));
             }
@@ -106,7 +110,11 @@ impl Groups {
 impl Route {
     fn to_group(client: &Client, id: GroupId, addresses: &[String]) -> Arc<Self> {
         let batcher = batcher(Dispatcher::new(naming(client, id), addresses.to_vec()));
-        Arc::new(Self { batcher, replicas: Replicas::new(naming(client, id), addresses.to_vec()) })
+        Arc::new(Self {
+            batcher,
+            replicas: Replicas::new(naming(client, id), addresses.to_vec()),
+            members: addresses.to_vec(),
+        })
     }
 }
 

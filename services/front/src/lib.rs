@@ -25,9 +25,11 @@ mod server;
 mod settings;
 mod spares;
 mod status;
+mod verdicts;
 mod vitals;
+mod webhook;
 
-pub use config::{Config, Group};
+pub use config::{Config, Group, WebhookConfig};
 pub use console::{page_with_banner, router as console_pages};
 pub use oidc::check_issuer;
 pub use server::run;

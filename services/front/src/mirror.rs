@@ -2,14 +2,16 @@
 
 use std::{
     ops::Deref,
-    sync::{Arc, RwLock},
+    path::PathBuf,
+    sync::{Arc, Mutex, RwLock},
     time::{Duration, Instant},
 };
 
+use audit::Reviewed;
 use ledger_client::{Ledger, LedgerError};
 use log_copy::{LogCopy, Views};
 use platform::Clock;
-use protocol::{Advance, Catalog, GroupId, Trust};
+use protocol::{Advance, Catalog, Endorsers, GroupId, Trust};
 use tlog::Witnessed;
 use tokio::sync::{Notify, watch};
 
@@ -28,6 +30,8 @@ pub struct Mirror(Arc<Shared>);
 struct Shared {
     /// The lock is held only to take a reference or to change the log, so nobody waits for a slow reader.
     log: RwLock<Arc<Log>>,
+    /// Held through each change, which may be made to a copy.
+    changing: Mutex<()>,
     changed: Notify,
     contact: watch::Sender<Option<Instant>>,
 }
@@ -35,6 +39,8 @@ struct Shared {
 /// One consistent state of the log.
 pub struct Log {
     copy: LogCopy,
+    /// The verdict on the entries that it had when it was last saved.
+    pub reviewed: Arc<Reviewed>,
     pub bundles: EntryBundles,
     /// `None` if no offer is current.
     pub views: Option<Views>,
@@ -43,16 +49,24 @@ pub struct Log {
 }
 
 impl Mirror {
-    /// Starts a task that follows `ledger` for good.
-    pub fn follow(ledger: Ledger, trust: Arc<Trust>, clock: Clock) -> Self {
+    /// Starts a task that follows `ledger` for good, from the end of whatever was `saved`.
+    pub fn resume(
+        ledger: Ledger,
+        trust: Arc<Trust>,
+        clock: Clock,
+        saved: Option<(LogCopy, Reviewed)>,
+    ) -> Self {
+        let (copy, reviewed) = saved.unwrap_or_else(|| (LogCopy::new(trust.clone()), Reviewed::default()));
         let log = Log {
-            copy: LogCopy::new(trust.clone()),
+            copy,
+            reviewed: reviewed.into(),
             bundles: EntryBundles::default(),
             views: None,
             cache_control: cache_control(&clock),
         };
         let mirror = Self(Arc::new(Shared {
             log: RwLock::new(log.into()),
+            changing: Mutex::default(),
             changed: Notify::new(),
             contact: watch::Sender::new(None),
         }));
@@ -74,6 +88,25 @@ impl Mirror {
             }
         });
         mirror
+    }
+
+    /// Moves old entries to `folder`, once it has judged them by the `endorsers`. It returns only if some that are there turn out
+    /// to be damaged.
+    pub async fn keep_saving(
+        &self,
+        folder: PathBuf,
+        endorsers: impl Fn() -> Option<Endorsers>,
+    ) -> anyhow::Result<()> {
+        let unsaved = |log: &Log| {
+            Ok(log.to_save()?.and_then(|copy| Some((copy, log.reviewed.extended(log, &endorsers()?, &[])))))
+        };
+        let shed = |saved, reviewed: Reviewed| {
+            self.change(|log| {
+                log.copy.shed(&saved);
+                log.reviewed = reviewed.into();
+            });
+        };
+        log_copy::keep_saving(folder, || self.look(unsaved).unwrap_or(Ok(None)), shed).await
     }
 
     /// Looks at the catalog. `None` before the first checkpoint.
@@ -104,7 +137,7 @@ impl Mirror {
     }
 
     async fn catch_up(&self, ledger: &Ledger, trust: &Trust, clock: &Clock) -> Result<(), LedgerError> {
-        let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
+        let position = self.0.log.read().expect("no writer panics").catalog.position().clone();
         let (advance, witnessed) = ledger.follow(position, &trust.ledger).await?;
         self.take_in(advance, &witnessed, clock);
         Ok(())
@@ -117,31 +150,44 @@ impl Mirror {
         {
             return;
         }
+        self.change(|log| {
+            log.copy.advance(advance, witnessed);
+            log.cache_control = cache_control(clock);
+        });
+        self.0.changed.notify_waiters();
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Log)) {
+        let _changing = self.0.changing.lock().expect("no holder panics");
         let mut shared = self.0.log.write().expect("no writer panics");
         if Arc::strong_count(&shared) > 1 {
             std::thread::sleep(READERS_LEAVE_WITHIN);
         }
         if let Some(log) = Arc::get_mut(&mut shared) {
-            log.advance(advance, witnessed, clock);
+            log.change(change);
             drop(shared);
         } else {
             // Its readers keep the old one, and check-ins go on with it until the new one is ready.
             let old = Arc::clone(&shared);
             drop(shared);
             let (copy, bundles) = (old.copy.clone(), old.bundles.clone());
-            let mut new = Log { copy, bundles, views: None, cache_control: old.cache_control.clone() };
-            new.advance(advance, witnessed, clock);
+            let mut new = Log {
+                copy,
+                reviewed: old.reviewed.clone(),
+                bundles,
+                views: None,
+                cache_control: old.cache_control.clone(),
+            };
+            new.change(change);
             *self.0.log.write().expect("no writer panics") = new.into();
         }
-        self.0.changed.notify_waiters();
     }
 }
 
 impl Log {
-    fn advance(&mut self, advance: Advance, witnessed: &Witnessed, clock: &Clock) {
-        self.copy.advance(advance, witnessed);
-        self.bundles.extend_to(self.copy.catalog.entries());
-        self.cache_control = cache_control(clock);
+    fn change(&mut self, change: impl FnOnce(&mut Self)) {
+        change(self);
+        self.bundles.extend_to(self.copy.entries());
         self.views = self.current_offer().and_then(|offer| Views::of(self, offer));
     }
 }
@@ -162,6 +208,10 @@ fn cache_control(clock: &Clock) -> http::HeaderValue {
 
 #[cfg(test)]
 impl Mirror {
+    pub fn follow(ledger: Ledger, trust: Arc<Trust>, clock: Clock) -> Self {
+        Self::resume(ledger, trust, clock, None)
+    }
+
     /// Takes in a checkpoint that adds `entries`, and was witnessed at `time`.
     pub fn hear_of(&self, entries: Vec<bytes::Bytes>, time: u64) {
         use tlog::{Checkpoint, Hash, Signer};
@@ -169,10 +219,10 @@ impl Mirror {
         let witness = Signer::witness("witness", &[1; 32]);
         let policy =
             tlog::Policy { witnesses: vec![witness.vkey()], quorum: 1, ..crate::keyless_trust().ledger };
-        let mut tree = self.look(|log| log.tree.clone()).unwrap_or_default();
+        let mut tree = self.look(|log| log.tree.frontier(log.tree.size())).flatten().unwrap_or_default();
         entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
         let size = tree.size();
-        let checkpoint = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
+        let checkpoint = Checkpoint { origin: "log".into(), size, root: tree.root() };
         let checkpoint = Signer::log("log", &[0; 32]).sign(&checkpoint) + &witness.cosign(&checkpoint, time);
         let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
         let (advance, witnessed) =
@@ -215,10 +265,11 @@ mod tests {
 
     #[tokio::test]
     async fn spare_copies_are_offered_to_a_ledger_that_was_reached_before_they_were_opened() {
+        let token = transport::RoleToken::generate();
         let listen = async || {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
-            (Ledger::new(vec![address], &transport::RoleToken::generate()), listener)
+            (Ledger::new(vec![address], &token), listener)
         };
         let ((silent, _kept_open), (ledger, listener)) = (listen().await, listen().await);
         let mirror = Mirror::follow(silent, keyless_trust().into(), Clock::system());
@@ -229,7 +280,9 @@ mod tests {
         let _blobs = Blobs::start(ledger, spares, &mirror);
 
         let call = timeout(Duration::from_secs(30), listener.accept()).await;
-        let (mut connection, _) = call.expect("the ledger is never asked whether it has the copy").unwrap();
+        let (connection, _) = call.expect("the ledger is never asked whether it has the copy").unwrap();
+        let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
+        let mut connection = identity.accept(connection).await.unwrap();
         let mut request = [0; 15];
         connection.read_exact(&mut request).await.unwrap();
         assert_eq!(&request, b"HEAD /v1/blobs/");

@@ -82,8 +82,8 @@ async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<
         || Problem::not_found("no_such_tile", "the log has no such tile; read its checkpoint again");
     let path: TilePath = path.parse().map_err(|_| missing())?;
     let read = |log: &Log| match path {
-        TilePath::Hashes(id) => log.tree.tile(id).map(Bytes::from),
-        TilePath::Entries(id) => log.bundles.get(id, log.catalog.entries()),
+        TilePath::Hashes(id) => id.hashes(&log.tree).map(Bytes::from),
+        TilePath::Entries(id) => log.bundles.get(id, log.entries()),
     };
     shared.look(|log| read(log).ok_or_else(missing)).map(kept)
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use ledger_client::Ledger;
 use platform::Clock;
 use serving::{Callers, Certificates, Threads, Tls};
-use transport::{Client, Limits, Party, health_routes, listen, serve};
+use transport::{Client, Limits, Party, health_routes, listen, serve_as};
 
 use crate::{
     Config, blobs::Blobs, console, engineers, freshness::Freshness, gateway::Gateway, groups::Groups,
     mirror::Mirror, oidc::SignIn, phones::Phones, public, settings::Settings, spares::Spares, status,
+    webhook::Webhook,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -23,11 +24,14 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let status_listener = listen(&config.listen_status).await?;
     let spares = Spares::open(&config.folder, &config.trust.deployment)?;
     tokio::spawn(spares.clone().keep_claiming());
+    let webhook = config.webhook.as_ref().map(|it| Webhook::new(it, spares.clone())).transpose()?;
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, &config.token);
-    let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
+    let (trust, log_folder) = (Arc::new(config.trust), config.folder.join("log"));
+    let saved = log_copy::LogCopy::open(&log_folder, &trust)?;
+    let mirror = Mirror::resume(ledger.clone(), trust, clock.clone(), saved);
 
-    let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
+    let client = Client::holding(config.token.shown_to(Party::Aggregator));
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
@@ -35,26 +39,42 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let sign_in = SignIn::follow(settings.clone());
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     let others = public::router(freshness.clone(), blobs.clone())
+        .merge(crate::verdicts::router(mirror.clone(), groups.clone()))
         .merge(console::router_for(sign_in.clone()))
-        .merge(engineers::router(mirror.clone(), ledger, blobs, groups, sign_in.clone()));
+        .merge(engineers::router(
+            mirror.clone(),
+            ledger,
+            blobs,
+            groups.clone(),
+            sign_in.clone(),
+            webhook.clone(),
+        ));
     let phones = Arc::new(Phones::new(freshness, gateway, others));
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
     let served = phones.clone();
-    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, move || {
-        spares
-            .problem()
-            .into_iter()
-            .chain(settings.problem().map(str::to_owned))
-            .chain(sign_in.provider().err().map(|why| why.detail))
-            .chain(crate::gateway::problem(&served))
-            .collect()
-    });
-    tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
+    let status =
+        status::router(mirror.clone(), vitals.clone(), phones.gateway.keys(), certificates, move || {
+            spares
+                .problem()
+                .into_iter()
+                .chain(settings.problem().map(str::to_owned))
+                .chain(sign_in.provider().err().map(|why| why.detail))
+                .chain(webhook.as_ref().and_then(|it| it.problem()))
+                .chain(crate::gateway::problem(&served))
+                .collect()
+        });
+    let identity = config.callers.identity(config.token.plain_text());
+    tokio::spawn(serve_as(status_listener, identity, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
-    platform::shutdown_signal().await;
+    let endorsers =
+        || Some(groups.configuration()).filter(|it| it.exists()).map(|it| it.document.endorsers.clone());
+    tokio::select! {
+        () = platform::shutdown_signal() => {}
+        damage = mirror.keep_saving(log_folder, endorsers) => damage?,
+    }
     vitals.drain.run().await;
     Ok(())
 }

@@ -98,11 +98,21 @@ impl Spares {
         blob.await.inspect_err(|why| tracing::warn!("{why:#}")).ok()?.map(Bytes::from)
     }
 
-    /// The blobs that have a file.
-    pub async fn names(&self) -> Result<Vec<Name>> {
-        self.on_disk(|folder| {
+    /// Those of `names` that have no file.
+    pub async fn lacking(&self, names: Vec<Name>) -> Vec<Name> {
+        let all = names.clone();
+        let lacking = self.on_disk(|folder| {
+            Ok(names.into_iter().filter(|it| !folder.path().join(file_name(*it)).exists()).collect())
+        });
+        lacking.await.unwrap_or(all)
+    }
+
+    /// The blobs that have a file, or so many of them.
+    pub async fn names(&self, most: usize) -> Result<Vec<Name>> {
+        self.on_disk(move |folder| {
             Ok(fs::read_dir(folder.path())?
                 .filter_map(|file| parse(file.ok()?.file_name().to_str()?))
+                .take(most)
                 .collect())
         })
         .await
@@ -116,7 +126,13 @@ impl Spares {
         why.map(|why| format!("it cannot write its spare copies of releases: {why}"))
     }
 
-    async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
+    /// A file that is no blob. `None` if it is missing, damaged or unreadable.
+    pub async fn read(&self, file: String) -> Option<Vec<u8>> {
+        self.on_disk(move |folder| folder.load(&file)).await.ok()?
+    }
+
+    /// Once this returns, the file outlives a power cut.
+    pub async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
         let failure = self.failure.clone();
         self.on_disk(move |folder| {
             let outcome = folder.store(&file, &bytes);

@@ -7,7 +7,7 @@ use configuration::{Change, IssuerReport};
 use futures_util::future::try_join_all;
 use ledger_client::Ledger;
 use platform::Seed;
-use protocol::{Day, Hash, LogPosition, RunLength, Slot, Trust};
+use protocol::{Day, Hash, RunLength, Slot, Trust};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
@@ -27,7 +27,8 @@ const ACCOUNTS_ARE_REPLACED: &str = "its `accounts` have been replaced by others
 /// What the issuer has learnt from the ledger. While that is out of reach, the last of it holds.
 pub struct Calendar {
     pub length: RunLength,
-    position: watch::Sender<LogPosition>,
+    /// The log's witnessed size and time.
+    position: watch::Sender<(u64, u64)>,
     keys: watch::Sender<BTreeMap<Day, Published>>,
     seed_is_replaced: watch::Sender<bool>,
     /// `None` until the ledger has said.
@@ -68,8 +69,7 @@ impl Calendar {
 
     /// The size and time of the newest witnessed checkpoint, once there is one.
     pub fn witnessed(&self) -> Option<(u64, u64)> {
-        let position = self.position.borrow();
-        (position.time() > 0).then(|| (position.size(), position.time()))
+        Some(*self.position.borrow()).filter(|(_, time)| *time > 0)
     }
 
     pub fn today(&self) -> Option<Day> {
@@ -114,13 +114,10 @@ impl Calendar {
     }
 
     pub async fn follow(&self, ledger: &Ledger, trust: &Trust) -> Infallible {
-        let mut position = LogPosition::default();
         loop {
-            match ledger.follow(position.clone(), &trust.ledger).await {
-                Ok((advance, _)) => {
-                    position.pass(&advance);
-                    self.position.send_replace(position.clone());
-                }
+            let last = *self.position.borrow();
+            match ledger.follow_time(last, &trust.ledger).await {
+                Ok(position) => _ = self.position.send_replace(position),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
@@ -143,14 +140,14 @@ impl Calendar {
             };
             let runs: Vec<_> =
                 self.length.runs(days_around(today, days_published_ahead(self.length))).collect();
-            clerk.forget_before(runs[0]).await;
+            clerk.forget_before(runs[0]);
             let outcome = self.publish(ledger, &mut ring, accounts, &runs).await;
             if let (Err(why), false) = (&outcome, complained) {
                 tracing::warn!("keys cannot be published just now: {why}");
             }
             complained = outcome.is_err();
             let pause = if complained { RETRY_PAUSE } else { CHECK_EVERY };
-            _ = timeout(pause, positions.wait_for(|position| day_at(position.time()) != today)).await;
+            _ = timeout(pause, positions.wait_for(|(_, time)| day_at(*time) != today)).await;
         }
     }
 

@@ -1,219 +1,142 @@
-//! The one thread that writes the registers. It does a group commit: one sync for all the requests that came during
-//! the last.
+//! The way to the [`Desk`](crate::desk::Desk), for phones' requests and for those that a standby forwards.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    io,
     sync::Arc,
-    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
+use axum::{Router, body::Body, extract::State, routing::post};
+use futures_util::future::join_all;
 use id_table::{Fingerprint, Use};
-use platform::{DataFolder, RegisterName, Seed};
-use protocol::Day;
-use tokio::sync::{mpsc, oneshot, watch};
-
-use crate::{
-    copies::{Commit, Copies},
-    register::Register,
+use protocol::{Day, Hash, decode, encode};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::timeout,
 };
+use transport::{Client, Method, Metrics, Problem, read_body};
 
-/// Requests that may wait for the disk.
-const MAX_WAITING: usize = 4096;
-/// The least time from one sync to the next. On a fast disk nearly every request would otherwise have its own.
-const PACE: Duration = Duration::from_millis(20);
+use crate::archive::Archive;
+
+/// Requests that may wait for a commit.
+pub const MAX_WAITING: usize = 4096;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// As for a replica. By then every request that waits for the write has been refused.
 const HANGS_AFTER: Duration = Duration::from_secs(10);
+/// In percent of a keeper's limit.
+const NEARLY_FULL: u64 = 75;
 
-/// The way to the clerk.
+/// The body lists runs and lines. The answer has a byte for each: its place in [`USES`], or any other for "ask again".
+const FORWARD_PATH: &str = "/v1/lines";
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
+const USES: [Use; 3] = [Use::First, Use::Retry, Use::Second];
+
 #[derive(Clone)]
 pub struct Clerk {
-    errands: mpsc::Sender<Errand>,
-    copies: Arc<Copies>,
-    writing_since: watch::Receiver<Option<Instant>>,
+    pub errands: mpsc::Sender<Errand>,
+    /// The calendar's word on which runs are over.
+    pub first_run: watch::Sender<u32>,
+    pub standing: watch::Receiver<Standing>,
+    pub writing_since: watch::Receiver<Option<Instant>>,
+    pub archive: Arc<Archive>,
+    /// The key by which the keepers should know us.
+    pub key: Hash,
 }
 
-/// The clerk's own side.
-pub struct Desk {
-    folder: DataFolder,
-    copies: Arc<Copies>,
-    /// Names the files that this process writes.
-    writer: u64,
-    errands: mpsc::Receiver<Errand>,
-    registers: BTreeMap<Day, Register>,
-    /// Earlier registers are gone, so nobody can say who has had a token.
-    first_day: Day,
-    writing_since: watch::Sender<Option<Instant>>,
+pub struct Errand {
+    pub run: Day,
+    pub request: Fingerprint,
+    pub reply: oneshot::Sender<Use>,
 }
 
-enum Errand {
-    /// The answer comes with the commit that it rests on.
-    Enter(Day, Fingerprint, oneshot::Sender<(Use, Commit)>),
-    ForgetBefore(Day),
-    Pause,
+#[derive(Clone, PartialEq, Eq)]
+pub enum Standing {
+    Holder,
+    Standby,
+    /// What it waits for.
+    Lacks(String),
 }
 
 impl Clerk {
-    /// Nothing happens until the desk is [put to work](Desk::work).
-    pub fn new(folder: DataFolder, copies: Arc<Copies>) -> (Self, Desk) {
-        let (sender, errands) = mpsc::channel(MAX_WAITING);
-        let writer = u64::from_le_bytes(*Seed::generate().bytes().first_chunk().expect("a seed is longer"));
-        let writing_since = watch::Sender::new(None);
-        (
-            Self { errands: sender, copies: copies.clone(), writing_since: writing_since.subscribe() },
-            Desk {
-                folder,
-                copies,
-                writer,
-                errands,
-                registers: BTreeMap::new(),
-                first_day: Day(0),
-                writing_since,
-            },
-        )
-    }
-
-    /// Answers once the account's line is on our disk, and [the copies hold it](Copies::hold). After `None` it may or may not
-    /// be: ask again.
+    /// Answers once the account's line is committed. After `None` it may or may not be: ask again.
     pub async fn enter(&self, run: Day, request: Fingerprint) -> Option<Use> {
-        if self.is_shut_out() {
-            return None;
+        let (reply, answer) = oneshot::channel();
+        self.errands.try_send(Errand { run, request, reply }).ok()?;
+        timeout(COMMIT_TIMEOUT, answer).await.ok()?.ok()
+    }
+
+    pub fn forget_before(&self, run: Day) {
+        self.first_run.send_replace(run.0);
+    }
+
+    /// What keeps it from recording requests.
+    pub fn lacks(&self) -> Option<String> {
+        match (&*self.standing.borrow(), self.archive.missing()) {
+            _ if self.disk_hangs() => Some("its disk, which hangs: a write has not ended for seconds".into()),
+            (Standing::Lacks(what), _) => Some(what.clone()),
+            (_, 0) => None,
+            (_, chunks) => {
+                Some(format!("{chunks} more chunks of its register, from its disk or any keeper's"))
+            }
         }
-        let (known, commit) = self.enter_here(run, request).await?;
-        // Commit point. Crash earlier: nothing was signed. Crash later: the same requests are signed again.
-        self.copies.hold(commit).await.then_some(known)
-    }
-
-    /// See [`Copies::are_kept`].
-    pub fn can_record(&self) -> bool {
-        self.copies.are_kept() && !self.is_shut_out()
-    }
-
-    /// See [`Copies::is_shut_out`].
-    pub fn is_shut_out(&self) -> bool {
-        self.copies.is_shut_out()
     }
 
     /// Whether a write has not ended for seconds.
-    pub fn disk_hangs(&self) -> bool {
+    fn disk_hangs(&self) -> bool {
         self.writing_since.borrow().is_some_and(|since| since.elapsed() > HANGS_AFTER)
     }
 
-    async fn enter_here(&self, run: Day, request: Fingerprint) -> Option<(Use, Commit)> {
-        let (reply, answer) = oneshot::channel();
-        self.errands.try_send(Errand::Enter(run, request, reply)).ok()?;
-        answer.await.ok()
-    }
-
-    pub async fn forget_before(&self, day: Day) {
-        _ = self.errands.send(Errand::ForgetBefore(day)).await;
-    }
-
-    /// Ends the desk's [work](Desk::work). Later requests wait until it is put to work again.
-    pub async fn pause(&self) {
-        _ = self.errands.send(Errand::Pause).await;
-    }
-}
-
-impl Desk {
-    /// Blocks until it is paused, or every [`Clerk`] is dropped. After a failed write nobody knows what the disk holds, so it stops.
-    pub fn work(mut self) -> Result<Self> {
-        // The files may have gained other issuers' lines during a pause, even for runs that are over.
-        self.registers.clear();
-        self.copies.files.forget_before(self.first_day.0)?;
-        let (mut errands, mut is_paused) = (Vec::new(), false);
-        while !is_paused && self.errands.blocking_recv_many(&mut errands, MAX_WAITING) > 0 {
-            is_paused = errands.iter().any(|errand| matches!(errand, Errand::Pause));
-            let began = Instant::now();
-            self.writing_since.send_replace(Some(began));
-            self.run(errands.drain(..)).with_context(|| {
-                format!(
-                    "cannot record tokens in {}; mend or clear its disk, and the ledger will refill it",
-                    self.folder.path().display()
-                )
-            })?;
-            self.writing_since.send_replace(None);
-            thread::sleep(PACE.saturating_sub(began.elapsed()));
-        }
-        Ok(self)
-    }
-
-    fn run(&mut self, errands: impl Iterator<Item = Errand>) -> io::Result<()> {
-        let (mut answers, mut first_day) = (Vec::new(), self.first_day);
-        for errand in errands {
-            match errand {
-                Errand::Enter(run, ..) if run < self.first_day => {}
-                Errand::Enter(run, request, reply) => {
-                    answers.push((run, reply, self.register(run)?.enter(request)))
-                }
-                Errand::ForgetBefore(day) => first_day = first_day.max(day),
-                Errand::Pause => {}
-            }
-        }
-        self.registers.values_mut().try_for_each(|register| register.commit(&self.copies.files))?;
-        if first_day > self.first_day {
-            self.first_day = first_day;
-            self.registers.retain(|day, _| *day >= first_day);
-            self.copies.files.forget_before(first_day.0)?;
-        }
-        // A run that was dropped just now will not be copied, so nothing may be signed for it.
-        answers.retain(|(run, ..)| *run >= first_day);
-        let commit = self.copies.announce(first_day);
-        answers.into_iter().for_each(|(_, reply, before)| _ = reply.send((before, commit)));
-        Ok(())
-    }
-
-    fn register(&mut self, day: Day) -> io::Result<&mut Register> {
-        let own_file = RegisterName { day: day.0, writer: self.writer };
-        Ok(match self.registers.entry(day) {
-            Entry::Occupied(open) => open.into_mut(),
-            Entry::Vacant(place) => place.insert(Register::open(&self.copies.files, own_file)?),
+    /// What will keep it from recording requests, unless someone acts.
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        self.archive.rooms().into_iter().filter_map(|(keeper, room)| match room.fullness {
+            _ if room.key != Some(self.key) => Some(format!(
+                "{keeper} lacks the issuer's key; give it the lines that `tally migrate` prints"
+            )),
+            full @ NEARLY_FULL.. => Some(format!(
+                "the issuer's register takes {full}% of what {keeper} allows; raise `max_gib` there"
+            )),
+            _ => None,
         })
     }
+
+    pub fn measure(&self, metrics: &mut Metrics) {
+        let is_holder = *self.standing.borrow() == Standing::Holder;
+        metrics.gauge(
+            "issuer_is_holder",
+            "Whether it holds the register, and is no standby.",
+            u64::from(is_holder),
+        );
+        metrics.gauge(
+            "issuer_keeper_fullness_percent",
+            "How much the register takes of the lowest `max_gib` among the keepers.",
+            self.archive.rooms().values().map(|room| room.fullness).max().unwrap_or(0),
+        );
+    }
+
+    /// For the other issuers.
+    pub fn routes(&self) -> Router {
+        Router::new().route(FORWARD_PATH, post(enter_forwarded)).with_state(self.clone())
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use futures_util::future::join_all;
+/// Asks the issuer at `address` to [enter](Clerk::enter) the requests.
+pub async fn forward(client: &Client, address: &str, errands: &[Errand]) -> Result<Vec<Option<Use>>> {
+    let body = encode(&Vec::from_iter(errands.iter().map(|it| (it.run, it.request.to_bytes()))));
+    let answer =
+        client.call(Method::POST, address, FORWARD_PATH, body.into(), FORWARD_TIMEOUT).await?.ok()?;
+    ensure!(answer.body.len() == errands.len(), "the answer is malformed");
+    Ok(answer.body.iter().map(|place| USES.get(usize::from(*place)).copied()).collect())
+}
 
-    use super::*;
-
-    /// It has no ledger, so only its own disk is waited for.
-    fn clerk(folder: &tempfile::TempDir) -> Clerk {
-        let nobody = transport::Replicas::new(transport::Client::plain(), Vec::new());
-        let copies = Copies::new(platform::IssuanceLog::open(folder.path()).unwrap(), &nobody, Vec::new(), 0);
-        let (clerk, desk) = Clerk::new(DataFolder::claim(folder, "test").unwrap(), copies.into());
-        std::thread::spawn(|| desk.work());
-        clerk
+async fn enter_forwarded(State(clerk): State<Clerk>, body: Body) -> Result<Vec<u8>, Problem> {
+    let body = read_body(body, 32 * MAX_WAITING, FORWARD_TIMEOUT).await?;
+    let lines: Vec<(Day, [u8; Fingerprint::BYTES])> =
+        decode(&body).map_err(|why| Problem::bad_request("malformed", why))?;
+    if *clerk.standing.borrow() != Standing::Holder {
+        return Err(Problem::unavailable("not_holder", "this issuer does not hold the register"));
     }
-
-    async fn enter(clerk: &Clerk, day: u32, request: Fingerprint) -> Option<Use> {
-        Some(clerk.enter_here(Day(day), request).await?.0)
-    }
-
-    #[tokio::test]
-    async fn of_an_accounts_requests_in_one_sync_only_one_is_granted() {
-        let folder = tempfile::tempdir().unwrap();
-        let clerk = clerk(&folder);
-        let ask = |request| enter(&clerk, 5, Fingerprint { name: [1; 8], check: [request; 6] });
-        let answers = join_all((1..=200).map(ask)).await;
-        assert_eq!(answers[0], Some(Use::First));
-        assert!(answers[1..].iter().all(|answer| *answer == Some(Use::Second)));
-    }
-
-    #[tokio::test]
-    async fn a_forgotten_day_leaves_no_file_and_grants_nothing() {
-        let folder = tempfile::tempdir().unwrap();
-        let (clerk, line) = (clerk(&folder), Fingerprint { name: [1; 8], check: [1; 6] });
-        for day in [4, 5] {
-            assert_eq!(enter(&clerk, day, line).await, Some(Use::First));
-        }
-        clerk.forget_before(Day(5)).await;
-        assert_eq!(enter(&clerk, 5, line).await, Some(Use::Retry));
-        assert_eq!(enter(&clerk, 4, line).await, None);
-        let on_disk = platform::IssuanceLog::open(folder.path()).unwrap().lengths();
-        assert!(on_disk.keys().map(|name| name.day).eq([5]));
-    }
+    let uses =
+        join_all(lines.iter().map(|(run, line)| clerk.enter(*run, Fingerprint::from_bytes(line)))).await;
+    let place = |known| USES.iter().position(|it| Some(*it) == known).map_or(u8::MAX, |place| place as u8);
+    Ok(uses.into_iter().map(place).collect())
 }

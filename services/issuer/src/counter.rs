@@ -11,7 +11,7 @@ use id_table::Use;
 use protocol::{Day, RSA_BYTES, RunLength, TOKENS_PATH, TokenRequest};
 use serde_json::json;
 use serving::{Drain, Outcomes, RequestBody, Site, refusal};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::sync::Semaphore;
 use transport::{Bytes, Health, Metrics, Problem, read_body};
 
 use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk};
@@ -20,7 +20,6 @@ const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
 /// Requests that may be waiting for the account service or the disk.
 const MAX_WAITING: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A first token, the same again, the refusals that an operator should tell apart, and all others.
 const OUTCOMES: [&str; 8] = [
     "issued",
@@ -75,7 +74,7 @@ impl Counter {
         }
         let account = self.doorman.account(&head.headers).await?;
         let entered = self.clerk.enter(run, key.fingerprint(&account, &request.blinded));
-        let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
+        let outcome = match entered.await.ok_or_else(overloaded)? {
             Use::First => "issued",
             Use::Retry => "repeated",
             Use::Second => {
@@ -154,8 +153,7 @@ impl Health for Counter {
         !self.drain.has_begun()
             && self.calendar.is_complete()
             && self.calendar.accounts_are_current()
-            && self.clerk.can_record()
-            && !self.clerk.disk_hangs()
+            && self.clerk.lacks().is_none()
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -168,6 +166,7 @@ impl Health for Counter {
             "Runs of days whose key on the ledger is from none of its seeds.",
             foreign,
         );
+        self.clerk.measure(metrics);
         self.outcomes.measure(metrics, "token_requests_total", "Requests for tokens, by answer.");
     }
 }

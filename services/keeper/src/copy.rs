@@ -18,7 +18,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tlog::{Checkpoint, Hash, Tree, VerifierKey, verify_consistency};
+use merkle_tree::Tree;
+use tlog::{Checkpoint, Hash, VerifierKey, verify_consistency};
 use transport::Bytes;
 use witness_client::{
     AcceptorState, Ballot, Held, MAX_PAGE_BYTES, PAGE_ENTRIES, Proposal, Proven, is_entry_length,

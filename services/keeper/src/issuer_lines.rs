@@ -1,5 +1,4 @@
-//! This keeper's copy of the issuer's register. It lets the issuer sign while any of the ledger's replicas are down, and
-//! still forget nobody if it then loses its disk (`issuer/src/copies.rs`).
+//! The routes by which the issuer of release 0.1 leaves its lines here, and its successor takes them (`issuer/src/import.rs`).
 //!
 //! A line is a keyed hash, which tells a keeper nothing of the account. Every route needs the issuer's token.
 
@@ -13,6 +12,7 @@ use axum::{
     routing::{delete, get},
 };
 use platform::{FencingToken, IssuanceLog, RegisterName};
+use register::{Name, Server};
 use tlog::VerifierKey;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{HeaderMap, Problem, StatusCode, read_body};
@@ -24,17 +24,18 @@ use crate::BODY_TIMEOUT;
 struct Shared {
     log: VerifierKey,
     own: VerifierKey,
+    registers: Option<Server>,
     /// They are opened at the first request.
     files: Arc<Mutex<(PathBuf, Option<IssuanceLog>)>>,
 }
 
-pub(crate) fn router(setup: &KeeperSetup) -> Router {
+pub(crate) fn router(setup: &KeeperSetup, registers: Option<Server>) -> Router {
     let files = Mutex::new((setup.folder.join("issuer"), None)).into();
     Router::new()
         .route("/v1/registers", get(lengths))
         .route("/v1/registers/{name}/{at}", get(read).put(append))
         .route("/v1/registers-before/{day}", delete(forget))
-        .with_state(Shared { log: setup.log.clone(), own: setup.key.clone(), files })
+        .with_state(Shared { log: setup.log.clone(), own: setup.key.clone(), registers, files })
 }
 
 async fn lengths(State(shared): State<Shared>, uri: Uri, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
@@ -60,6 +61,11 @@ async fn append(
     body: Body,
 ) -> Result<(), Problem> {
     let (shared, name) = (shared.for_issuer(&headers)?, parse(&name)?);
+    // The term that fences the old issuer can be lost with this disk, whereas a vote comes back from the other keepers.
+    if shared.registers.as_ref().is_some_and(|registers| registers.has_voted(Name::ISSUER)) {
+        let detail = "a newer release has taken this issuer's lines over: upgrade `tally`";
+        return Err(Problem::new(StatusCode::GONE, "imported", detail));
+    }
     let lines = read_body(body, IssuanceLog::PAGE_BYTES, BODY_TIMEOUT).await?;
     let append = move |files: &IssuanceLog| {
         let mut lengths = files.lengths();

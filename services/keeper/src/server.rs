@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::json;
 use tlog::{Checkpoint, Signer, VerifierKey};
 use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
-use transport::{Health, Limits, Metrics, health_routes};
+use transport::{Health, Identity, Limits, Metrics, PlainText, health_routes};
 use witness_client::{DiskProblems, KeeperSetup, Seat};
 
 /// With the bounds on a stranger's headers and body, this bounds the memory that strangers can hold.
@@ -38,6 +38,9 @@ pub struct Config {
     /// The key with which aggregators sign their segments' ends. Without it, none is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub segments_key: Option<tlog::Hash>,
+    /// The issuer's key and its room on the disk. Without them, its register is not kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer: Option<witness_client::IssuerTerms>,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
 }
@@ -45,6 +48,11 @@ pub struct Config {
 impl Config {
     /// The version of this file.
     pub const FORMAT: u32 = 1;
+
+    /// What it proves in TLS.
+    pub fn identity(&self) -> Identity {
+        Identity::of(self.seed.bytes(), PlainText::Refused)
+    }
 }
 
 fn known_format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
@@ -56,7 +64,10 @@ fn known_format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
     }
 }
 
-struct Shown(DiskProblems);
+pub(crate) struct Shown {
+    pub problems: DiskProblems,
+    pub registers: Option<register::Server>,
+}
 
 /// Runs a keeper until the future is dropped. It returns only if it cannot start.
 pub async fn run(config: Config) -> Result<()> {
@@ -66,7 +77,8 @@ pub async fn run(config: Config) -> Result<()> {
 
 /// As [`run`], on a socket that the caller has bound in place of `config.listen`.
 pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
-    let Config { name, seed, folder, log, seats, segments_key, .. } = config;
+    let identity = config.identity();
+    let Config { name, seed, folder, log, seats, segments_key, issuer, .. } = config;
     let key = Signer::witness(&name, seed.bytes()).vkey();
     ensure!(
         seats.iter().any(|seat| seat.key == key),
@@ -74,28 +86,51 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     );
     let (problems, origin) = (DiskProblems::default(), log.name().to_owned());
     let cosigned = watch::channel(Checkpoint::empty(&origin)).1;
-    let setup =
-        KeeperSetup { key, seed, log, segments_key, seats, folder, cosigned, problems: problems.clone() };
+    let setup = KeeperSetup {
+        may_have_old_peers: false,
+        key,
+        seed,
+        log,
+        segments_key,
+        issuer,
+        seats,
+        folder,
+        cosigned,
+        problems: problems.clone(),
+    };
     let open = move || {
         let claim = DataFolder::claim(&setup.folder, &setup.log.to_string())?;
-        anyhow::Ok((claim, crate::routes(setup)?))
+        anyhow::Ok((claim, crate::open(setup)?))
     };
-    let (_claim, routes) = spawn_blocking(open).await??;
+    let (_claim, (routes, registers)) = spawn_blocking(open).await??;
     tracing::info!("keeping for {origin} on {}", listener.local_addr()?);
 
-    let health = health_routes(Arc::new(Shown(problems.clone())), None);
+    let shown = Arc::new(Shown { problems, registers });
+    let health = health_routes(shown.clone(), None);
     let status = async move || {
-        let body = json!({ "seat": name, "segments_key": segments_key, "problems": problems.in_words() })
-            .to_string();
+        let (lacks, problems) = (shown.lacks(), shown.problems.in_words());
+        let body =
+            json!({ "seat": name, "segments_key": segments_key, "lacks": lacks, "problems": problems })
+                .to_string();
         ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
     };
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
-    match transport::serve_within(listener, routes.route("/status", get(status)).merge(health), limits).await {}
+    let routes = routes.route("/status", get(status)).merge(health);
+    match transport::serve_within(listener, identity, routes, limits).await {}
+}
+
+impl Shown {
+    /// Until it has caught up, the loss of another keeper's disk would be the second at once.
+    fn lacks(&self) -> Option<&'static str> {
+        let is_behind = self.registers.as_ref().is_some_and(|it| it.status() != register::Status::Ready);
+        is_behind.then_some("two other keepers, to copy their registers")
+    }
 }
 
 impl Health for Shown {
     fn is_ready(&self) -> bool {
-        self.0.in_words().is_empty()
+        self.problems.in_words().is_empty()
+            && self.registers.as_ref().is_none_or(register::Server::is_counted)
     }
 
     fn measure(&self, _: &mut Metrics) {}

@@ -5,7 +5,6 @@ use std::time::Duration;
 use register::{Keepers, Name, Owner};
 use tlog::Signer;
 use tokio::{task::JoinSet, time::timeout};
-use transport::Client;
 use witness_client::Seat;
 
 #[tokio::test]
@@ -34,6 +33,7 @@ async fn commit_twice(filled: usize) {
         let name = format!("keeper-{seat}");
         let config = keeper::Config {
             segments_key: None,
+            issuer: None,
             format: keeper::Config::FORMAT,
             folder: root.path().join(&name),
             name,
@@ -47,7 +47,7 @@ async fn commit_twice(filled: usize) {
     let seats = Vec::from_iter(
         seats.into_iter().map(|it| register::Seat { key: (&it.key).into(), address: it.address }),
     );
-    let keepers = Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, &log).unwrap();
+    let keepers = Keepers::of_owner(&seats, Owner::Ledger, &log).unwrap();
     for length in 1..=2 {
         let commit = async {
             let mut taking = keepers.take_over(keepers.caller(Name::Log));

@@ -160,7 +160,7 @@ impl Config {
     }
 
     pub(crate) fn aggregator_client(&self) -> Client {
-        Client::plain().with_token(self.token.shown_to(Party::Aggregator))
+        Client::holding(self.token.shown_to(Party::Aggregator))
     }
 
     pub(crate) fn signer(&self) -> Signer {
@@ -174,7 +174,11 @@ impl Config {
     pub(crate) fn keeper_clients(&self) -> Result<Vec<Keeper>> {
         let (policy, key) = (&self.trust.ledger, LogKey::new(&self.log_seed));
         let client = |seat: &Seat| {
-            Keeper::new(Client::plain().with_token(key.token_for(&seat.key)), seat, policy.log.clone())
+            Keeper::new(
+                seat.client(self.token.plain_text()).with_token(key.token_for(&seat.key)),
+                seat,
+                policy.log.clone(),
+            )
         };
         Ok(self.seats()?.iter().map(client).collect())
     }
@@ -184,13 +188,15 @@ impl Config {
         let mut clients = Vec::new();
         for key in &policy.witnesses {
             if let Some(stock) = self.stock_witnesses.iter().find(|stock| stock.key == *key) {
-                ensure!(!self.keepers.is_empty(), "stock witnesses keep nothing, so add `keepers`");
+                let has_keepers = !self.keepers.is_empty() || self.stock_witnesses.len() == 1;
+                ensure!(has_keepers, "stock witnesses keep nothing, so add `keepers`");
                 clients.push(Witness::stock(stock, policy.log.clone())?);
                 continue;
             }
             let address = self.witnesses.get(key.name());
             let address = address.with_context(|| format!("add {}'s address to `witnesses`", key.name()))?;
-            let client = Client::plain().with_token(LogKey::new(&self.log_seed).token_for(key));
+            let client = Client::to(key.public_key(), self.token.plain_text())
+                .with_token(LogKey::new(&self.log_seed).token_for(key));
             clients.push(Witness::new(client, address, key.clone(), policy.log.clone()));
         }
         Ok(clients)

@@ -104,6 +104,8 @@ impl Holder {
 
     /// Commits the draft, and then brings this proposer's copy up to it.
     async fn commit(&mut self, node: &Node) -> Result<(), Deposed> {
+        self.draft.shed(&node.read_copy(|copy| copy.base.clone()));
+        self.log.machine.share_archive_of(&self.draft.chain);
         let is_charged = self.draft.head.quotas != self.proposed.quotas;
         if self.draft.head != self.proposed {
             self.propose_head();

@@ -11,6 +11,7 @@
 //! Only the fourth step decides anything, and it is one vote. Those before it are simply done again after a crash.
 
 mod folder;
+pub(crate) mod issuer_lines;
 mod votes;
 
 use std::{fs, io::ErrorKind, sync::Arc, time::Duration};

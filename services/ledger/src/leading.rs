@@ -12,7 +12,6 @@ use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
-use transport::Client;
 use witness_client::Keeper;
 
 use crate::{
@@ -45,7 +44,7 @@ impl Leading {
         let seats = Vec::from_iter(config.seats()?.into_iter().map(seat));
         Ok(Self {
             cosigning: Cosigning::new(config)?,
-            keepers: Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, config.log_seed.bytes())?,
+            keepers: Keepers::of_owner(&seats, Owner::Ledger, config.log_seed.bytes())?,
             old_keepers: config.keeper_clients()?,
         })
     }
@@ -138,12 +137,16 @@ impl Leading {
         found: &List,
         claims: &mut Claims<'_>,
     ) -> Result<(State, Option<u64>), String> {
+        // Why too many witnesses refuse the log with our signed entries, once we know that they do.
+        let mut refusal = None;
         loop {
             let mut draft = node.read_copy(State::clone);
             let (signed, shared) = (claims.signed(&draft), draft.chain.shared_with(found));
             let mut replaced = None;
             // Only keepers that have forgotten can lack any of our entries, and then we keep those that are signed.
-            if shared < found.length() && shared >= signed.max(draft.published_size()) {
+            // But if the witnesses have gone on with the keepers' entries, ours can never be witnessed.
+            let kept = if refusal.is_some() { 0 } else { signed };
+            if shared < found.length() && shared >= kept.max(draft.published_size()) {
                 replaced = Some(shared).filter(|from| *from < draft.tree.size());
                 let entries = found.entries(shared).cloned().collect();
                 let extend = move || {
@@ -154,12 +157,15 @@ impl Leading {
             }
             let lacking = claims.lacking(&draft);
             if !lacking.is_empty()
+                && refusal.is_none()
                 && refill(node, Source::all(node, &self.old_keepers), &lacking, signed).await
             {
                 continue;
             }
             match claims.verdict(&draft) {
-                Some(verdict) => return verdict.map(|()| (draft, replaced)),
+                Some(Ok(())) => return Ok((draft, replaced)),
+                Some(Err(why)) if shared < kept => refusal = Some(why),
+                Some(Err(why)) => return Err(refusal.unwrap_or(why)),
                 None => _ = timeout(LOOK_AGAIN_AFTER, claims.hear_another()).await,
             }
         }

@@ -11,6 +11,7 @@
 //! (`election`, `leading`, `reconcile`): it holds the registers (`holder`, `proposing`), has checkpoints cosigned (`cosign`), and
 //! keeps offers logged ahead of time (`plan`, `offers`). See `journal/the-ledger-without-raft.md`.
 
+mod archive;
 mod backlog;
 mod blobs;
 mod cache;
@@ -23,6 +24,7 @@ mod cosign;
 mod duty;
 mod election;
 mod following;
+mod forwarding;
 mod head;
 mod health;
 mod holder;
@@ -38,7 +40,6 @@ mod proposing;
 mod quotas;
 mod reconcile;
 mod refill;
-mod registers;
 mod segments;
 mod server;
 mod shards;

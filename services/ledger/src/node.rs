@@ -59,6 +59,8 @@ pub(crate) struct Node {
     pub changing: Arc<tokio::sync::Mutex<()>>,
     /// While this proposer leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
+    /// The slot and the log's size at which its planner last found nothing to do.
+    pub planned: watch::Sender<Option<(protocol::Slot, u64)>>,
     /// They answer nobody's questions, so the leader says how they are.
     pub stock_witnesses: Vec<witness_client::Witness>,
     /// How many it has been sent since it started, probes and metrics aside.
@@ -67,7 +69,9 @@ pub(crate) struct Node {
     pub queue: watch::Sender<Option<mpsc::Sender<Proposal>>>,
     pub disk: watch::Sender<Disk>,
     pub shelves: Shelves,
-    /// Whether it has had all its peers' blobs since it started.
+    /// Whether it has had the blobs of the peers that answer, since it started. It serves from then on.
+    pub has_peers_blobs: AtomicBool,
+    /// Whether those peers were enough to have every stored blob among them. It is ready from then on.
     pub has_all_blobs: AtomicBool,
     /// Why it cannot copy them now, in words.
     pub blob_problem: watch::Sender<Option<String>>,
@@ -116,15 +120,21 @@ async fn serve(config: Config) -> Result<()> {
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
-    let routes = routes
-        .merge(config.callers.guard(&[transport::Party::Issuer], crate::registers::router(&config.folder)));
-    let routes =
-        routes.merge(config.callers.guard(&[transport::Party::Aggregator], probing::router(node.clone())));
+    let routes = routes.merge(
+        config
+            .callers
+            .guard(&[transport::Party::Issuer], crate::import::issuer_lines::router(&config.folder)),
+    );
+    let routes = routes.merge(config.callers.guard(
+        &[transport::Party::Aggregator],
+        probing::router(node.clone()).merge(crate::forwarding::router(node.clone())),
+    ));
+    let identity = config.callers.identity(config.token.plain_text());
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let for_peers =
         following::routes().merge(proposing::routes()).merge(blobs::routes()).merge(import::routes());
     tokio::select! {
-        never = transport::serve_within(clients, routes, limits) => match never {},
+        never = transport::serve_within(clients, identity, routes, limits) => match never {},
         never = peers::serve(&config, peers, for_peers.with_state(node.clone())) => match never {},
         never = following::follow_all(&node) => match never {},
         never = node.keep_electing() => match never {},
@@ -166,11 +176,13 @@ impl Node {
             seats: config.seats()?,
             changing: Arc::default(),
             stalled: watch::Sender::default(),
+            planned: watch::Sender::default(),
             stock_witnesses: leading.cosigning.stock_witnesses(),
             requests: AtomicU64::new(0),
             queue: watch::Sender::default(),
             disk: watch::Sender::default(),
             shelves,
+            has_peers_blobs: AtomicBool::new(false),
             has_all_blobs: AtomicBool::new(false),
             blob_problem: watch::Sender::default(),
             imported,

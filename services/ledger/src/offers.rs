@@ -242,6 +242,9 @@ async fn keep_planning(
                 entry.len()
             );
         }
+        if entries.is_empty() && awaited.is_empty() {
+            node.planned.send_replace(Some((now, size)));
+        }
         if !entries.is_empty() && !node.propose(Command::AppendPlanned { now, entries }).await? {
             continue;
         }

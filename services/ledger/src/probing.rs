@@ -31,8 +31,8 @@ pub const PROBES_CA_FILE: &str = "probes-ca.pem";
 const VIEW_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that an hour is taken to last under a clock that runs fast, since its test may move it by hand as well.
 const LONGEST_FAST_HOUR: Duration = Duration::from_secs(15);
-/// What it is taken to last under a test's clock that is only moved by hand.
-const SKIPPED_HOUR: Duration = Duration::from_secs(1);
+/// What it is taken to last under a test's clock that is only moved by hand. That is three probes.
+const SKIPPED_HOUR: Duration = Duration::from_millis(250);
 
 pub(crate) struct Prober {
     /// Or why the files that name them cannot be used.

@@ -8,7 +8,7 @@ use std::{cmp::max_by_key, time::Duration};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{decode, service::LOG_PATH};
-use tlog::{Checkpoint, Ed25519, Hash, Tree};
+use tlog::{Checkpoint, Ed25519, Frontier, Hash};
 use transport::{Method, Problem, Replicas};
 use witness_client::Keeper;
 
@@ -69,7 +69,7 @@ pub(crate) fn take_copy(state: &mut State, note: &str, entries: &[Bytes]) -> Res
     let from = tree.size();
     let entries = &entries[entries.len().saturating_sub(theirs.size.saturating_sub(from) as usize)..];
     entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
-    if tree.root(theirs.size) != Some(theirs.root) {
+    if (tree.size(), tree.root()) != (theirs.size, theirs.root) {
         return Err(Problem::bad_request(
             "unproven",
             "those entries do not take this log to that checkpoint",
@@ -80,15 +80,16 @@ pub(crate) fn take_copy(state: &mut State, note: &str, entries: &[Bytes]) -> Res
     Ok(())
 }
 
-/// The tree of the entries that are published, or are among the first `signed`.
-pub(crate) fn settled(state: &State, signed: u64) -> Tree {
-    (0..state.published_size().max(signed)).filter_map(|index| state.tree.leaf(index)).collect()
+/// The edge of the entries that are published, or are among the first `signed`.
+pub(crate) fn settled(state: &State, signed: u64) -> Frontier {
+    let size = state.published_size().max(signed).clamp(state.base.size, state.tree.size());
+    state.tree.frontier(size).expect("those hashes are in memory")
 }
 
 /// Makes `theirs` the entries from number `from` on. False if they are already.
 fn put_back(state: &mut State, from: u64, theirs: &[Bytes]) -> bool {
-    let ours = &state.catalog.entries()[from as usize..];
-    let shared = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
+    let ours = state.entries().range(from..u64::MAX);
+    let shared = ours.zip(theirs).take_while(|(ours, theirs)| ours == *theirs).count();
     let is_changed = shared < theirs.len() && state.splice(from + shared as u64, theirs[shared..].to_vec());
     if is_changed {
         state.was_refilled = true;
@@ -111,15 +112,19 @@ impl<'a> Source<'a> {
     }
 
     /// The most entries of its copy that take `tree` to one of `wanted`, if any do.
-    pub async fn proven_entries(self, mut tree: Tree, wanted: &[Checkpoint]) -> Option<Vec<Bytes>> {
-        let (from, mut entries) = (tree.size(), Vec::new());
+    pub async fn proven_entries(self, mut tree: Frontier, wanted: &[Checkpoint]) -> Option<Vec<Bytes>> {
+        let is_wanted =
+            |tree: &Frontier| wanted.iter().any(|it| it.size == tree.size() && it.root == tree.root());
+        let (mut entries, mut reached) = (Vec::new(), is_wanted(&tree).then_some(0));
         while wanted.iter().any(|checkpoint| checkpoint.size > tree.size()) {
             let Some(page) = self.page(tree.size()).await.filter(|page| !page.is_empty()) else { break };
-            page.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
-            entries.extend(page);
+            for entry in page {
+                tree.push(Hash::leaf(&entry));
+                entries.push(entry);
+                reached = is_wanted(&tree).then_some(entries.len()).or(reached);
+            }
         }
-        let reached = wanted.iter().filter(|checkpoint| tree.root(checkpoint.size) == Some(checkpoint.root));
-        entries.truncate(reached.map(|checkpoint| checkpoint.size.saturating_sub(from)).max()? as usize);
+        entries.truncate(reached?);
         Some(entries)
     }
 

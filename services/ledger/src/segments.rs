@@ -1,4 +1,4 @@
-//! Logging where nodes' segments begin and end, and raising the floor. See `docs/segments.md`.
+//! Logging where nodes' segments begin and end, and raising the floor. See `lib/segment/README.md`.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 

@@ -73,6 +73,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     let reading = Router::new()
         .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/unstored", get(unstored_releases))
+        .route("/v1/unstored/{size}", get(unstored_releases))
         .route("/v1/endorsers", get(endorsers))
         .route("/v1/chips/{id}", get(chip_standing));
     // The operator needs these, and the status, to bring back a ledger that can confirm nothing.
@@ -219,7 +220,11 @@ async fn put_blob(
         shelf == Visibility::Private && releases.any(|release| release.numbers == name)
     };
     let is_charged = caller == Party::Front && !node.read(is_release).map_err(unavailable)?;
-    if is_charged && !blobs::is_known(&node, (shelf, name)).await {
+    let is_old_release = async || {
+        let has = node.read(State::old_releases).map_err(unavailable)?;
+        in_background(move || shelf == Visibility::Private && has(&name)).await
+    };
+    if is_charged && !blobs::is_known(&node, (shelf, name)).await && !is_old_release().await? {
         node.read(|state| state.admit(&reserve)).map_err(unavailable)??;
         if !node.propose(reserve).await.map_err(unavailable)? {
             return Err(Problem::unavailable(
@@ -280,8 +285,18 @@ async fn status(node: Shared) -> impl IntoResponse {
     json(Status::of(&node))
 }
 
-async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
+async fn unstored_releases(node: Shared, size: Option<Path<u64>>) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
+    // Callers take a release that is not listed for stored, and delete its draft.
+    if let Some(Path(size)) = size
+        && node.read(|state| state.head.published.as_ref().map_or(0, |it| it.size)).map_err(unavailable)?
+            < size
+    {
+        return Err(Problem::unavailable(
+            "behind",
+            format!("this replica has fewer than {size} witnessed entries"),
+        ));
+    }
     let reader = node.clone();
     let charged = in_background(move || reader.read(crate::backlog::charged)).await?.map_err(unavailable)?;
     Ok(encode(&blobs::absent_among(&node, Visibility::Private, charged).await?))

@@ -4,13 +4,15 @@
 //! log no longer needs. So a slow node can find a batch missing only because a fast one has counted it.
 
 use bytes::Bytes;
-use protocol::{Catalog, Close, Closing, Entry, GroupId, PublicKey, decode};
+use log_copy::LogCopy;
+use protocol::{Close, Closing, Entry, GroupId, PublicKey, decode};
 
 /// Whether the log has gained anything since entry number `read` that bears on the closes or charges in `entries`.
 /// They must then all be refused, and the node decides again.
-pub(crate) fn is_outdated(catalog: &Catalog, shard: GroupId, read: u64, entries: &[Bytes]) -> bool {
-    let is_of_shard = |key: &PublicKey| catalog.key(key).is_some_and(|(key, _)| key.group == shard);
-    catalog.entries().get(read as usize..).is_none_or(|since| any_outdates(since, entries, is_of_shard))
+pub(crate) fn is_outdated(log: &LogCopy, shard: GroupId, read: u64, entries: &[Bytes]) -> bool {
+    let is_of_shard = |key: &PublicKey| log.catalog.key(key).is_some_and(|(key, _)| key.group == shard);
+    let since = Vec::from_iter(log.entries().range(read..u64::MAX));
+    read + since.len() as u64 != log.tree.size() || any_outdates(&since, entries, is_of_shard)
 }
 
 fn any_outdates(since: &[Bytes], entries: &[Bytes], is_of_shard: impl Fn(&PublicKey) -> bool) -> bool {

@@ -1,15 +1,22 @@
 //! The log's entries, what follows from them, and the [`Head`]. No I/O.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeSet,
+    ops::{Deref, Range},
+    sync::Arc,
+    time::Instant,
+};
 
 use bytes::Bytes;
 use configuration::{Configuration, History};
-use protocol::{Catalog, Endorsers, Entry, GroupId, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode};
+use log_copy::LogCopy;
+use protocol::{Endorsers, Entry, GroupId, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode};
 use serde::{Deserialize, Serialize};
-use tlog::{Checkpoint, Hash, Tree};
+use tlog::{Checkpoint, Hash};
 use transport::{Problem, StatusCode};
 
 use crate::{
+    archive::Base,
     head::{Head, Published},
     quotas::{Account, Quotas},
 };
@@ -22,15 +29,14 @@ const PAGE_BYTES: usize = 1 << 20;
 #[derive(Clone)]
 pub(crate) struct State {
     /// Every entry, witnessed or not.
-    pub catalog: Catalog,
-    /// Over the same entries.
-    pub tree: Tree,
+    pub log: LogCopy,
+    pub base: Arc<Base>,
     /// The same entries as the log's register has them.
     pub chain: register::List,
     pub config: History,
     /// `None` if a later release has logged records that this one cannot read.
     pub segments: Option<segment::Segments>,
-    config_key: Arc<configuration::Key>,
+    pub config_key: Arc<configuration::Key>,
     pub head: Head,
     /// When this process learnt of the published checkpoint.
     pub published_at: Instant,
@@ -64,12 +70,20 @@ pub(crate) enum Command {
     Record(segment::Round),
 }
 
+impl Deref for State {
+    type Target = LogCopy;
+
+    fn deref(&self) -> &LogCopy {
+        &self.log
+    }
+}
+
 impl State {
     /// That of an empty log.
     pub fn new(trust: Arc<Trust>, config_key: Arc<configuration::Key>) -> Self {
         Self {
-            catalog: Catalog::new(trust),
-            tree: Tree::default(),
+            log: LogCopy::new(trust),
+            base: Arc::default(),
             chain: register::List::default(),
             config: History::default(),
             segments: Some(Default::default()),
@@ -93,7 +107,7 @@ impl State {
 
     /// Whether the published checkpoint covers the entry `id`.
     pub fn is_witnessed(&self, id: &Hash) -> bool {
-        self.catalog.index_of(id).is_some_and(|index| index < self.published_size())
+        self.index_of(id).is_some_and(|index| index < self.published_size())
     }
 
     /// How many entries the published checkpoint covers.
@@ -103,13 +117,12 @@ impl State {
 
     /// The first of the entries with these numbers.
     pub fn page(&self, numbers: Range<u64>) -> Vec<Bytes> {
-        let entries = self.catalog.entries().get(numbers.start as usize..numbers.end as usize);
         let mut bytes = 0;
-        let fits = |entry: &&Bytes| {
+        let fits = |entry: &Bytes| {
             bytes += entry.len();
             bytes - entry.len() <= PAGE_BYTES
         };
-        entries.unwrap_or_default().iter().take_while(fits).cloned().collect()
+        self.entries().range(numbers).take_while(fits).collect()
     }
 
     /// The current configuration, or why there is none to go by.
@@ -167,35 +180,36 @@ impl State {
 
     fn append(&mut self, entries: Vec<Bytes>) {
         for entry in entries {
-            let id = Hash::leaf(&entry);
             // No witness would keep an entry of another length, and the log could never be signed again.
-            if self.catalog.index_of(&id).is_none() && (1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
-                self.tree.push(id);
-                self.chain.extend([entry.clone()]);
-                crate::segments::replay(&mut self.segments, &entry);
-                if let Ok(entry) = decode(&entry) {
-                    self.config.apply(&self.config_key, id, &entry);
-                }
-                if let Err(reason) = self.catalog.push(entry) {
-                    tracing::debug!("entry {} is logged, and has no effect: {reason}", id.short());
-                }
+            if (1..=MAX_ENTRY_BYTES).contains(&entry.len()) && self.find(&entry).is_none() {
+                self.push(entry);
             }
         }
+    }
+
+    fn push(&mut self, entry: Bytes) {
+        self.chain.extend([entry.clone()]);
+        crate::segments::replay(&mut self.segments, &entry);
+        if let Ok(decoded) = decode(&entry) {
+            self.config.apply(&self.config_key, Hash::leaf(&entry), &decoded);
+        }
+        self.log.push(entry);
     }
 
     /// Makes `entries` those from number `from` on. False, and nothing changes, if that would leave a gap or drop one that is
     /// published.
     pub fn splice(&mut self, from: u64, entries: Vec<Bytes>) -> bool {
-        if !(self.published_size()..=self.tree.size()).contains(&from) {
+        if !(self.published_size().max(self.base.size)..=self.tree.size()).contains(&from) {
             return false;
         }
         if from < self.tree.size() {
-            let mut shorter = Self::new(self.catalog.trust().clone(), self.config_key.clone());
-            shorter.append(self.catalog.entries()[..from as usize].to_vec());
+            let Some(mut shorter) = self.as_saved() else { return false };
+            self.entries().range(self.base.size..from).for_each(|entry| shorter.push(entry));
             shorter.adopt(&self.head);
             *self = shorter;
         }
-        self.append(entries);
+        // Only the holder leaves out repeats, since proposers differ in how far back they would notice one.
+        entries.into_iter().for_each(|entry| self.push(entry));
         true
     }
 
@@ -204,7 +218,7 @@ impl State {
         let is_ours = head.published.as_ref().is_none_or(|it| self.tree.root(it.size) == Some(it.root));
         if is_ours && head.order() >= self.head.order() {
             if let Some(new) = head.published.as_ref().filter(|_| head.published != self.head.published) {
-                self.catalog.witness(new.time);
+                self.log.catalog.witness(new.time);
                 (self.published_at, self.was_refilled) = (Instant::now(), false);
             }
             self.head = head.clone();
@@ -215,7 +229,7 @@ impl State {
     pub fn catch_up_with(&mut self, later: &Self) -> bool {
         let is_behind = later.holds(&self.checkpoint()) && self.head.order() <= later.head.order();
         if is_behind {
-            self.splice(self.tree.size(), later.catalog.entries()[self.tree.size() as usize..].to_vec());
+            self.splice(self.tree.size(), later.entries().range(self.tree.size()..u64::MAX).collect());
             self.adopt(&later.head);
         }
         is_behind
@@ -243,8 +257,8 @@ impl State {
 
     /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.
     fn has_watermark_since(&self, group: GroupId, read: u64) -> bool {
-        let mut later = self.catalog.entries().iter().skip(read as usize);
-        later.any(|entry| matches!(decode(entry), Ok(Entry::Watermark(it)) if it.group == group))
+        let mut later = self.entries().range(read..u64::MAX);
+        later.any(|entry| matches!(decode(&entry), Ok(Entry::Watermark(it)) if it.group == group))
     }
 
     /// Whether `new` makes a slot due, and leaves out an offer for it that was logged while it was being cosigned.
@@ -279,7 +293,7 @@ impl State {
             }
             Command::AppendFenced { group, read, entries }
                 if self.config.current().document.is_shard(group)
-                    && crate::shards::is_outdated(&self.catalog, group, read, &entries) =>
+                    && crate::shards::is_outdated(&self.log, group, read, &entries) =>
             {
                 return false;
             }

@@ -32,8 +32,15 @@ pub struct Status {
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
+    /// What it must still copy before another disk can safely be lost. It may serve meanwhile.
+    pub refilling: Option<String>,
     /// Whether nothing is waited for but the first day of a group that is ready.
     pub is_offer_whole: bool,
+    /// Whether it has witnessed offers for today and tomorrow.
+    #[serde(default)]
+    pub has_offers: bool,
+    /// The log's size when, in this slot, it last called for no more keys, offers or renewals.
+    pub planned_size: Option<u64>,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
     /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
@@ -83,10 +90,18 @@ impl Status {
             .chain(node.blob_problem.borrow().clone())
             .collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
+        let planned = *node.planned.borrow();
         Self {
             clock: node.clock.read(),
             waiting_for,
+            refilling: (!node.has_all_blobs.load(Relaxed)).then(|| {
+                "the ledger's other replicas, since one may have the only copy of a blob".to_owned()
+            }),
             is_offer_whole,
+            planned_size: planned
+                .filter(|(slot, _)| node.read(State::slot) == Ok(Some(*slot)))
+                .map(|it| it.1),
+            has_offers: node.read(has_offers) == Ok(true),
             problems,
             missing_builds: node
                 .read(|state| missing_builds(node, state))
@@ -117,7 +132,7 @@ pub(crate) fn part_of(node: &Node) -> replica::Status {
     } else if !node.hears_a_majority() {
         Some("most of the ledger's replicas, without which no release is stored".to_owned())
     } else {
-        (!node.has_all_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
+        (!node.has_peers_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
     };
     let mut names = config.machines.iter().map(|machine| machine.name.clone());
     replica::Status {
@@ -141,6 +156,11 @@ pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
     let look =
         |state: &State| endorsing::first_to_expire(&state.catalog, state.endorsers(), state.slot()?.day());
     node.read(look).ok()?
+}
+
+fn has_offers(state: &State) -> bool {
+    let is_offered = |slot| state.catalog.current_offer(slot).is_some_and(|it| state.is_witnessed(&it.id()));
+    state.slot().is_some_and(|now| is_offered(now) && is_offered(now.day().slots().end))
 }
 
 fn is_all_drained(state: &State) -> bool {

@@ -1,4 +1,4 @@
-//! Counting finished slots, making releases, and looking after the store. See `docs/counting.md`.
+//! Counting finished slots, making releases, and looking after the store. See `services/node/README.md`.
 //!
 //! [`agenda`] says what there is to do and to keep, from the witnessed log alone. [`turns`] runs each task when it is this
 //! node's turn, and [`repair`] copies and deletes.
@@ -12,9 +12,12 @@ pub(crate) mod files;
 #[cfg(fuzzing)]
 #[path = "../../../fuzz/inside/node.rs"]
 pub mod fuzzing;
+pub(crate) mod in_hand;
+mod leftovers;
 mod lookup;
 mod losses;
 mod partials;
+mod polls;
 mod ranks;
 mod release;
 mod repair;
@@ -31,6 +34,7 @@ use std::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU32, AtomicU64},
     },
+    thread::available_parallelism,
     time::Duration,
 };
 
@@ -46,6 +50,7 @@ use self::{
     agenda::Agenda,
     cache::Cache,
     files::{Root, RootName},
+    leftovers::Leftovers,
     turns::Turns,
 };
 pub(crate) use self::{
@@ -56,6 +61,8 @@ pub(crate) use self::{
 use crate::{Log, Node, keys::Build, node::Setback};
 
 const LOOK_FOR_UNSTORED_EVERY: Duration = Duration::from_secs(3);
+/// Each takes a core, and about 250 MB.
+const MAX_SORTS: usize = 4;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a node's counting holds in memory. All of it can be made again from the log and the stores.
@@ -65,9 +72,10 @@ pub(crate) struct Counter {
     /// The charged releases whose numbers the ledger lacked when it was last asked.
     unstored: Mutex<BTreeMap<Hash, ReleaseEntry>>,
     roots: Mutex<BTreeMap<RootName, Arc<Root>>>,
+    leftovers: Leftovers,
     /// By mark. An hour's releases all read the same.
     states: Cache<Arc<ShardState>, 8>,
-    /// Pages of digests.
+    /// Pages of digests, and their indexes.
     pages: Cache<Bytes, 64>,
     /// The node whose store last had what was looked for.
     last_source: AtomicU32,
@@ -78,8 +86,11 @@ pub(crate) struct Counter {
     drafts: Semaphore,
     sorts: Semaphore,
     publications: Semaphore,
+    /// The disk that the sorts under way may come to need.
+    scratch_bytes: AtomicU64,
     /// When it first and last found something missing from every node, in the latest run of such finds.
     misses: Mutex<Option<(Instant, Instant)>>,
+    pub puts: in_hand::InHand,
     is_refilled: AtomicBool,
     refill_failure: Mutex<Option<String>>,
     copies: AtomicU64,
@@ -93,15 +104,18 @@ impl Default for Counter {
             turns: Turns::default(),
             unstored: Mutex::default(),
             roots: Mutex::default(),
+            leftovers: Leftovers::default(),
             states: Cache::default(),
             pages: Cache::default(),
             last_source: AtomicU32::default(),
             preferred: Mutex::default(),
             counts: Semaphore::new(2),
             drafts: Semaphore::new(4),
-            sorts: Semaphore::new(1),
+            sorts: Semaphore::new((available_parallelism().map_or(1, usize::from) / 2).clamp(1, MAX_SORTS)),
+            scratch_bytes: AtomicU64::default(),
             publications: Semaphore::new(8),
             misses: Mutex::default(),
+            puts: Default::default(),
             is_refilled: AtomicBool::default(),
             refill_failure: Mutex::default(),
             copies: AtomicU64::default(),
@@ -131,6 +145,7 @@ pub(crate) async fn run(node: Arc<Node>) {
 async fn keep_planning(node: &Arc<Node>) {
     let (mut log, mut configuration, counter) =
         (node.log.subscribe(), node.configuration.subscribe(), &node.counter);
+    let mut is_copy = node.copies.is_copy.subscribe();
     let place = |log: &Log| (log.catalog.position().size(), Slot::at(log.catalog.position().time()));
     loop {
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
@@ -147,9 +162,11 @@ async fn keep_planning(node: &Arc<Node>) {
             log.segments.forget_below(agenda.all_counted_below());
             false
         });
+        counter.leftovers.trim(&agenda, &log.borrow().segments);
         tokio::select! {
             _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
             _ = configuration.changed() => {}
+            _ = is_copy.changed() => {}
         }
     }
 }
@@ -170,7 +187,8 @@ fn start_tasks(node: &Arc<Node>) {
     let (agenda, configuration) = (node.counter.agenda(), node.configuration.borrow().clone());
     let (held, unstored) = (node.store.list_files(), lock(&node.counter.unstored).clone());
     let publications = retention::publications(&node.log.borrow().catalog, &configuration, &held, &unstored);
-    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications));
+    let is_original = node.copies.is_original();
+    node.counter.turns.set(node, agenda.tasks.iter().cloned().chain(publications).filter(|_| is_original));
 }
 
 /// The enclave that counts for `key`, once it has read as much of the log as this host has.

@@ -1,6 +1,7 @@
 //! A front's batch of uploads, from ciphertext to receipts.
 
 use std::{
+    io,
     sync::{
         Arc, Mutex, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -9,12 +10,12 @@ use std::{
     time::Duration,
 };
 
-use aggregator::api::{OpenedSection, Receipts, Refusal};
+use aggregator::api::{OpenedSection, Receipts, Refusal, Sections};
 use axum::{Router, body::Body, extract::State, response::IntoResponse, routing::post};
 use enclave_host::{Rounds, is_refusal, read_batch};
 use futures_util::future::join_all;
 use protocol::{
-    Receipt, encode,
+    Receipt, Slot, encode,
     service::{Batch, COMMITTED_HEADER, Outcome, REMINDER_PATH, ReminderAnswer, UPLOADS_PATH},
 };
 use segment::{AppendError, BatchError, Digest, Fate, Section};
@@ -33,6 +34,8 @@ use crate::{
 const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
 /// A late upload must not keep the rest of its round waiting while a list is fetched. Its retry will find that at hand.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
+/// They take 3 ms to open, fill whole vectors, and fit in the buffer of the enclave's socket.
+const UPLOADS_PER_CORE: usize = 96;
 const MAX_LOOKUPS: usize = 256;
 const MAX_REMINDER_BYTES: usize = 256;
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
@@ -127,15 +130,13 @@ async fn reminder(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, 
 /// One outcome for each upload, and whether anything was committed. After an error they may still be counted, and sending them
 /// again does no harm.
 async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), Problem> {
-    let core = node.intake.cores.acquire().await.expect("the semaphore is never closed");
     let first_slot = node.writing.first_slot().ok_or_else(|| unavailable(AppendError::NotReady))?;
-    let opened = node.keys.open(first_slot, uploads.clone()).await.map_err(|why| {
+    let opened = open(node, first_slot, &uploads).await.map_err(|why| {
         if !is_refusal(&why, &Refusal::NotFresh) {
             tracing::warn!("a batch of uploads was turned away: {why}");
         }
         unavailable(why)
     })?;
-    drop(core);
     node.intake.late_uploads.fetch_max(opened.late_uploads, Relaxed);
 
     let mut outcomes = opened.outcomes;
@@ -152,6 +153,27 @@ async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), 
         outcomes[place] = Outcome::Receipt(receipt);
     }
     Ok((outcomes, commits))
+}
+
+/// Opens a round in parts, on as many cores as are free.
+async fn open(node: &Node, first_slot: Slot, uploads: &Batch) -> io::Result<Sections> {
+    let open = |part: Batch| async move {
+        let _core = node.intake.cores.acquire().await.expect("the semaphore is never closed");
+        node.keys.open(first_slot, part).await
+    };
+    let parts = Vec::from_iter(uploads.chunks(UPLOADS_PER_CORE).map(|part| open(part.to_vec())));
+    let mut all = Sections { outcomes: Vec::new(), sections: Vec::new(), late_uploads: 0 };
+    for part in join_all(parts).await {
+        let Sections { outcomes, mut sections, late_uploads } = part?;
+        sections
+            .iter_mut()
+            .flat_map(|it| &mut it.uploads)
+            .for_each(|(place, _)| *place += all.outcomes.len());
+        all.outcomes.extend(outcomes);
+        all.sections.extend(sections);
+        all.late_uploads = all.late_uploads.max(late_uploads);
+    }
+    Ok(all)
 }
 
 /// Commits one batch, and gives the receipts of its uploads. Those whose slot has meanwhile been left behind get none.

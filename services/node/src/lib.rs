@@ -2,17 +2,20 @@
 //!
 //! It sees no phone's counts, and nothing here protects privacy. It puts each batch on two of its triple's three stores, commits
 //! that at three of four keepers, and gives receipts. Slots are counted afterwards, as a function of the ledger. See
-//! `docs/segments.md`.
+//! `lib/segment/README.md`.
 
 mod config;
 mod configured;
+mod copies;
 mod counter;
+mod disk_probe;
 mod health;
 mod intake;
 mod keys;
 mod log;
 mod node;
 mod routes;
+mod settling;
 mod stores;
 mod writing;
 
@@ -25,4 +28,5 @@ pub use log::Log;
 #[cfg(fuzzing)]
 pub use log::file::fuzzing as log_fuzzing;
 pub use node::{Node, run};
+pub use settling::Settling;
 pub use stores::AnyStore;

@@ -11,11 +11,14 @@ use protocol::Trust;
 use register::{Keepers, Owner};
 use store::Store;
 use tokio::sync::{oneshot, watch};
-use transport::{Client, Party, listen, serve};
+use transport::{Client, Party, listen, serve_as};
 use witness_client::Seat;
 
 use crate::{
-    Log, NodeConfig, configured, counter,
+    Log, NodeConfig, configured,
+    copies::{self, Copies},
+    counter,
+    disk_probe::{self, DiskProbe},
     intake::Intake,
     keys::{self, Keys, Launcher},
     log, routes,
@@ -41,11 +44,15 @@ pub struct Node {
     pub ledger: Ledger,
     /// The keepers of segments' registers.
     pub keepers: Keepers,
+    /// Their names, by seat.
+    pub(crate) keeper_names: Vec<String>,
     pub(crate) keys: Keys,
     /// The witnessed log. After a start it is the disk's copy, which may be old or empty.
     pub log: watch::Sender<Log>,
     /// The last configuration that the ledger confirmed. It too may be old, or may not [exist](Configuration::exists).
     pub configuration: watch::Sender<Arc<Configuration>>,
+    pub(crate) copies: Copies,
+    pub(crate) disk_probe: DiskProbe,
     pub(crate) intake: Intake,
     pub(crate) writing: Writing,
     pub(crate) counter: counter::Counter,
@@ -61,18 +68,24 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     let store = Store::open(DataFolder::claim(config.folder.join("store"), &owner)?, config.reserve_bytes)?;
     let (log, log_file) = Log::load(folder.path(), &trust)?;
     let (keepers, configuration) = (keepers(&config, &trust)?, configured::load(&folder)?);
+    let seats = Seat::all(&config.keepers, &trust.ledger, &config.witnesses)?;
+    let keeper_names = seats.iter().map(|seat| seat.key.name().to_owned()).collect();
     let keys = Keys::start(&config, &trust, launcher).await?;
     let (writing, appends) = Writing::new();
+    let ledger = Ledger::new(config.ledger.clone(), &config.token);
     let node = Arc::new_cyclic(|node| Node {
-        client: Client::plain().with_token(config.token.shown_to(Party::Aggregator)),
-        ledger: Ledger::new(config.ledger.clone(), &config.token),
+        client: Client::holding(config.token.shown_to(Party::Aggregator)),
+        copies: Copies::new(ledger.replicas()),
+        ledger,
         keepers,
+        keeper_names,
         keys,
         writing,
         intake: Intake::new(node.clone()),
         log: watch::Sender::new(log),
         configuration: watch::Sender::new(Arc::new(configuration)),
         counter: Default::default(),
+        disk_probe: DiskProbe::default(),
         config,
         trust,
         folder,
@@ -80,11 +93,14 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     });
     tracing::info!(node = node.config.id.0, "started");
 
-    tokio::spawn(serve(listener, routes::router(&node)));
+    let identity = node.config.callers.identity(node.config.token.plain_text());
+    tokio::spawn(serve_as(listener, identity, routes::router(&node)));
     tokio::spawn(log::follow(node.clone()));
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
+    tokio::spawn(copies::run(node.clone()));
     tokio::spawn(counter::run(node.clone()));
+    tokio::spawn(disk_probe::run(node.clone()));
     let (stop_writing, stopped) = oneshot::channel();
     let writing = tokio::spawn(writing::run(node.clone(), appends, stopped));
     let stopping = async {
@@ -95,6 +111,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     tokio::select! {
         ended = async { tokio::try_join!(writing, stopping.map(Ok)) } => Ok(ended.map(drop)?),
         ended = keys::run(node.clone()) => ended,
+        ended = log::damage(&node) => ended,
     }
 }
 
@@ -102,7 +119,7 @@ fn keepers(config: &NodeConfig, trust: &Trust) -> anyhow::Result<Keepers> {
     let seat = |Seat { key, address }| register::Seat { key: (&key).into(), address };
     let seats = Seat::all(&config.keepers, &trust.ledger, &config.witnesses)?;
     let seats = Vec::from_iter(seats.into_iter().map(seat));
-    Keepers::of_owner(&Client::plain(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
+    Keepers::of_owner(&seats, Owner::Aggregator, config.ballot_seed.bytes())
         .with_context(|| format!("cannot use the {} keepers in this node's file", seats.len()))
 }
 

@@ -13,24 +13,30 @@ use protocol::{
 };
 use transport::{Party, health_routes};
 
-use crate::{Node, health};
+use crate::{Node, Settling, health, settling};
 
+/// The ledger passes on the calls of [copies](crate::copies).
+const STORES_CALLERS: &[Party] = &[Party::Aggregator, Party::Ledger];
 const ENTRIES_PER_PAGE: usize = 64;
 
 pub(crate) fn router(node: &Arc<Node>) -> Router {
     let callers = &node.config.callers;
-    let for_fronts = crate::intake::routes().route(STATUS_PATH, get(health::status));
+    let for_fronts = crate::intake::routes()
+        .route(STATUS_PATH, get(health::status))
+        .route(Settling::PATH, get(settling::serve));
     let for_the_ledger = crate::keys::routes().route(&format!("{LOG_PATH}/{{from}}"), get(entries));
     Router::new()
         .merge(callers.guard(&[Party::Front], for_fronts))
         .merge(callers.guard(&[Party::Ledger], for_the_ledger))
         .merge(crate::counter::routes(callers))
+        .merge(callers.guard(STORES_CALLERS, crate::copies::routes(node.config.id)))
+        .merge(callers.guard(&[Party::Aggregator], crate::keys::routes_of_builds()))
         .with_state(node.clone())
-        .merge(store::routes(node.store.clone(), node.config.id, callers, &[Party::Aggregator]))
+        .merge(store::routes(node.store.clone(), node.config.id, callers, STORES_CALLERS))
         .merge(health_routes(node.clone(), Some(callers)))
 }
 
 /// For a ledger that has lost them.
-async fn entries(State(node): State<Arc<Node>>, Path(from): Path<usize>) -> Vec<u8> {
-    encode(&Vec::from_iter(node.log.borrow().catalog.entries().iter().skip(from).take(ENTRIES_PER_PAGE)))
+async fn entries(State(node): State<Arc<Node>>, Path(from): Path<u64>) -> Vec<u8> {
+    encode(&Vec::from_iter(node.log.borrow().entries().range(from..u64::MAX).take(ENTRIES_PER_PAGE)))
 }

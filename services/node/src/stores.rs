@@ -20,17 +20,22 @@ pub enum AnyStore {
 impl Node {
     /// The store of the node `id`, unless that is unknown or has been declared lost. `timeout` bounds each call.
     pub fn store_of(&self, id: NodeId, timeout: Duration) -> Option<AnyStore> {
-        if id == self.config.id {
+        let is_copy = self.copies.is_copy();
+        if id == self.config.id && !is_copy {
             return Some(AnyStore::Own(self.store.clone(), timeout));
         }
+        let host = self.host_of(id)?;
+        Some(AnyStore::Remote(match is_copy {
+            true => Remote::through(self.copies.ledger.clone(), id, timeout),
+            false => Remote::new(self.client.clone(), id, host, timeout),
+        }))
+    }
+
+    /// What this node dials for the host port of the node `id`, unless that is unknown or has been declared lost.
+    pub(crate) fn host_of(&self, id: NodeId) -> Option<String> {
         let configuration = self.configuration.borrow();
         let (_, other) = configuration.document.nodes().find(|(other, _)| *other == id.0)?;
-        Some(AnyStore::Remote(Remote::new(
-            self.client.clone(),
-            id,
-            self.config.dialled(&other.host),
-            timeout,
-        )))
+        Some(self.config.dialled(&other.host).to_owned())
     }
 }
 

@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Entry, Hash, Slot};
 use register::Horizon;
 use segment::{
-    AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId, Timing,
-    Writer,
+    AppendError, BatchName, Fate, Machine, NodeId, Open, Placement, ProcessId, Record, Section, SegmentId,
+    Timing, Writer,
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use self::calls::Troubles;
-use crate::Node;
+use crate::{Node, counter::in_hand::Put};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The ledger counts as publishing for so long after it has shown a new entry.
@@ -35,6 +35,7 @@ pub(crate) struct Writing {
     /// Bounded by the rounds of uploads, each of which waits for its answer.
     appends: mpsc::UnboundedSender<(Vec<Section>, Answer)>,
     standing: watch::Sender<Standing>,
+    open: watch::Sender<Option<Open>>,
 }
 
 /// What the writer last said of itself.
@@ -47,17 +48,23 @@ struct Standing {
     awaited_stores: Vec<(SegmentId, NodeId)>,
     /// Why calls fail, if that keeps it from committing.
     troubles: String,
+    obstacle: Option<String>,
 }
 
 impl Writing {
     pub fn new() -> (Self, Appends) {
         let (appends, receiver) = mpsc::unbounded_channel();
-        (Self { appends, standing: Default::default() }, receiver)
+        (Self { appends, standing: Default::default(), open: Default::default() }, receiver)
     }
 
     /// See [`Writer::first_slot`].
     pub fn first_slot(&self) -> Option<Slot> {
         self.standing.borrow().first_slot
+    }
+
+    /// See [`Writer::open`].
+    pub fn open(&self) -> Option<Open> {
+        self.open.borrow().clone()
     }
 
     /// Whether a batch would be saved now, as far as is known.
@@ -70,6 +77,16 @@ impl Writing {
         let (answer, answered) = oneshot::channel();
         _ = self.appends.send((sections, answer));
         answered.await.unwrap_or(Err(AppendError::NotReady))
+    }
+
+    /// Its own disk or the keepers, if they fail, in words that follow "it waits for". All else then waits for them.
+    pub fn obstacle(&self) -> Option<String> {
+        self.standing.borrow().obstacle.clone()
+    }
+
+    /// Whether it takes no uploads on purpose, since its triple is drained or it is lost.
+    pub fn is_resting(&self) -> bool {
+        self.standing.borrow().is_resting
     }
 
     /// What keeps it from giving receipts, in words that follow "it waits for".
@@ -125,8 +142,8 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
         Writer::start(placement, ProcessId::generate(), keys, timing, &log.borrow().segments, Duration::ZERO);
     let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
     let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
-    let mut is_resting = false;
-    let mut waiting = HashMap::<BatchName, (Answer, Instant)>::new();
+    let (mut is_resting, mut first_batch) = (false, None::<(SegmentId, Put)>);
+    let mut waiting = HashMap::<BatchName, (Answer, Instant, Put)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
             Some((call, outcome)) = calls.next() => {
@@ -136,7 +153,7 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
             }
             Some((sections, answer)) = appends.recv() => {
                 match writer.append(sections) {
-                    Ok(name) => _ = waiting.insert(name, (answer, Instant::now())),
+                    Ok(name) => _ = waiting.insert(name, (answer, Instant::now(), node.counter.puts.begin())),
                     Err(why) => _ = answer.send(Err(why)),
                 }
                 false
@@ -161,17 +178,21 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
             }
             let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);
             writer.tick(started.elapsed(), &log.segments, is_publishing);
+            node.writing.open.send_replace(writer.open().cloned());
             tick.as_mut().reset(Instant::now() + TICK);
         }
         while let Some((name, fate)) = writer.next_fate() {
-            waiting.remove(&name).into_iter().for_each(|(answer, _)| _ = answer.send(Ok(fate)));
+            waiting.remove(&name).into_iter().for_each(|(answer, ..)| _ = answer.send(Ok(fate)));
             *last_mark = writer.last_mark();
+        }
+        if first_batch.as_ref().map(|(segment, _)| *segment) != writer.opening() {
+            first_batch = writer.opening().map(|segment| (segment, node.counter.puts.begin()));
         }
         while let Some(call) = writer.next_call() {
             calls.push(calls::make(node, troubles.pause_before(&call), call));
         }
         let can_commit =
-            writer.has_quorums() && waiting.values().all(|(_, since)| since.elapsed() < STUCK_AFTER);
+            writer.has_quorums() && waiting.values().all(|(_, since, _)| since.elapsed() < STUCK_AFTER);
         let standing = Standing {
             first_slot: writer.first_slot(),
             can_commit,
@@ -179,6 +200,10 @@ async fn write(node: &Node, mut appends: Appends, last_mark: &mut Option<Record>
             awaits_publishing: writer.awaits_publishing(),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },
+            obstacle: troubles
+                .of_own_disk(node)
+                .or_else(|| troubles.of_keepers(node))
+                .filter(|_| !is_resting),
         };
         node.writing.standing.send_if_modified(|held| std::mem::replace(held, standing) != *held);
     }

@@ -2,20 +2,24 @@
 //! a front ever gets from a relay, and they follow a timer, whoever is calling.
 
 use std::{
+    iter::successors,
+    path::PathBuf,
     sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use log_copy::{TilePath, decode_bundle};
+use futures_util::{StreamExt, stream};
+use log_copy::{LogCopy, TileId, TilePath, decode_bundle};
 use platform::Clock;
 use protocol::{Hash, LogUpdate, Trust, service::RELAY_CHECKPOINT_PATH};
-use tlog::{Ed25519, TileId};
+use tlog::Ed25519;
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{fronts::Fronts, shown::Shown};
 
+const PARALLEL_FETCHES: usize = 16;
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// How long one front may be silent before another is asked too. Views stop after a few seconds with no news.
 const LOG_PATIENCE: Duration = Duration::from_millis(400);
@@ -30,15 +34,24 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     /// Starts two tasks on the calling runtime, so that a long download does not hold up the checkpoint.
-    pub fn follow(fronts: Arc<Fronts>, trust: Arc<Trust>, simulation: Option<Clock>) -> Arc<Self> {
-        let mirror = Arc::new(Self {
-            shown: Shown::new(trust.clone(), simulation).into(),
-            trust,
-            polled: Notify::new(),
-        });
+    pub fn follow(
+        fronts: Arc<Fronts>,
+        trust: Arc<Trust>,
+        simulation: Option<Clock>,
+        saved: Option<LogCopy>,
+    ) -> Arc<Self> {
+        let mut shown = Shown::new(trust.clone(), simulation);
+        saved.into_iter().for_each(|log| shown.log = log);
+        let mirror = Arc::new(Self { shown: shown.into(), trust, polled: Notify::new() });
         tokio::spawn(mirror.clone().follow_log(fronts.clone()));
         tokio::spawn(mirror.clone().fetch_blobs(fronts));
         mirror
+    }
+
+    /// Moves old entries to `folder`. It returns only if some that are there turn out to be damaged.
+    pub async fn keep_saving(&self, folder: PathBuf) -> Result<()> {
+        let unsaved = || Ok(self.shown().log.to_save()?.map(|log| (log, ())));
+        log_copy::keep_saving(folder, unsaved, |saved, ()| _ = self.change().log.shed(&saved)).await
     }
 
     pub fn shown(&self) -> RwLockReadGuard<'_, Shown> {
@@ -79,8 +92,14 @@ impl Mirror {
             return Ok(());
         }
         let mut entries = Vec::new();
-        while let Some(id) = TileId::holding(position.size() + entries.len() as u64, size) {
-            let bundle = fronts.get(turn, &format!("/log/{}", TilePath::Entries(id)), LOG_PATIENCE).await?;
+        let ids =
+            successors(TileId::holding(position.size(), size), |id| TileId::holding(id.range().end, size));
+        let fetch = |id| async move {
+            (id, fronts.get(turn, &format!("/log/{}", TilePath::Entries(id)), LOG_PATIENCE).await)
+        };
+        let mut bundles = stream::iter(Vec::from_iter(ids.map(fetch))).buffered(PARALLEL_FETCHES);
+        while let Some((id, bundle)) = bundles.next().await {
+            let bundle = bundle?;
             let bundle = decode_bundle(&bundle).ok().filter(|bundle| bundle.len() == usize::from(id.width));
             let known = position.size().saturating_sub(id.range().start) as usize;
             let added = &bundle.context("a front's bundle of entries is malformed")?[known..];

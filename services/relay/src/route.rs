@@ -1,6 +1,6 @@
 //! Choosing the front that carries one group's bundles, and failing over to another.
 //!
-//! Every relay gives a group the same **home** front, so the group gets one stream of batches however many fronts there
+//! Every relay of a region gives a group the same **home** front, so the group gets one stream of batches however many fronts there
 //! are. Uploads are idempotent, so a bundle that one front fails or is silent about is hedged: it goes to a second
 //! front too. If that one does better, it takes over, until a probe shows that the home front works again.
 
@@ -59,7 +59,7 @@ enum Reply {
 
 impl Route {
     pub fn new(fronts: Arc<Fronts>, group: GroupId) -> Self {
-        let (home, now) = (group.0 as usize % fronts.count(), Instant::now());
+        let (home, now) = (fronts.home_of(group), Instant::now());
         Self {
             fronts,
             home,

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
 use tlog::{Policy, Signer, VerifierKey};
+use transport::{Identity, PlainText};
 use witness_client::Seat;
 
 /// A witness's configuration file.
@@ -28,6 +29,12 @@ pub struct Config {
     /// The key with which aggregators sign their segments' ends. Without it, none is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub segments_key: Option<tlog::Hash>,
+    /// The issuer's key and its room on the disk. Without them, its register is not kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer: Option<witness_client::IssuerTerms>,
+    /// Whether it does without TLS for the programs of release 0.1.
+    #[serde(default, skip_serializing_if = "PlainText::is_tolerated")]
+    pub plain_text: PlainText,
     /// The log, all of its witnesses including this one, and their quorum.
     pub policy: Policy,
     /// Where to dial each of the other witnesses, by name. An entry for this one is ignored.
@@ -35,6 +42,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// What it proves in TLS.
+    pub fn identity(&self) -> Identity {
+        Identity::of(self.seed.bytes(), self.plain_text)
+    }
+
     pub(crate) fn key(&self) -> VerifierKey {
         Signer::witness(&self.name, self.seed.bytes()).vkey()
     }

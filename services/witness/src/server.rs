@@ -12,14 +12,14 @@ use axum::{
     routing::{get, post},
 };
 use serde::Serialize;
-use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, NoteError, Signed, VerifierKey};
+use tlog::{Ed25519, Hash, MAX_NOTE_BYTES, NoteError, Signed, VerifierKey};
 use tokio::{
     net::TcpListener,
     sync::{Mutex, Semaphore},
     task::{JoinSet, spawn_blocking},
 };
-use transport::{Client, HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
-use witness_client::{KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
+use transport::{HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
+use witness_client::{AddCheckpoint, KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
 
 use crate::{
     Config, Refusal,
@@ -49,6 +49,7 @@ struct Shared {
     shown: Arc<Shown>,
     cosigner: Arc<Mutex<Cosigner>>,
     strangers: Arc<Queue>,
+    keeper: Arc<dyn Health>,
 }
 
 /// Lets strangers wait for the cosigner one at a time.
@@ -66,16 +67,20 @@ pub async fn run(config: Config, keeper: MountKeeper) -> Result<()> {
 /// As [`run`], on a socket that the caller has bound in place of `config.listen`.
 pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -> Result<()> {
     let seats = config.checked_seats()?;
-    let (log, own) = (config.policy.log.clone(), config.key());
-    let peer = |seat: &Seat| Witness::new(Client::plain(), &seat.address, seat.key.clone(), log.clone());
+    let (log, own, identity) = (config.policy.log.clone(), config.key(), config.identity());
+    let peer = |seat: &Seat| {
+        Witness::new(seat.client(config.plain_text), &seat.address, seat.key.clone(), log.clone())
+    };
     let peers: Vec<_> = seats.iter().filter(|seat| seat.key != own).map(peer).collect();
     let open = move || {
         let cosigner = Cosigner::open(&config)?;
         let keeper = keeper(KeeperSetup {
+            may_have_old_peers: config.plain_text.is_tolerated(),
             key: config.key(),
             seed: config.seed,
             log: config.policy.log,
             segments_key: config.segments_key,
+            issuer: config.issuer,
             seats,
             folder: config.folder,
             cosigned: cosigner.cosigned(),
@@ -83,24 +88,24 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
         })?;
         anyhow::Ok((cosigner, keeper))
     };
-    let (cosigner, keeper) = spawn_blocking(open).await??;
+    let (cosigner, (keepers_routes, keeper)) = spawn_blocking(open).await??;
     let (shown, cosigner) = (cosigner.shown(), Arc::new(Mutex::new(cosigner)));
     let size = shown.status().size;
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
     let strangers = Arc::new(Queue { places: Semaphore::new(MAX_STRANGERS_WAITING), head: Mutex::new(()) });
-    let shared = Shared { log: log.clone(), own, shown, cosigner, strangers };
+    let shared = Shared { log: log.clone(), own, shown, cosigner, strangers, keeper };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
         .route("/report/{nonce}", get(report))
         .route("/status", get(status))
         .with_state(shared.clone())
-        .merge(keeper)
+        .merge(keepers_routes)
         .merge(health_routes(Arc::new(shared), None));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
-    match transport::serve_within(listener, router, limits).await {}
+    match transport::serve_within(listener, identity, router, limits).await {}
 }
 
 impl Shared {
@@ -117,7 +122,7 @@ impl Health for Shared {
     /// Not until it has cosigned since it started: before that, a fellow that restarts learns nothing new from it.
     fn is_ready(&self) -> bool {
         let status = self.shown.status();
-        status.caught_up && status.problems.is_empty()
+        status.caught_up && status.problems.is_empty() && self.keeper.is_ready()
     }
 
     fn measure(&self, metrics: &mut Metrics) {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use phone::{Fate, MemoryStorage, Outcome, Phone, Refusal, Step};
-use protocol::{Slot, Verdict};
+use digests::Proof;
+use phone::{Fate, MemoryStorage, Outcome, Phone, Refusal, Response, Step};
+use protocol::{Slot, Verdict, decode, encode};
 
 use crate::{
     metering::two_uploads,
@@ -169,14 +170,140 @@ fn an_upload_may_have_left_if_the_app_was_killed_during_an_attempt() {
     assert_eq!(world.collect(&mut phone), [[]], "the warning counted twice");
 }
 
+/// A phone whose upload got no receipt. Its slot has closed, having counted `others`, and that upload if it `arrived`.
+fn in_doubt(world: &mut World, arrived: bool, others: &[&[u8]]) -> Phone<MemoryStorage> {
+    let mut phone = warned(world);
+    phone.check_in_with(world.time, |it| if it.body.is_none() { world.serve(it) } else { None }).unwrap_err();
+    let upload = &phone.pending().unwrap()[..];
+    world.close_slot_of(upload, &[others, arrived.then_some(upload).as_slice()].concat());
+    phone
+}
+
+/// A check-in in which the pending upload's key is gone, and `meddle` may replace the proof.
+fn after_the_key(
+    world: &mut World,
+    phone: &mut Phone<MemoryStorage>,
+    meddle: impl Fn(Response) -> Response,
+) -> Result<Outcome, Refusal> {
+    let old = phone.pending().cloned();
+    phone.check_in_with(world.time, |it| match it.path.starts_with(digests::PATH) {
+        true => meddle(world.serve(it)),
+        false if it.body == old => None,
+        false => world.serve(it),
+    })
+}
+
+#[test]
+fn s11_once_its_key_has_expired_a_proof_decides_whether_an_upload_is_carried() {
+    let (none, one): (&[&[u8]], &[&[u8]]) = (&[], &[b"another phone's"]);
+    for (days, arrived, others, fate) in [
+        (2, false, none, REFUSED),
+        (2, false, one, REFUSED),
+        (7, false, one, REFUSED),
+        (2, true, one, SAVED),
+        (8, false, one, Fate::Expired),
+    ] {
+        let mut world = World::new([job("a")]);
+        let (mut phone, slot) = (in_doubt(&mut world, arrived, others), Slot::at(world.time));
+        world.pass(24 * days);
+        after_the_key(&mut world, &mut phone, |proof| proof).unwrap();
+        assert_eq!(phone.fates()[0], (slot, fate));
+        assert_eq!(world.read(&world.posts()[0]), [Vec::from_iter(fate.carries().then(|| (1, vec![1])))]);
+    }
+}
+
+#[test]
+fn a_second_close_cannot_have_a_counted_upload_carried() {
+    for others in [&[][..], &[&b"another phone's"[..]]] {
+        let mut world = World::new([job("a")]);
+        let mut phone = in_doubt(&mut world, true, &[]);
+        world.close_slot_of(phone.pending().unwrap(), others);
+        world.pass(48);
+        assert_eq!(
+            after_the_key(&mut world, &mut phone, |it| it).map_err(|it| it.code()),
+            Err("forged-receipt")
+        );
+        world.pass(6 * 24);
+        after_the_key(&mut world, &mut phone, |it| it).unwrap();
+        assert_eq!(world.read(&world.posts()[0]), [[]], "the warning counted twice");
+    }
+}
+
+#[test]
+fn a_long_proof_is_read_sixteen_parts_at_a_time_and_no_part_twice() {
+    for (entries, parts_read) in [(16, &[16][..]), (17, &[16, 1]), (40, &[16, 16, 8])] {
+        let mut world = World::new([job("a")]);
+        let (mut phone, slot) = (warned(&world), Slot::at(world.time));
+        phone
+            .check_in_with(world.time, |it| if it.body.is_none() { world.serve(it) } else { None })
+            .unwrap_err();
+        (0..entries).for_each(|it| _ = world.log(protocol::Entry::Nonce(tlog::Hash([it; 32]))));
+        world.close_slot_of(phone.pending().unwrap(), &[]);
+        world.pass(48);
+        for (check_in, &parts) in parts_read.iter().enumerate() {
+            phone = restarted(&world, phone);
+            world.requests.clear();
+            let refusal = after_the_key(&mut world, &mut phone, |proof| proof).err();
+            assert_eq!(
+                refusal.map(|it| it.code()),
+                (check_in + 1 < parts_read.len()).then_some("unanswered")
+            );
+            assert_eq!(world.requests.iter().filter(|it| it.path.starts_with(digests::PATH)).count(), parts);
+        }
+        assert_eq!(phone.fates()[0], (slot, REFUSED));
+        assert_eq!(world.read(&world.posts()[0]), [[(1, vec![1])]]);
+    }
+}
+
+#[test]
+fn a_phone_that_is_refused_a_proof_on_five_days_loses_no_event() {
+    for (arrived, fate) in [(false, REFUSED), (true, SAVED)] {
+        let mut world = World::new([job("a")]);
+        let (mut phone, slot) = (in_doubt(&mut world, arrived, &[]), Slot::at(world.time));
+        phone.record(warning(2)).unwrap();
+        world.pass(48);
+        for _ in 2..digests::DAYS_KEPT {
+            let outcome = after_the_key(&mut world, &mut phone, |_| None);
+            assert_eq!(outcome.map_err(|it| it.code()), Err("unanswered"));
+            phone = restarted(&world, phone);
+            world.pass(24);
+        }
+        after_the_key(&mut world, &mut phone, |proof| proof).unwrap();
+        assert_eq!(phone.fates()[0], (slot, fate));
+        let cells = fate.carries().then(|| (1, vec![1])).into_iter().chain([(2, vec![1])]);
+        assert_eq!(world.read(&world.posts()[0]), [Vec::from_iter(cells)]);
+    }
+}
+
+#[test]
+fn a_missing_or_forged_proof_carries_nothing_and_holds_a_phone_up_only_while_a_proof_can_come() {
+    let forge = |proof: Response| {
+        let proof: Option<Proof> = decode(&proof?).unwrap();
+        Some(encode(&Some(Proof { excerpt: None, ..proof? })).into())
+    };
+    let withhold: fn(Response) -> Response = |_| None;
+    for (meddle, code) in [(withhold, "unanswered"), (forge, "forged-receipt")] {
+        let mut world = World::new([job("a")]);
+        let (mut phone, slot) = (in_doubt(&mut world, true, &[]), Slot::at(world.time));
+        for hours in [48, 13, 1, 5 * 24 - 1] {
+            world.pass(hours);
+            assert_eq!(after_the_key(&mut world, &mut phone, meddle).unwrap_err().code(), code);
+            phone = restarted(&world, phone);
+        }
+        world.pass(1);
+        after_the_key(&mut world, &mut phone, meddle).unwrap();
+        assert_eq!(phone.fates()[0], (slot, Fate::Expired));
+        assert_eq!(world.read(&world.posts()[0]), [[]], "the warning counted twice");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the warning was never counted")]
-fn known_issue_s11_an_upload_that_was_lost_on_its_way_is_carried_after_its_key_has_expired() {
+fn known_issue_s11_an_upload_that_was_lost_on_its_way_is_carried_though_its_group_gives_no_proof() {
     let mut world = World::new([job("a")]);
     let mut phone = warned(&world);
     phone.check_in_with(world.time, |it| if it.body.is_none() { world.serve(it) } else { None }).unwrap_err();
-    let lost = phone.pending().cloned();
     world.pass(48);
-    phone.check_in_with(world.time, |it| if it.body == lost { None } else { world.serve(it) }).unwrap();
+    after_the_key(&mut world, &mut phone, |none| none).unwrap();
     assert_eq!(world.read(&world.posts()[0]), [[(1, vec![1])]], "the warning was never counted");
 }

@@ -1,9 +1,10 @@
 //! Files that another version wrote, and what a phone makes of a state that it cannot read.
 
-use std::sync::Arc;
+use std::{fs, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use phone::{Config, File, Limits, MemoryStorage, Phone, Storage, StorageError};
+use phone::{Config, Event, File, Limits, MemoryStorage, Phone, Storage, StorageError};
+use protocol::encode;
 use tlog::Hash;
 
 use crate::{
@@ -43,7 +44,7 @@ fn a_whole_file_that_this_version_cannot_read_is_refused_and_is_not_taken_for_da
     world.collect(&mut phone);
     phone.record(warning(1)).unwrap();
     for file in [File::State, File::Checkpoint, File::Entries] {
-        for format in [0, 1, 3, 255] {
+        for format in [0, 1, 2, 3, 4, 255] {
             let mut storage = phone.clone().into_storage();
             storage.write(file, framed(file, format, b"\xff from another version")).unwrap();
             let opened = Phone::open(world.config(), ReadOnly(storage));
@@ -53,6 +54,26 @@ fn a_whole_file_that_this_version_cannot_read_is_refused_and_is_not_taken_for_da
             );
         }
     }
+}
+
+#[test]
+fn a_folder_of_format_2_keeps_its_pending_upload_and_all_its_events() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures/phone-format-2");
+    let read = |name: &str| Bytes::from(fs::read(folder.join(name)).unwrap());
+    let (world, mut storage) = (World::new([job("a")]), MemoryStorage::default());
+    for file in [File::State, File::Checkpoint, File::CheckpointCopy, File::Entries, File::OptOut] {
+        storage.write(file, read(file.name())).unwrap();
+    }
+    let mut phone = Phone::open(world.config(), storage).unwrap();
+    // This rewrites the state.
+    phone.record(warning(3)).unwrap();
+    let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+    assert_eq!(phone.pending(), Some(&read("upload")));
+    let event = |it| encode(&Event::from(warning(it)));
+    assert_eq!(Vec::from_iter(phone.sealed_events().map(encode)), [1].map(event));
+
+    phone.check_in_with(world.time, |_| Some(read("refusal"))).unwrap();
+    assert_eq!(Vec::from_iter(phone.events().map(encode)), [1, 2, 3].map(event));
 }
 
 #[test]

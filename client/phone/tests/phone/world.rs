@@ -7,18 +7,20 @@ use std::{
 
 use attest::Identity;
 use bytes::Bytes;
+use digests::{Digest, Excerpt, Index, Page, Proof, Query, Stretch};
+use merkle_tree::Tree;
 use phone::{
     Columns, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Request, Response, Storage,
     Warning,
 };
 use privacy::{Budget, Fraction};
 use protocol::{
-    Build, Catalog, Counter, Day, Dimension, Domain, Endorsers, Entry, GroupId, Job, Key, KeyTerms, Model,
-    Offer, Opener, ProvenEntry, PublicKey, ReleaseKind, Slot, Slots, Subject, Trust, Upload, UploadSecret,
-    Verdict, View, encode,
+    Build, Catalog, Close, Closing, Counter, Day, Dimension, Domain, Endorsers, Entry, GroupId, Job, Key,
+    KeyTerms, Model, Offer, Opener, ProvenEntry, PublicKey, ReleaseKind, Slot, Slots, Subject, Trust, Upload,
+    UploadSecret, Verdict, View, encode,
 };
 use tee_emulator::{Chip, Vendor};
-use tlog::{Checkpoint, Hash, Policy, Signer, Tree};
+use tlog::{Checkpoint, Hash, Policy, Signer};
 
 use crate::issuer::{self, Issuer};
 
@@ -46,6 +48,8 @@ pub struct World {
     secrets: HashMap<PublicKey, [u8; 32]>,
     pub blobs: HashMap<Hash, Bytes>,
     pub verdict: Verdict,
+    /// Each slot's close, index and page.
+    closed: HashMap<Slot, (Hash, Bytes, Option<Page>)>,
     pub issuer: Option<Issuer>,
     pub requests: Vec<Request>,
     pub bytes_served: usize,
@@ -102,6 +106,7 @@ impl World {
             secrets: HashMap::new(),
             blobs: HashMap::new(),
             verdict: Verdict::Saved,
+            closed: HashMap::new(),
             issuer: None,
             requests: Vec::new(),
             bytes_served: 0,
@@ -195,6 +200,29 @@ impl World {
         self.log(Entry::Model(Model { version, files }))
     }
 
+    /// Offers model 1, and gives model 2 to `percent` of phones. Returns the latter's id.
+    pub fn begin_rollout(&mut self, percent: u8) -> Hash {
+        let (offered, candidate) = (self.log_model(1, b"offered"), self.log_model(2, b"candidate"));
+        (self.offer.models, self.offer.jobs) = (vec![offered], vec![self.log_stage(candidate, percent)]);
+        self.publish();
+        candidate
+    }
+
+    /// Its counters are the phone, its warnings times its earlier days with any, and its warnings.
+    pub fn log_stage(&mut self, candidate: Hash, percent: u8) -> Hash {
+        let today = self.offer.slots.start;
+        let members = format!(r#""rollout":{{"percent":{percent}}},"attach":["{candidate}"]"#);
+        self.log(Entry::Job(job_with("stage", |job| {
+            job.question =
+                format!(r#"{{"from":"warnings","select":{{"n":{{"value":{{"integer":0}}}}}},{members}}}"#);
+            (job.dimensions[0].domain, job.max_cohorts) = (Domain::Range { first: 0, count: 2 }, 1);
+            job.slots = Slots::starting(today, 28 * 24);
+            job.counters = [("phones", 1), ("repeats", 81), ("warnings", 3)]
+                .map(|(name, cap)| Counter { name: name.into(), cap })
+                .into();
+        })))
+    }
+
     /// A new key for today, held by `BUILD`.
     pub fn key(&mut self) -> Key {
         let secret = Hash::of(&self.secrets.len().to_le_bytes()).0;
@@ -271,12 +299,34 @@ impl World {
 
     /// The view that a real front would give.
     pub fn fronts_view(&self, since: u64) -> Bytes {
-        let (catalog, tree, note) = (self.catalog.clone(), self.tree.clone(), self.view(since).checkpoint);
-        let log = log_copy::LogCopy { catalog, tree, note };
+        let mut log = log_copy::LogCopy::from(&self.catalog);
+        log.note = self.view(since).checkpoint;
         log_copy::Views::of(&log, log.catalog.offer(&self.current).unwrap())
             .unwrap()
             .since(&log, since)
             .unwrap()
+    }
+
+    /// Closes the slot of `upload` as nodes do, having counted these.
+    pub fn close_slot_of(&mut self, upload: &[u8], counted: &[&[u8]]) {
+        let protocol::Header { key, slot, .. } = protocol::Upload::parse(upload).unwrap().header;
+        let mut pages = Page::all_of(counted.iter().map(|it| Digest::of(it)).collect());
+        let index = Index::of(slot, &pages).encode();
+        let closing = Closing::Frozen { mark: Hash::of(&Hash::of(&index).0), uploads: counted.len() as u64 };
+        let close = self.log(Entry::Close(Close { key, slots: Slots::starting(slot, 1), closing }));
+        self.closed.insert(slot, (close, index, pages.pop()));
+    }
+
+    fn proof(&self, query: Query) -> Option<Proof> {
+        let (close, index, page) = self.closed.get(&query.slot)?.clone();
+        let (root, leaf) = (Hash::of(&index).0.to_vec().into(), page.and_then(|it| it.prove(query.digest)));
+        let (close, log) = (self.proven(&close, query.size)?, log_copy::LogCopy::from(&self.catalog));
+        Some(Proof {
+            // One entry in each answer.
+            before: Stretch::of(&query, &log.tree, log.entries().range(query.since..close.index), 0)?,
+            close,
+            excerpt: leaf.map(|leaf| Excerpt { root, index, leaf }),
+        })
     }
 
     pub fn serve(&mut self, request: &Request) -> Response {
@@ -293,6 +343,9 @@ impl World {
             ["v1", "upload"] => Bytes::copy_from_slice(
                 &self.open(request.body.as_ref().unwrap()).receipt_key.write(self.verdict),
             ),
+            ["v1", "verdict", ..] => {
+                encode(&self.proof(request.path[digests::PATH.len()..].parse().unwrap())).into()
+            }
             _ => panic!("no such path: {}", request.path),
         };
         self.bytes_served += body.len();

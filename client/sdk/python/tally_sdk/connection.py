@@ -21,6 +21,10 @@ _TIMEOUT_SECONDS = 30
 _LEAST_BYTES_PER_SECOND = 16 * 1024
 # Long enough for the requests of one check-in to share a connection, and too short for a retry to use it.
 _IDLE_SECONDS = 10
+# A server has this long to take a connection, unless no other is left to try.
+_FAILOVER_SECONDS = 3
+# A server that has failed a request is tried last for this long. That covers a check-in's retries, and cannot mark the next.
+_AVOID_SECONDS = 600
 
 
 def read_deployment(folder: str | os.PathLike[str]) -> Deployment:
@@ -35,8 +39,8 @@ def https(deployment: Deployment) -> Https:
 
 def issuer(deployment: Deployment, credential: Callable[[], str]) -> Https | None:
     """HTTPS to the issuer, if the deployment has one. `credential` is asked for the account's before each request."""
-    address = deployment.issuer_address()
-    return None if address is None else _Connection([address], deployment.authorities(), credential)
+    addresses = deployment.issuer_addresses()
+    return _Connection(addresses, deployment.authorities(), credential) if addresses else None
 
 
 class _Connection(Https):
@@ -53,6 +57,8 @@ class _Connection(Https):
         self._lock = threading.Lock()
         self._open: http.client.HTTPSConnection | None = None
         self._last_used = 0.0
+        self._address = ""
+        self._failed_at: dict[str, float] = {}
 
     def __del__(self) -> None:
         self._close()
@@ -79,12 +85,25 @@ class _Connection(Https):
                     self._close()
                     # A server may close a connection after any answer. Every request of Tally's is safe to repeat.
                     if not is_reused or isinstance(error, TimeoutError):
+                        self._failed_at[self._address] = time.time()
                         raise (HttpsError.NoResponse if may_have_left else HttpsError.NotSent)(repr(error)) from error
 
     def _connect(self) -> None:
-        address = random.choice(self._addresses)
-        self._open = http.client.HTTPSConnection(address, timeout=_TIMEOUT_SECONDS, context=self._tls)
+        # By the wall clock, since a monotonic one stands still while the device sleeps.
+        failed_at = {address: then for address, then in self._failed_at.items() if abs(time.time() - then) < _AVOID_SECONDS}
+        shuffled = random.sample(self._addresses, len(self._addresses))
+        *others, last = sorted(shuffled, key=lambda address: failed_at.get(address, 0))
+        for address in others:
+            with contextlib.suppress(OSError):
+                return self._dial(address, _FAILOVER_SECONDS)
+        return self._dial(last, _TIMEOUT_SECONDS)
+
+    def _dial(self, address: str, seconds: float) -> None:
+        self._close()
+        self._address = address
+        self._open = http.client.HTTPSConnection(address, timeout=seconds, context=self._tls)
         self._open.connect()
+        self._open.sock.settimeout(_TIMEOUT_SECONDS)
 
     def _exchange(self, request: Request, headers: dict[str, str]) -> Response:
         assert self._open is not None
@@ -99,6 +118,8 @@ class _Connection(Https):
                     # Tally would take a body that was cut short for a forgery.
                     raise http.client.IncompleteRead(b"", answer.length)
                 can_be_reused = answer.status == 200 and not answer.will_close and answer.isclosed()
+        if answer.status != 200:
+            self._failed_at[self._address] = time.time()
         if not can_be_reused:
             self._close()
         self._last_used = time.monotonic()

@@ -165,7 +165,7 @@ fn recording_returns_while_the_disk_hangs_and_counts_what_it_has_no_room_for() {
     wait_until(|| flooding.is_finished());
     assert_eq!(errors(&tally), [(RecordingErrorKind::QueueFull, MAX_QUEUED as u64)]);
     describe(&tally, "BR");
-    assert!(tally.store.with_queue(|queue| matches!(queue.take().pop(), Some(Change::Describe(_)))));
+    assert!(tally.store.with_queue(|queue| matches!(queue.take().pop(), Some(phone::Change::Describe(_)))));
     // Closing would wait for the disk.
     mem::forget(tally);
 }
@@ -479,7 +479,7 @@ fn a_phone_records_nothing_and_makes_no_request_until_it_opts_in_nor_after_it_op
     let issuer = || Arc::new(Unreachable(Box::new(|| panic!("the issuer was called"))));
     let daily_requests = |always_update_model| {
         tally.test_make_check_in_due().unwrap();
-        tally.do_daily_work(Some(issuer()), always_update_model, 0);
+        tally.do_daily_work(Some(issuer()), always_update_model, 0, None, None);
         requests.swap(0, Relaxed)
     };
     let assert_is_silent = || {
@@ -504,7 +504,7 @@ fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
         // A link to itself, which no read can follow.
         std::os::unix::fs::symlink(name, handset.folder().join(name)).unwrap();
     }
-    assert_eq!(tally.do_daily_work(None, false, 0).problem, None);
+    assert_eq!(tally.do_daily_work(None, false, 0, None, None).problem, None);
     let sent = phone::Disclosure { slot: protocol::Slot(1), readers: Vec::new(), answers: Vec::new() };
     crate::history::add(&tally.folder, &sent.padded(0)).unwrap();
     assert_eq!(tally.history().unwrap().len(), 1);

@@ -8,6 +8,7 @@ use std::{
 use crate::{
     DailyWork,
     daily_work::Run,
+    limit::Limit,
     schedule::{DAY, now},
     test_app::{is_fetch, open},
     timetable::Timetable,
@@ -26,10 +27,18 @@ fn lone_runs<const N: usize>(
 
     *servers.1.lock().unwrap() = Arc::new(gate);
     std::array::from_fn(|_| {
-        tally.save_timetable(Timetable::new(now() - 2 * DAY).woken(now() - DAY)).unwrap();
+        tally.folder.save_timetable(Timetable::new(now() - 2 * DAY).woken(now() - DAY)).unwrap();
         let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
         tally
-            .do_due_tasks(Run { issuer: Some(&*servers), always_update_model: false, spare }, &mut work)
+            .do_due_tasks(
+                Run {
+                    issuer: Some(&*servers),
+                    always_update_model: false,
+                    spare,
+                    limit: &Default::default(),
+                },
+                &mut work,
+            )
             .unwrap();
         work
     })
@@ -66,6 +75,17 @@ fn s10_runs_are_shared_again_once_the_upload_has_its_receipt() {
     assert_eq!(runs.map(|work| work.tokens.is_some()), [true, false, true]);
 }
 
+/// The issuer refuses the account in both worlds, and only the front behaves differently.
+#[test]
+#[should_panic(expected = "the issuer saw whether the upload had a receipt")]
+fn known_issue_s10b_whether_an_account_asks_again_does_not_show_whether_its_receipt_was_withheld() {
+    let [answered, withheld] = [true, false].map(|gives_receipts| {
+        let [_, next] = lone_runs(1, move |path| !is_fetch(path) && (gives_receipts || path != "/v1/upload"));
+        next.tokens.is_some()
+    });
+    assert_eq!(answered, withheld, "the issuer saw whether the upload had a receipt");
+}
+
 #[test]
 fn a62_neither_server_can_move_the_others_request_in_a_shared_run() {
     for (held, awaited) in [("/v1/tokens", "/v1/upload"), ("/v1/view", "/v1/tokens")] {
@@ -86,4 +106,25 @@ fn the_days_last_run_spends_its_spare_time_on_getting_a_verdict() {
     let uploads = Mutex::new(0..);
     let work = lone_run(20, move |path| path != "/v1/upload" || uploads.lock().unwrap().next() > Some(0));
     assert_eq!(codes(work)[0], "saved");
+}
+
+#[test]
+fn a_fetch_leaves_in_time_for_the_deadline_and_is_spread_over_what_that_allows() {
+    let latest = |spare, deadline: Option<u64>| {
+        let (spare, limit) =
+            (Duration::from_secs(spare), &Limit::new(deadline.map(Duration::from_secs), None));
+        let run = Run { issuer: None, always_update_model: false, spare, limit };
+        (0..1000).map(|_| super::draw_delay(run)).max().unwrap().as_secs_f64()
+    };
+    for (spare, deadline, most) in [(20, 24, 18.0), (300, 30, 24.0), (20, 4, 1.0), (20, 0, 0.0)] {
+        assert!(latest(spare, Some(deadline)) <= most, "{spare} spare seconds of {deadline}");
+    }
+    for (spare, deadline, most) in
+        [(300, None, 300.0), (300, Some(9000), 300.0), (90_000, Some(9006), 9000.0)]
+    {
+        assert!(
+            (0.9 * most..=most).contains(&latest(spare, deadline)),
+            "{spare} spare seconds of {deadline:?}"
+        );
+    }
 }

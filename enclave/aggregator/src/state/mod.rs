@@ -108,7 +108,7 @@ impl State {
     pub fn partial(&self, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
         let not_ready = || Refusal::because("by this group's ledger, that release cannot be computed now");
         let catalog = self.log.catalog();
-        let logged = catalog.jobs().get(&id.job).ok_or_else(not_ready)?;
+        let logged = catalog.whole_job(&id.job).ok_or_else(not_ready)?;
         let release = logged.job.scheduled(id.slots).ok_or_else(not_ready)?;
         // Counts are erased only when no release needs them, so these are all still here.
         if !catalog.standing(logged, &release).needs_counts() {
@@ -144,15 +144,14 @@ impl State {
         self.log.catalog().offer(&header.offer).filter(|offer| covers(offer, header)).cloned()
     }
 
-    /// The day of a logged upload key. A state counts only for those.
-    pub fn day_of(&self, key: &PublicKey) -> Option<Day> {
-        Some(self.log.catalog().key(key)?.0.slots.start.day())
+    /// The day of an upload key. One that is not logged yet, or is forgotten, might be of any day.
+    pub fn day_of(&self, key: &PublicKey) -> Day {
+        self.log.catalog().key(key).map_or(Day(u32::MAX), |(key, _)| key.slots.start.day())
     }
 
-    /// The latest day of which it holds anything secret. Counts for a key that is not logged might be of any day.
+    /// The latest day of which it holds anything secret.
     pub fn last_day(&self) -> Day {
-        let of_keys = self.keys.keys().map(|key| self.day_of(key).unwrap_or(Day(u32::MAX)));
-        of_keys.chain(self.ids.last_day()).max().unwrap_or(Day(0))
+        self.keys.keys().map(|key| self.day_of(key)).chain(self.ids.last_day()).max().unwrap_or(Day(0))
     }
 
     /// Frees the memory of the chunks that the host says it has stored. If it lies, it only loses them.
@@ -184,8 +183,8 @@ impl State {
     fn forget_what_no_release_needs(&mut self) -> bool {
         let catalog = self.log.catalog();
         let is_needed = |job: &Hash, window: &Slots| {
-            // The catalog may be behind the one under which a checkpoint was made.
-            let Some(logged) = catalog.jobs().get(job) else { return true };
+            // The catalog may be behind the one under which a checkpoint was made, or have forgotten the job's start.
+            let Some(logged) = catalog.whole_job(job) else { return true };
             logged
                 .job
                 .schedule_during(*window)

@@ -27,7 +27,7 @@ impl State {
 
     pub fn follow(&mut self, update: LogUpdate) -> Result<StateSummary, Refusal> {
         let has_entries = !update.entries.is_empty();
-        self.checkpoint = self.log.follow(update)?;
+        self.checkpoint = self.log.follow(None, update)?;
         let dropped_chunks = has_entries && self.forget_what_no_release_needs();
         Ok(self.summary(dropped_chunks))
     }

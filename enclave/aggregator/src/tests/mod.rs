@@ -6,6 +6,8 @@
 mod drafts;
 mod errands;
 #[cfg(test)]
+mod horizons;
+#[cfg(test)]
 mod keyrings;
 #[cfg(test)]
 mod leaks;

@@ -288,3 +288,43 @@ fn a_host_that_forks_replays_omits_reorders_and_splices_gets_no_upload_counted_t
     }
     assert!(released > 100, "only {released} uploads were released at all");
 }
+
+#[test]
+fn entries_that_are_read_ahead_count_only_once_a_checkpoint_proves_them_all() {
+    let (world, node, job) = collecting(job(DENSE));
+    let (peer, all) = (peer_of(&node, &world), world.catalog.entries().to_vec());
+    let (size, forged) = (all.len() as u64, [&["forged".into()], &all[1..]].concat());
+    for (entries, is_whole) in [(all[1..].to_vec(), false), (forged, false), (all, true)] {
+        let knows_the_job = || peer.enclave.log.catalog().jobs().contains_key(&job.id());
+        peer.ask::<()>(Request::ReadLog(YESTERDAY, entries)).unwrap();
+        assert!(!knows_the_job());
+        let is_taken = peer.ask::<()>(Request::FollowLog(world.update(size, 3))).is_ok();
+        assert_eq!([is_taken, knows_the_job()], [is_whole; 2]);
+    }
+}
+
+#[test]
+fn a_host_that_has_a_charge_forgotten_gets_no_second_draw_of_noise() {
+    let (mut world, node, job) = collecting(job(DENSE));
+    node.begin(1);
+    let mut close = |number| {
+        node.count(1, &node.sections(&uploads(&world, number))).unwrap();
+        node.checkpoint(1, &[number]).inspect(|it| node.log_close(&mut world, number, it, 10)).unwrap()
+    };
+    let [.., stored] = [0, 1, 2, 3].map(&mut close);
+    node.follow(&world);
+    let draft = || node.draft((1, &stored), (&job, job.slots), node.secret());
+    node.load(1, &stored).unwrap();
+    let (first, (second, numbers)) = (draft().unwrap(), draft().unwrap());
+    node.publish(&mut world, first);
+    for horizon in [TODAY, Day(TODAY.0 + 1), YESTERDAY] {
+        node.ask::<()>(Request::ReadLog(horizon, Vec::new())).unwrap();
+        node.follow(&world);
+        let again = [protocol::Entry::Job(Job::clone(&job)), protocol::Entry::Release(second)];
+        again.iter().for_each(|entry| drop(world.catalog.push(encode(entry).into())));
+        node.follow(&world);
+        assert!(
+            node.ask::<Bytes>(Request::Reveal(LOG, second, numbers.clone())).is_err() && draft().is_err()
+        );
+    }
+}

@@ -15,7 +15,7 @@ use protocol::{
     encode, seal,
 };
 use tee_emulator::{Chip, Vendor};
-use tlog::{Checkpoint, Policy, Signer, Tree};
+use tlog::{Checkpoint, Frontier, Policy, Signer};
 
 pub const TODAY: Day = Day(20_000);
 pub const GENUINE: Hash = Hash([1; 32]);
@@ -206,9 +206,9 @@ impl World {
     /// The log after its first `known` entries, cosigned now by the first `witnesses`.
     pub fn update(&self, known: u64, witnesses: usize) -> LogUpdate {
         let entries = self.catalog.entries();
-        let (tree, size) =
-            (entries.iter().map(|entry| Hash::leaf(entry)).collect::<Tree>(), entries.len() as u64);
-        let head = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
+        let (mut tree, size) = (Frontier::default(), entries.len() as u64);
+        entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
+        let head = Checkpoint { origin: "log".into(), size, root: tree.root() };
         let cosign = |witness: &Signer| witness.cosign(&head, self.catalog.position().time());
         let checkpoint =
             self.log.sign(&head) + &self.witnesses[..witnesses].iter().map(cosign).collect::<String>();

@@ -1,8 +1,9 @@
 //! A log with four honest witnesses. The host may append anything, and may show any checkpoint that they ever cosigned.
 
 use bytes::Bytes;
+use merkle_tree::Tree;
 use protocol::{Entry, Hash, LogUpdate, ReleaseEntry, decode, encode};
-use tlog::{Checkpoint, Policy, Signer, Tree};
+use tlog::{Checkpoint, Policy, Signer};
 
 pub const QUORUM: usize = 3;
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use merkle_tree::Tree;
 use protocol::{
     Build, Catalog, Close, Closing, Entry, FollowError, GroupId, Hash, Ignored, KeyError, KeyTerms,
     LogUpdate, Offer, OfferError, ReleaseEntry, ReleaseStatus, Slots, encode,
 };
-use tlog::{Checkpoint, Tree};
+use tlog::Checkpoint;
 
 use crate::fixtures::{BUILD, DAY, ORIGIN, hour, hours, job, note, quoted, terms, trust};
 

@@ -2,7 +2,7 @@
 
 use privacy::Fraction;
 use protocol::{
-    CostError, Dimension, Domain, FLEET_UPLOADS_PER_DAY, Job, MAX_RELEASE_BYTES, ReleaseKind, ServerCost,
+    CostError, Dimension, Domain, Job, MAX_RELEASE_BYTES, REFERENCE_FLEET, ReleaseKind, ServerCost,
 };
 
 use crate::fixtures::{hours, job, range};
@@ -58,9 +58,9 @@ fn a_job_is_refused_if_too_many_windows_would_wait_for_its_longest_release() {
 fn the_release_of_a_job_that_was_only_just_admitted_fits_however_the_fleet_grows() {
     for (job, days) in [(domains(31, 1), 1), (domains(100, 13), 13)] {
         let calibration = &job.releases[0].calibrations[&days];
-        assert_eq!(job.gate_raised_by(calibration, FLEET_UPLOADS_PER_DAY * u64::from(days)), 0);
+        assert_eq!(job.gate_raised_by(calibration, REFERENCE_FLEET * u64::from(days)), 0);
         for fleets in [2, 3, 100] {
-            let uploads = fleets * FLEET_UPLOADS_PER_DAY * u64::from(days);
+            let uploads = fleets * REFERENCE_FLEET * u64::from(days);
             let gate = calibration.gate + job.gate_raised_by(calibration, uploads);
             assert!(!job.is_too_large(uploads) && gate <= fleets * calibration.gate);
             assert!(job.max_release_bytes((uploads / gate) as usize) <= MAX_RELEASE_BYTES);

@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use merkle_tree::Tree;
 use protocol::{
     Attestation, AttestationTerms, AttestedRelease, Build, Catalog, Cell, Close, Closing, Day, Dimension,
     Domain, Entry, Hash, Header, MAX_ENDORSED_DAYS, Model, Offer, OfferedKey, Opener, ProvenEntry, Release,
@@ -14,7 +15,7 @@ use protocol::{
     token_challenge,
 };
 use serde_json::json;
-use tlog::{Checkpoint, Tree};
+use tlog::Checkpoint;
 
 use crate::{
     fixtures::{

@@ -1,7 +1,10 @@
 //! The app on the demo's phones: a real classifier that reads made-up links, and records what `examples/schema.toml`
 //! describes. What the classifier does not decide, such as a phone's region, is drawn from that schema's guesses.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use anyhow::{Context, Result};
 use classifier::{Classifier, links};
@@ -28,12 +31,16 @@ const SCAM_SHARE: f64 = 0.65;
 const CAMPAIGN_SHARE: f64 = 0.25;
 const CAMPAIGN_DOMAINS: [(&str, u32); 3] =
     [("redelivery.example", 6), ("customs.test", 3), ("depot.invalid", 1)];
+/// In an outbreak, each phone of this region has just had so many more links, all of that campaign.
+pub const OUTBREAK_REGION: &str = "IN";
+const OUTBREAK_LINKS: usize = 3;
 /// The chance that the user reports a scam which the classifier missed.
 const REPORTS_UNWARNED: f64 = 0.3;
 
 pub struct App {
     guesses: query::Crowd,
     models: BTreeMap<u32, Classifier>,
+    has_outbreak: AtomicBool,
 }
 
 /// What some phones really saw, which no server ever learns.
@@ -50,14 +57,26 @@ impl App {
     /// `models` has a classifier for each of [`VERSIONS`].
     pub fn new(models: BTreeMap<u32, Classifier>) -> Result<Self> {
         let schema: Schema = Schema::EXAMPLE.parse()?;
-        Ok(Self { guesses: query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default()), models })
+        let guesses = query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default());
+        Ok(Self { guesses, models, has_outbreak: false.into() })
+    }
+
+    /// Begins or ends it, for the phones that check in from now on.
+    pub fn set_outbreak(&self, is_on: bool) {
+        self.has_outbreak.store(is_on, Relaxed);
     }
 
     /// Has the phone with this `number` record what it has seen since its last upload, for one in the hour of `now`.
-    pub fn live_a_day(&self, phone: &mut Phone<MemoryStorage>, number: u32, now: u64) -> Result<Truth> {
+    pub fn live_a_day(
+        &self,
+        phone: &mut Phone<MemoryStorage>,
+        number: u32,
+        version: u32,
+        now: u64,
+    ) -> Result<Truth> {
         // A phone is described the same way every day, and its links are new.
         let described = self.guesses.description(&mut SmallRng::seed_from_u64(number.into()));
-        let (version, dice) = (VERSIONS[number as usize % VERSIONS.len()], &mut rand::rng());
+        let dice = &mut rand::rng();
         let mut description = pick(&described, &["region", "language", "platform", "app_version"]);
         if number.is_multiple_of(SMALL_REGION.1) {
             description = description.name("region", SMALL_REGION.0);
@@ -65,22 +84,25 @@ impl App {
         phone.describe(description.integer("model_version", version.into()))?;
         phone.name_domains(true)?;
 
-        let times = times_of_links(Slot::at(now), dice);
-        let events = times.into_iter().flat_map(|time| self.meet_a_link(version, time, dice));
+        let region =
+            phone.description().get("region").context("the example schema has no region")?.to_string();
+        let is_hit = region == OUTBREAK_REGION && self.has_outbreak.load(Relaxed);
+        let usual = times_of_links(Slot::at(now), dice).into_iter().map(|time| (time, false));
+        let links = usual.chain([(now, true); OUTBREAK_LINKS].into_iter().filter(|_| is_hit));
+        let events = links.flat_map(|(time, of_outbreak)| self.meet_a_link(version, time, of_outbreak, dice));
         let events: Vec<_> = events.collect();
         let warnings = events.iter().filter(|event| event.table == WARNINGS).count() as u64;
         phone.record_events(events)?;
 
-        let region =
-            phone.description().get("region").context("the example schema has no region")?.to_string();
         let counted = BTreeMap::from([((region, version), warnings)]);
         Ok(Truth { phones: 1, warned: (warnings > 0).into(), warnings: counted })
     }
 
     /// The events that follow from one link.
-    fn meet_a_link(&self, version: u32, time: u64, dice: &mut impl Rng) -> Vec<Event> {
+    fn meet_a_link(&self, version: u32, time: u64, of_outbreak: bool, dice: &mut impl Rng) -> Vec<Event> {
         let mut link = links::random(dice, scam_share(Slot::at(time).day()));
-        if link.is_scam && dice.random_bool(CAMPAIGN_SHARE) {
+        if of_outbreak || link.is_scam && dice.random_bool(CAMPAIGN_SHARE) {
+            link.is_scam = true;
             let (domain, _) =
                 CAMPAIGN_DOMAINS.choose_weighted(dice, |(_, weight)| *weight).expect("the weights are sound");
             link.url = format!("https://postowl.{domain}/track/fee/{}", dice.random_range(10_000..100_000));

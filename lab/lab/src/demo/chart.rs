@@ -96,15 +96,8 @@ fn warnings(report: &ReleaseReport, region: &str, version: u32) -> Option<Estima
 }
 
 fn cell(estimate: Option<Estimate>) -> String {
-    estimate.map_or("withheld".into(), |Estimate { value, high, at_least, .. }| {
-        format!(
-            "{}{}{} ± {}",
-            crate::output::at_least(at_least),
-            if value < 0 { "-" } else { "" },
-            grouped(value.unsigned_abs()),
-            high - value
-        )
-    })
+    let number = |it: f64| format!("{}{}", if it < 0.0 { "-" } else { "" }, grouped(it.abs() as u64));
+    estimate.map_or("withheld".into(), |it| it.words(number))
 }
 
 /// The interval's half-width is rounded up to whole characters.

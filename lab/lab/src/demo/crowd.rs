@@ -1,8 +1,8 @@
 //! The demo's phones: the real library, each check-in on an HTTPS connection of its own. They share only the models and
 //! a memory of which signatures have been checked.
 //!
-//! Each phone keeps its tokens from day to day, and nothing else. It lives each day as a fresh copy of itself, with an
-//! unspent privacy meter. A real meter would hold back nearly everything from a phone that was warned this often.
+//! Each phone begins each day with an unspent privacy meter. A real meter would hold back nearly everything from a phone that
+//! was warned this often.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,18 +20,14 @@ use fleet::{
 use indicatif::ProgressBar;
 use phone::{Advice, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict};
 use platform::Clock;
-use protocol::Slot;
+use protocol::{Hash, Slot};
 use tokio::{sync::Mutex, task::JoinSet, time::sleep};
-use transport::StatusCode;
+use transport::{Bytes, StatusCode};
 
 use super::{
     app::{App, Truth, VERSIONS},
     stage::{Stage, patiently},
 };
-
-/// What a phone learns in a check-in goes with that day's copy. So it reads the ledger again after this many days, to
-/// learn the issuer's next key in good time.
-const REFRESH_AFTER_DAYS: u32 = 8;
 
 const AT_ONCE: u32 = 192;
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +44,8 @@ struct Shared {
     /// By number, which is also the number of the phone's account.
     phones: Vec<Mutex<Phone<MemoryStorage>>>,
     app: App,
+    /// The files of both models.
+    downloads: BTreeMap<Hash, Bytes>,
     dialer: Dialer,
     /// Or the relay, if there is one.
     front: String,
@@ -77,28 +75,36 @@ impl Crowd {
             let step = phone.refresh(stage.clock.now())?;
             line.carry(&mut phone, step).await?;
             let (mut downloads, mut models) = (BTreeMap::new(), BTreeMap::new());
-            for hash in phone.models().into_iter().flat_map(|model| model.files.values()) {
-                let reply = line.call(Call::Get(format!("/v1/blobs/{hash}"))).await;
-                downloads.insert(*hash, reply.and_then(Reply::for_phone).context("a download failed")?);
+            for model in phone.models().into_iter().chain(&phone.attached_models()) {
+                let mut files = BTreeMap::new();
+                for (name, hash) in &model.files {
+                    let reply = line.call(Call::Get(format!("/v1/blobs/{hash}"))).await;
+                    let file = reply.and_then(Reply::for_phone).filter(|file| Hash::of(file) == *hash);
+                    let file = file.context("a download failed")?;
+                    files.insert(name.clone(), file.to_vec());
+                    downloads.insert(*hash, file);
+                }
+                models.insert(model.version, Classifier::from_files(&files)?);
             }
-            for version in VERSIONS {
-                let model =
-                    phone.load_model(version, |_, hash| downloads.get(hash).map(|file| file.to_vec()))?;
-                models.insert(version, Classifier::from_files(model.files())?);
-            }
-            Ok((phone, models))
+            ensure!(models.keys().eq(&VERSIONS), "a model is not on offer");
+            Ok((phone, models, downloads))
         };
-        let (scout, models) = patiently("download the models", prepare).await?;
+        let (scout, models, downloads) = patiently("download the models", prepare).await?;
         Ok(Self(Arc::new(Shared {
             config,
             scout: scout.into(),
             phones: (0..phones).map(|_| new.clone().into()).collect(),
             app: App::new(models)?,
+            downloads,
             dialer,
             front,
             clock: stage.clock.clone(),
             accounts: Accounts::of(deployment)?,
         })))
+    }
+
+    pub fn app(&self) -> &App {
+        &self.0.app
     }
 
     pub fn size(&self) -> u32 {
@@ -158,8 +164,8 @@ impl Crowd {
         let mut reasons = BTreeSet::new();
         for number in 0..count {
             let mut phone = Phone::open(self.0.config.clone(), MemoryStorage::default())?;
-            self.0.app.live_a_day(&mut phone, number, self.0.clock.now())?;
-            match self.0.call(&mut phone, front).await {
+            self.0.app.live_a_day(&mut phone, number, VERSIONS[0], self.0.clock.now())?;
+            match self.0.call(&mut phone, front, Phone::check_in).await {
                 Err(refusal) if refusal.advice() == Advice::Report => reasons.insert(refusal.code()),
                 other => bail!("a phone did not see through the tampered build: {other:?}"),
             };
@@ -175,14 +181,26 @@ impl Shared {
         number: u32,
         lines: &mut Option<TokenLines<'a>>,
     ) -> Result<Truth> {
-        let mut kept = self.phones[number as usize].lock().await;
-        ensure!(self.fetch_tokens(&mut kept, number, lines).await?, "the issuer refused a phone its token");
-        let mut phone = kept.clone();
-        let truth = self.app.live_a_day(&mut phone, number, self.clock.now())?;
-        match self.call(&mut phone, &self.front).await? {
+        let mut phone = self.phones[number as usize].lock().await;
+        ensure!(self.fetch_tokens(&mut phone, number, lines).await?, "the issuer refused a phone its token");
+        phone.forget_spending()?;
+        let version = self.model_of(&mut phone).await?;
+        let truth = self.app.live_a_day(&mut phone, number, version, self.clock.now())?;
+        match self.call(&mut phone, &self.front, Phone::check_in).await? {
             Outcome::Answered { verdict: Verdict::Saved, .. } => Ok(truth),
             other => bail!("a phone's upload was not saved: {other:?}"),
         }
+    }
+
+    /// Which of the demo's two models `phone` runs. A new one reads the ledger first, as an app does at its first launch.
+    async fn model_of(&self, phone: &mut Phone<MemoryStorage>) -> Result<u32> {
+        if phone.models().is_empty() {
+            self.call(phone, &self.front, Phone::refresh).await?;
+        }
+        let candidate = phone.load_candidate(|_, hash| self.downloads.get(hash).map(|file| file.to_vec()));
+        let versions =
+            phone.models().into_iter().map(|it| it.version).chain(candidate.map(|it| it.version()));
+        Ok(versions.filter(|it| VERSIONS.contains(it)).max().unwrap_or(VERSIONS[0]))
     }
 
     /// Gets any tokens that are due, if uploads need them. False if the account has had them already.
@@ -198,7 +216,7 @@ impl Shared {
             let line = |address| self.dialer.line(address, TIMEOUT);
             let open = lines.get_or_insert_with(|| TokenLines {
                 front: line(&self.front),
-                issuer: line(&accounts.issuer),
+                issuer: line(&accounts.issuers[0]),
             });
             match self.try_for_tokens(phone, accounts, account, open).await {
                 Err(why) if why.advice() == Advice::Retry && Instant::now() < deadline => {
@@ -217,14 +235,7 @@ impl Shared {
         account: u32,
         TokenLines { front, issuer }: &mut TokenLines<'_>,
     ) -> Result<bool, Refusal> {
-        let now = self.clock.now();
-        if phone.checkpoint().is_some()
-            && (Slot::at(now).day().0 + account).is_multiple_of(REFRESH_AFTER_DAYS)
-        {
-            let step = phone.refresh(now)?;
-            front.carry(phone, step).await?;
-        }
-        let mut step = phone.fetch_tokens(now)?;
+        let mut step = phone.fetch_tokens(self.clock.now())?;
         while let Step::Send(requests) = step {
             let mut responses = Vec::new();
             for request in requests {
@@ -250,11 +261,16 @@ impl Shared {
         Ok(true)
     }
 
-    /// Checks in, and again after any accident.
-    async fn call(&self, phone: &mut Phone<MemoryStorage>, front: &str) -> Result<Outcome, Refusal> {
+    /// Checks in or refreshes, and again after any accident.
+    async fn call(
+        &self,
+        phone: &mut Phone<MemoryStorage>,
+        front: &str,
+        begin: fn(&mut Phone<MemoryStorage>, u64) -> Result<Step, Refusal>,
+    ) -> Result<Outcome, Refusal> {
         let deadline = Instant::now() + GIVE_UP_AFTER;
         loop {
-            let step = phone.check_in(self.clock.now())?;
+            let step = begin(phone, self.clock.now())?;
             match self.dialer.line(front, TIMEOUT).carry(phone, step).await {
                 Err(why) if why.advice() == Advice::Retry && Instant::now() < deadline => {
                     sleep(RETRY_AFTER).await

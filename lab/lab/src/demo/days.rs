@@ -20,7 +20,7 @@ const UNHURRIED_HOUR: Duration = Duration::from_millis(2500);
 /// The clock runs as fast as it can until every new job has had this many releases, enough to draw a line.
 const FIRST_RELEASES: usize = 3;
 /// How long the story waits for a release before it lets another hour pass.
-const RELEASE_PATIENCE: Duration = Duration::from_secs(20);
+pub const RELEASE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Moves the clock to the first of `hours`, and has all their phones check in then.
 pub async fn live(stage: &Stage, crowd: &Crowd, hours: Slots, bar: &ProgressBar) -> Result<Truth> {

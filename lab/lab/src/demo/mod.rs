@@ -6,10 +6,12 @@ mod chart;
 mod cheat;
 mod crowd;
 mod days;
+mod outbreak;
+mod rollout;
 mod screen;
 mod stage;
 
-use std::{env, thread::available_parallelism, time::Instant};
+use std::{env, thread::available_parallelism};
 
 use anyhow::{Result, ensure};
 use console::style;
@@ -17,7 +19,7 @@ use deployment::{Binaries, Shape};
 use front::api::ReleaseReport;
 use indicatif::ProgressBar;
 use protocol::{Day, GroupId, Hash, Slot, Slots};
-use query::Fleet;
+use query::{Fleet, outbreaks::LEAST_DAYS};
 use tempfile::TempDir;
 use transport::Bytes;
 
@@ -88,7 +90,8 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     let last_day = Day(stage.first_day.0 + args.days - 1);
     let truth = live_the_days(&stage, &crowd, last_day).await?;
     let (numbers, hour) = show_numbers(&stage, &crowd, last_day, &truth).await?;
-    kill_the_leader(&stage, &crowd, hour, &numbers).await?;
+    kill_an_aggregator(&stage, &crowd, hour, &numbers).await?;
+    let hour = start_an_outbreak(&stage, &crowd, hour.plus(1), args.days).await?;
     offer_a_tampered_build(&stage, &crowd).await?;
     if args.exit {
         return Ok(());
@@ -104,7 +107,7 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     if args.freeze {
         std::future::pending::<()>().await;
     }
-    match days::keep_going(&stage, &crowd, hour.plus(1)).await? {}
+    match days::keep_going(&stage, &crowd, hour).await? {}
 }
 
 async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
@@ -126,7 +129,7 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     });
     let crowd = crowd.await?;
     done(format!(
-        "The public ledger lists build {}, 2 models and {} jobs",
+        "The public ledger lists build {}, 2 models, a rollout and {} jobs",
         stage.build()?.short(),
         stage.jobs.len()
     ));
@@ -176,23 +179,26 @@ async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> 
         screen::during("releasing", patiently("read the day's release", release)).await
     };
     say!("\n{}\n", chart::overruled(&read("overruled-warnings").await?));
+    done("Model 4 is being rolled out to half the phones, which chose their own arms");
+    screen::during("judging", rollout::verdict(stage, day)).await?.split_inclusive(". ").for_each(aside);
+    say!("");
     say!("{}\n", chart::domains(&read("scam-domains").await?));
     aside("Nobody listed these domains. Each phone named one, and never a subdomain or a path.");
     Ok((numbers, hour))
 }
 
-async fn kill_the_leader(stage: &Stage, crowd: &Crowd, hour: Slot, before: &Numbers) -> Result<()> {
-    heading(4, "The aggregators' leader is killed");
-    let leader = async || stage.cluster.leader(Some(GroupId(0))).await.ok_or(anyhow::anyhow!("none leads"));
-    let (old, killed) = (patiently("find the leader", leader).await?, Instant::now());
+async fn kill_an_aggregator(stage: &Stage, crowd: &Crowd, hour: Slot, before: &Numbers) -> Result<()> {
+    heading(4, "The busiest aggregator is killed");
+    let busiest =
+        async || stage.cluster.leader(Some(GroupId(0))).await.ok_or(anyhow::anyhow!("none answers"));
+    let old = patiently("find the busiest aggregator", busiest).await?;
+    let old_name = &old.node().name;
     old.kill();
-    let new = screen::during("electing", patiently("elect a leader", leader)).await?;
-    let (old_name, new_name, seconds) = (&old.node().name, &new.node().name, killed.elapsed().as_secs_f64());
-    done(format!("{old_name} is dead; {new_name} took over in {seconds:.1} s"));
+    done(format!("{old_name} is dead"));
 
     let hour = Slots::starting(hour, 1);
     let truth = screen::during("checking in", days::live(stage, crowd, hour, &ProgressBar::hidden())).await?;
-    done(format!("{} more phones checked in without it", grouped(truth.phones)));
+    done(format!("The others took over: {} more phones checked in without it", grouped(truth.phones)));
 
     let after = read_numbers(stage, before.report.slots).await?;
     ensure!(after.raw == before.raw && after.report == before.report, "the release has changed");
@@ -205,8 +211,29 @@ async fn kill_the_leader(stage: &Stage, crowd: &Crowd, hour: Slot, before: &Numb
     Ok(())
 }
 
+/// Returns the first hour that has not been lived.
+async fn start_an_outbreak(stage: &Stage, crowd: &Crowd, start: Slot, days: u32) -> Result<Slot> {
+    heading(5, "A scam campaign hits India");
+    if (days as usize) < LEAST_DAYS {
+        aside(format!(
+            "This is left out, since an alert needs {LEAST_DAYS} days of releases to compare with."
+        ));
+        return Ok(start);
+    }
+    aside("An hourly job holds each region against the same hours of the days before.");
+    let (alert, hour) = screen::during("watching", outbreak::until_alerted(stage, crowd, start)).await?;
+    match alert {
+        Some(alert) => {
+            done("The front raised an alert, which a webhook could send to a pager");
+            alert.text.split_inclusive(". ").for_each(aside);
+        }
+        None => aside("No alert came. The noise hides an outbreak among too few phones."),
+    }
+    Ok(hour)
+}
+
 async fn offer_a_tampered_build(stage: &Stage, crowd: &Crowd) -> Result<()> {
-    heading(5, "The operator cheats");
+    heading(6, "The operator cheats");
     let cheat = screen::during("tampering", Cheat::start(stage)).await?;
     aside("He alters the aggregator, runs it on a genuine chip, logs it and offers");
     aside("its key to phones. Its source is not what he says, so no endorser signs for it.");
@@ -257,6 +284,7 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
         "release get overruled-warnings",
         "job create examples/jobs/new-model-trial.sql",
         "release get new-model-trial --wait",
+        "alerts",
     ] {
         say!("   {tally} {command}");
     }

@@ -16,11 +16,12 @@ use tokio::time::sleep;
 use super::app::VERSIONS;
 use crate::files;
 
-const JOBS: [(&str, &str); 4] = [
+const JOBS: [(&str, &str); 5] = [
     ("daily-warnings", include_str!("jobs/daily-warnings.sql")),
     ("overruled-warnings", include_str!("jobs/overruled-warnings.sql")),
     ("phones-checking-in", include_str!("jobs/phones-checking-in.sql")),
     ("scam-domains", include_str!("jobs/scam-domains.sql")),
+    ("scam-waves", include_str!("jobs/scam-waves.sql")),
 ];
 
 /// Ample for two busy cores.
@@ -80,17 +81,17 @@ impl Stage {
     pub async fn publish(&self) -> Result<()> {
         let (publisher, engineer) =
             (self.deployment().api(Role::Publisher)?, self.deployment().api(Role::Engineer)?);
-        for (version, shipped) in VERSIONS.into_iter().zip(1..) {
-            let files = classifier::shipped(shipped).context("a model is missing")?;
-            patiently("publish a model", async || {
-                Ok(publisher.publish_model(version, files.clone()).await?)
-            })
+        let files = |shipped| classifier::shipped(shipped).context("a model is missing");
+        patiently("publish a model", async || Ok(publisher.publish_model(VERSIONS[0], files(1)?).await?))
             .await?;
-        }
+        let publish = async || Ok(publisher.publish_candidate(VERSIONS[1], files(2)?).await?);
+        let rollout =
+            super::rollout::job(patiently("publish a candidate", publish).await?.id, self.first_day)?;
         // Ours for coverage goes first, or a front would log the usual one.
         for job in &self.jobs {
             patiently("create a job", async || Ok(engineer.create_job(job).await?)).await?;
         }
+        patiently("start the rollout", async || Ok(publisher.create_job(&rollout).await?)).await?;
         patiently("publish the build", async || self.cluster.publish_build("demo").await).await?;
         self.cluster.wait_for_offer(PATIENCE).await
     }

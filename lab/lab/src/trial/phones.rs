@@ -285,10 +285,14 @@ impl Uploads {
     }
 
     /// The least value that the share `quantile` of a cohort's rows do not exceed.
-    pub fn true_percentile(&self, cohort: CohortKey, measure: usize, quantile: f64) -> Option<f64> {
-        let mut values = self.values.range((cohort, measure, i64::MIN)..=(cohort, measure, i64::MAX));
-        let mut left = quantile * values.clone().map(|(_, rows)| rows).sum::<u64>() as f64;
-        values.find_map(|((.., value), rows)| {
+    pub fn true_percentile(&self, cohorts: &[CohortKey], measure: usize, quantile: f64) -> Option<f64> {
+        let of = |cohort: &CohortKey| {
+            self.values.range((*cohort, measure, i64::MIN)..=(*cohort, measure, i64::MAX))
+        };
+        let mut values = Vec::from_iter(cohorts.iter().flat_map(of));
+        values.sort_by_key(|((.., value), _)| *value);
+        let mut left = quantile * values.iter().map(|(_, rows)| **rows).sum::<u64>() as f64;
+        values.into_iter().find_map(|((.., value), rows)| {
             left -= *rows as f64;
             (left <= 0.0).then_some(*value as f64)
         })

@@ -1,9 +1,12 @@
 //! What a trial found. `--json` prints it, and the console draws it.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use anyhow::{Context, Result};
-use front::api::{LabelledRow, ReleaseReport, label_rows};
+use front::api::{Bound, LabelledRow, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row};
 use query::{
     Caveat, Interval, Released, Total,
@@ -41,6 +44,8 @@ pub struct Report {
     pub rows: Vec<Cohort>,
     /// Whether they are sorted by the job's `ORDER BY` instead.
     pub is_ordered: bool,
+    /// How many there are, listed or not. With grouping sets, it leaves out those that are in none, and the smallest withheld ones.
+    pub cohorts: usize,
     pub cohorts_released: usize,
     /// Of those that had any rows.
     pub cohorts_withheld: usize,
@@ -91,6 +96,9 @@ pub enum Kind {
 pub struct Cohort {
     /// Its value in each dimension. A subtotal of a `ROLLUP` has fewer.
     pub labels: Vec<Value>,
+    /// The places of the dimensions that those are in, unless they are the first few.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub grouped_by: Vec<usize>,
     /// What a real release would call it, if it is a domain that phones abbreviate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub released_as: Option<String>,
@@ -111,6 +119,9 @@ pub struct Number {
     /// Whether that is only a lower bound.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub at_least: bool,
+    /// Whether it is worked out from lower bounds, and may be too high or too low.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub of_lower_bounds: bool,
     /// With no bounds, meter or noise. `None` if there is nothing to divide by.
     #[serde(rename = "true")]
     pub truth: Option<f64>,
@@ -156,16 +167,26 @@ impl Report {
         let listed = withheld.iter().take(if notes.leaves_rows_out() { 0 } else { MAX_WITHHELD_ROWS });
         let blank = |cohort: &CohortKey| Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
         let blanks = label(&BTreeSet::from_iter(listed).into_iter().map(blank).collect::<Vec<_>>())?;
-        let shown = labelled.rows.iter().chain(&labelled.totals).chain(blanks.every_row());
-        let keyed = shown.map(|row| Some((key_of(row)?, row)));
+        let shown = labelled
+            .rows
+            .iter()
+            .chain(&labelled.totals)
+            .chain(blanks.rows.iter().chain(&blanks.totals).filter(|row| row.grouped_by.is_empty()));
+        let sums = summed_cohorts(trial, &notes, &uploads);
+        let keys_of = |row: &LabelledRow| match &row.grouped_by[..] {
+            [] => key_of(row).map(|key| vec![key]),
+            set => sums.get(set)?.get(&row.labels).cloned(),
+        };
+        let keyed = shown.map(|row| Some((keys_of(row)?, row)));
         let mut keyed: Vec<_> = keyed.collect::<Option<_>>().context("a cohort has no name")?;
         if !labelled.is_ordered {
-            keyed.sort_by_key(|(key, _)| *key);
+            keyed.sort_by_key(|(keys, row)| (&row.grouped_by, keys[0]));
         }
-        let cohort = |(key, row)| {
-            Cohort::new((&labelled, &notes), row, (&uploads, key), scale, !released.contains(&key))
+        let cohort = |(keys, row): (Vec<_>, _)| {
+            let is_withheld = !keys.iter().any(|key| released.contains(key));
+            Cohort::new((&labelled, &notes), row, (&uploads, &keys), scale, is_withheld)
         };
-        let rows = keyed.into_iter().map(cohort).collect();
+        let rows = Vec::from_iter(keyed.into_iter().map(cohort));
 
         let counts = selected_counts(&labelled).map(|at| (&labelled.columns[at].name, Kind::Count));
         let measures = labelled
@@ -181,6 +202,11 @@ impl Report {
             threshold: labelled.threshold,
             dimensions: labelled.dimensions.clone(),
             columns: counts.chain(measures).map(|(name, kind)| Column { name: name.clone(), kind }).collect(),
+            cohorts: if notes.grouping_sets.is_empty() {
+                released.len() + withheld.len()
+            } else {
+                rows.len()
+            },
             rows,
             is_ordered: labelled.is_ordered,
             cohorts_released: released.len(),
@@ -249,21 +275,31 @@ impl Report {
 }
 
 impl Cohort {
+    /// Its value in the dimension at this place. `None` if it covers them all.
+    pub fn label(&self, at: usize) -> Option<&Value> {
+        self.labels.get(if self.grouped_by.is_empty() {
+            at
+        } else {
+            self.grouped_by.binary_search(&at).ok()?
+        })
+    }
+
     fn new(
         (release, notes): (&ReleaseReport, &Notes),
         row: &LabelledRow,
-        (uploads, key): (&Uploads, CohortKey),
+        (uploads, keys): (&Uploads, &[CohortKey]),
         scale: f64,
         is_withheld: bool,
     ) -> Self {
-        let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (sum * scale).round()).collect();
+        let sum = |at: usize| keys.iter().map(|key| uploads.truth[key][at]).sum::<f64>();
+        let truth = Vec::from_iter((0..uploads.truth[&keys[0]].len()).map(|at| (sum(at) * scale).round()));
         let counts = selected_counts(release)
             .map(|at| ((Some(row.estimates[at].interval()), Some(truth[at])), row.estimates[at].at_least));
         let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
         let true_measure = |name: &str| {
             let at = notes.measures.iter().position(|it| it.name == name)?;
             match &notes.measures[at].formula {
-                Formula::Percentile { quantile, .. } => uploads.true_percentile(key, at, *quantile),
+                Formula::Percentile { quantile, .. } => uploads.true_percentile(keys, at, *quantile),
                 // An estimate would keep within the bounds.
                 Formula::Ratio { numerator, denominator, offset, .. } => {
                     let (above, below) = (truth[*numerator], truth[*denominator]);
@@ -285,14 +321,22 @@ impl Cohort {
                 Formula::Arithmetic(term) => true_row.work_out(term).map(|it| it.value),
                 _ => true_measure(&it.name),
             }));
-        let measures = measures.zip(release.measures.iter().map(|it| row.is_lower_bound(&it.formula)));
-        let number = |((released, truth), at_least): ((Option<_>, _), bool)| {
+        let measures = measures.zip((0..).map(|at| row.bound(at)));
+        let counts = counts.map(|(count, at_least)| (count, at_least.then_some(Bound::AtLeast)));
+        let number = |((released, truth), bound): ((Option<_>, _), Option<Bound>)| {
             let released = released.filter(|_| !is_withheld);
-            Number { released, at_least: at_least && released.is_some(), truth }
+            let is = |kind| released.is_some() && bound == Some(kind);
+            Number {
+                released,
+                at_least: is(Bound::AtLeast),
+                of_lower_bounds: is(Bound::OfLowerBounds),
+                truth,
+            }
         };
         let numbers = counts.chain(measures).map(number).collect();
         Self {
             labels: row.labels.clone(),
+            grouped_by: row.grouped_by.clone(),
             released_as: None,
             is_withheld,
             uploads: truth[0] as u64,
@@ -321,6 +365,25 @@ impl Shares {
             in_withheld_cohorts: share(sent - released),
         }
     }
+}
+
+/// For each grouping set that a front adds up, and each of its rows' labels, the cohorts that truly belong in that row.
+fn summed_cohorts(
+    trial: &TrialJob,
+    notes: &Notes,
+    uploads: &Uploads,
+) -> BTreeMap<Vec<usize>, BTreeMap<Vec<Value>, Vec<CohortKey>>> {
+    let rows_of = |set: &Vec<usize>| {
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for &key in uploads.truth.keys() {
+            let labels = front::api::labels(&trial.job, &trial.domains, key, true).unwrap_or_default();
+            if set.last().is_some_and(|last| last + 1 == labels.len()) {
+                rows.entry(set.iter().map(|at| labels[*at].clone()).collect()).or_default().push(key);
+            }
+        }
+        (set.clone(), rows)
+    };
+    notes.grouping_sets.iter().map(rows_of).collect()
 }
 
 fn key_of(row: &LabelledRow) -> Option<CohortKey> {

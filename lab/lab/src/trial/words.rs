@@ -1,5 +1,6 @@
 //! A trial's report, for people.
 
+use front::api::Bound;
 use indicatif::HumanCount;
 use query::Interval;
 
@@ -13,13 +14,12 @@ pub const PER_HOUR_FROM_A_FILE: &str = "Do not rely on the columns per hour. The
      phones uploaded in the hour of each day's last event. Phones that had no events are not in the file.";
 
 pub fn describe(report: &Report) -> String {
-    let Report { dimensions, columns, rows, cohorts_released, cohorts_withheld, .. } = report;
+    let Report { dimensions, columns, rows, cohorts, .. } = report;
     let headings = columns.iter().flat_map(|column| [column.name.clone(), "true".into()]);
     let is_any_beyond = rows.iter().any(|row| row.beyond_bounds.is_some());
     let headings = headings.chain(is_any_beyond.then(|| "beyond_bounds".into()));
     let line = |cohort: &Cohort| {
-        let labels =
-            (0..dimensions.len()).map(|at| cohort.labels.get(at).map_or("(all)".into(), output::value));
+        let labels = (0..dimensions.len()).map(|at| cohort.label(at).map_or("(all)".into(), output::value));
         let numbers = columns.iter().zip(&cohort.numbers);
         labels
             .chain(numbers.flat_map(|(column, number)| cells(column.kind, number, cohort.is_withheld)))
@@ -28,33 +28,33 @@ pub fn describe(report: &Report) -> String {
     };
     let mut text =
         table(dimensions.iter().cloned().chain(headings).collect::<Vec<_>>(), rows.iter().map(line));
-    let cohorts = cohorts_released + cohorts_withheld;
-    if rows.len() < cohorts {
+    if rows.len() < *cohorts {
         let which = if report.is_ordered { "first" } else { "largest" };
-        text += &format!("\n(the {which} {} of {} cohorts)", rows.len(), HumanCount(cohorts as u64));
+        text += &format!("\n(the {which} {} of {} cohorts)", rows.len(), HumanCount(*cohorts as u64));
     }
     format!("{text}\n\n{}", report.notes.join("\n"))
 }
 
 /// What was released, and the truth.
-fn cells(kind: Kind, Number { released, at_least, truth }: &Number, is_withheld: bool) -> [String; 2] {
+fn cells(
+    kind: Kind,
+    Number { released, at_least, of_lower_bounds, truth }: &Number,
+    is_withheld: bool,
+) -> [String; 2] {
     let number = |value: f64| match kind {
         Kind::Count => format!("{}{}", if value < 0.0 { "-" } else { "" }, HumanCount(value.abs() as u64)),
-        _ => {
-            output::measured(value, kind == Kind::Rate, released.map_or(value / 10.0, |it| it.high - it.low))
-        }
+        _ => output::measured(value, kind == Kind::Rate, released.map_or(value / 10.0, output::width)),
     };
     let released = match *released {
-        Some(Interval { value, high, .. }) if kind == Kind::Count => {
-            format!("{} ± {}", number(value), number(high - value))
-        }
+        Some(count) if kind == Kind::Count => front::api::interval_in_words(count, 1.0, number),
         Some(Interval { value, low, high }) => {
             format!("{} ({} to {})", number(value), number(low), number(high))
         }
         None if is_withheld => "withheld".into(),
         None => "unknown".into(),
     };
-    [format!("{}{released}", output::at_least(*at_least)), truth.map_or("none".into(), number)]
+    let bound = at_least.then_some(Bound::AtLeast).or(of_lower_bounds.then_some(Bound::OfLowerBounds));
+    [Bound::words(bound, &released), truth.map_or("none".into(), number)]
 }
 
 pub fn notes(report: &Report) -> Vec<String> {
@@ -81,6 +81,9 @@ pub fn notes(report: &Report) -> Vec<String> {
     if report.rows.iter().flat_map(|row| &row.numbers).any(|number| number.at_least) {
         let why = match report.by_day {
             Some(_) => "is one instalment of its day. Here no phone is late",
+            None if report.rows.iter().any(|row| !row.grouped_by.is_empty()) => {
+                "is a sum that lacks withheld cohorts, or leaves out what the bounds cut"
+            }
             None => "leaves out what the bounds cut, and a real release cannot tell how much that is",
         };
         notes.push(format!("A count that says \"at least\" {why}."));

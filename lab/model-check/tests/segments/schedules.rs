@@ -34,6 +34,23 @@ fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
 }
 
 #[test]
+fn a_writer_that_cannot_open_for_want_of_stores_turns_to_their_replacements() {
+    let (ledger, now) = (Segments::default(), Duration::ZERO);
+    let mut writer =
+        Writer::start(placement(0, 3), FIRST_WRITER, KEYS.clone(), Timing::default(), &ledger, now);
+    let stores_called = |writer: &mut Writer| {
+        writer.tick(now, &ledger, true);
+        Vec::from_iter(calls(writer).into_iter().filter_map(|call| match call.request {
+            Request::Put(store, ..) => Some(store.0),
+            _ => None,
+        }))
+    };
+    assert_eq!(stores_called(&mut writer), [0, 1, 2]);
+    writer.use_stores([0, 7, 8].map(NodeId).into());
+    assert_eq!(stores_called(&mut writer), [0, 7, 8]);
+}
+
+#[test]
 #[ignore = "it takes minutes: run `make model-check`"]
 fn larger_numbers_of_schedules() {
     std::thread::scope(|scope| {

@@ -90,9 +90,43 @@ fn the_one_good_store_is_waited_for_and_its_batch_is_copied_before_the_seal() {
     assert_eq!(Vec::from_iter(sealer.machine.awaited_stores()), [NodeId(1)]);
     stage.run(&mut sealer, &[S(1)]);
     assert!(sealer.calls.iter().all(|call| server_of(&call.request) != Server::Ledger));
-    stage.run(&mut sealer, &[S(2)]);
+    stage.run(&mut sealer, &[S(1), S(2)]);
     assert_eq!(sealer.seal(), committed);
     assert!(stage.opened.stores[2].0.contains_key(&SEGMENT.last_batch(committed.unwrap())));
+}
+
+#[test]
+fn a_sealer_does_not_rely_on_a_copy_that_was_wiped_before_it_made_the_second() {
+    let (mut stage, mut sealer) = Stage::with_a_sealer_copying_from_the_first_store();
+    let name = sealer.calls.iter().find_map(|call| match call.request {
+        Request::Put(_, name, ..) => Some(name),
+        _ => None,
+    });
+    // Its refill brings back only what the others have.
+    stage.opened.stores[0].0.remove(&name.unwrap());
+    stage.run(&mut sealer, &[S(1)]);
+    stage.run(&mut sealer, &[S(0), S(1)]);
+    let last = SEGMENT.last_batch(sealer.seal().unwrap());
+    assert_eq!(stage.opened.stores.iter().filter(|store| store.0.contains_key(&last)).count(), 2);
+}
+
+#[test]
+fn a_sealer_that_has_read_the_only_copy_does_without_its_holder() {
+    let (mut stage, mut sealer) = Stage::with_a_sealer_copying_from_the_first_store();
+    stage.run(&mut sealer, &[S(1), S(2)]);
+    assert_eq!(length(sealer.seal()), Some(2));
+}
+
+#[test]
+fn a_late_answer_to_a_sealers_first_put_does_not_confirm_a_copy() {
+    let (mut stage, mut sealer) = Stage::with_a_sealer_copying_from_the_first_store();
+    let late = sealer.calls.extract_if(.., |call| server_of(&call.request) == S(2)).next().unwrap();
+    let reply = stage.opened.stores[2].serve(&late.request);
+    stage.wipe(&[S(2)]);
+    stage.run(&mut sealer, &[S(1)]);
+    sealer.machine.on_reply(late, Some(reply));
+    stage.run(&mut sealer, &[S(1), S(2)]);
+    assert!(stage.opened.stores[2].0.contains_key(&SEGMENT.last_batch(sealer.seal().unwrap())));
 }
 
 #[test]
@@ -276,6 +310,17 @@ impl Stage {
         stage.run(&mut writer, &[S(0), S(1), K(0), K(1), K(2)]);
         assert_eq!(length(writer.machine.committed()), Some(2));
         (stage, writer.machine.committed())
+    }
+
+    /// Its puts have not been delivered.
+    fn with_a_sealer_copying_from_the_first_store() -> (Self, Driven<Sealer>) {
+        let (mut stage, mut writer) = Self::with_batches(1);
+        stage.run(&mut writer, &[S(0)]);
+        stage.restart(&[0, 1]);
+        let mut sealer = stage.sealer();
+        stage.run(&mut sealer, &[K(0), K(1), K(3), S(1), S(2)]);
+        stage.run(&mut sealer, &[S(0)]);
+        (stage, sealer)
     }
 
     fn writer(&self, process: u64) -> Driven<Appender> {

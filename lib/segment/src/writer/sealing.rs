@@ -21,7 +21,8 @@ pub(super) struct Sealing {
 
 impl Sealing {
     pub fn owe(&mut self, segment: SegmentId, committed: Option<Vote>) {
-        self.owed.insert(segment, committed);
+        let known = self.owed.entry(segment).or_default();
+        *known = committed.max(*known);
     }
 
     /// Forgets the segments that are sealed, and gives those for which a sealer should begin.
@@ -31,7 +32,7 @@ impl Sealing {
         ledger: &'a Segments,
         node: NodeId,
         silence: Duration,
-        is_silent: impl Fn(NodeId) -> bool,
+        silent_since: impl Fn(NodeId) -> Option<Duration>,
     ) -> Vec<&'a Segment> {
         let unsealed = BTreeSet::from_iter(ledger.unsealed().map(Segment::id));
         self.owed.retain(|id, _| unsealed.contains(id));
@@ -47,11 +48,15 @@ impl Sealing {
                     >= silence * if is_named { 1 } else { 2 };
             // The sooner a dead node's segment is sealed, the likelier that the keepers' processes can still vouch for it.
             // A live node that is cut off from us, or has a bad disk, has by now opened one that does not name us both.
-            let is_abandoned = now - *self.seen_since.entry(id).or_insert(now) >= silence
+            // Or only our calls fail. Then it opens another that names us, long after it fell silent, and that is left alone.
+            let seen = *self.seen_since.entry(id).or_insert(now);
+            let is_abandoned = now - seen >= silence
                 && is_named
                 && open.stores.contains(&open.node)
-                && is_silent(open.node);
-            (self.owed.contains_key(&id) || is_overdue || is_abandoned) && !self.sealers.contains_key(&id)
+                && silent_since(open.node)
+                    .is_some_and(|since| seen < since + silence && since + silence <= now);
+            let is_given_up = self.owed.contains_key(&id) || self.excused.contains(&open.node);
+            (is_given_up || is_overdue || is_abandoned) && !self.sealers.contains_key(&id)
         };
         ledger.unsealed().filter(is_due).collect()
     }

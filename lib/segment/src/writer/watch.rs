@@ -108,7 +108,11 @@ impl Watch {
             && stores.count() >= open.copies.into()
     }
 
-    pub fn has_ignored_probes(&self, store: NodeId, now: Duration, period: Duration) -> bool {
+    pub fn silent_since(&self, store: NodeId) -> Option<Duration> {
+        self.ignoring_probes_since.get(&store).copied()
+    }
+
+    fn has_ignored_probes(&self, store: NodeId, now: Duration, period: Duration) -> bool {
         self.ignoring_probes_since.get(&store).is_some_and(|since| now >= *since + period)
     }
 

@@ -59,6 +59,9 @@ pub struct Args {
     /// Keep watching until Ctrl-C, or until the log itself fails a check
     #[arg(long)]
     follow: bool,
+    /// Fetch and check every entry again, and not only those that are new since the last audit
+    #[arg(long)]
+    from_start: bool,
     /// Print each result as one line of JSON
     #[arg(long, global = true)]
     json: bool,
@@ -126,14 +129,14 @@ async fn carry_out(args: &Args, printer: &Printer) -> Result<Verdict> {
 }
 
 async fn audit_once(args: &Args, printer: &Printer) -> Result<Verdict> {
-    let report = args.auditor(printer.spinner())?.audit(Clock::system().now()).await?;
+    let report = args.auditor_of_the_log(printer)?.audit(Clock::system().now()).await?;
     printer.report(&report);
     Ok(Verdict::of(&report))
 }
 
 /// Ends with the last verdict. An outage is waited out, but leaves none until it is over.
 async fn follow(args: &Args, printer: &Printer) -> Result<Verdict> {
-    let (told_to_stop, mut auditor) = (platform::shutdown_signal(), args.auditor(printer.spinner())?);
+    let (told_to_stop, mut auditor) = (platform::shutdown_signal(), args.auditor_of_the_log(printer)?);
     let (mut last, mut verdict, mut cut_off) = (None::<Report>, Verdict::Unknown, false);
     let watch = async {
         loop {
@@ -287,9 +290,10 @@ impl Args {
         let endorsers =
             deployment::read_toml(&endorsers).context("--endorsers must name the app's endorsers.toml")?;
         let beside = Some(policy.with_file_name("witnesses.toml")).filter(|path| path.exists());
-        let (mut addresses, mut stock) = Default::default();
+        let (mut addresses, mut stock, mut plain_text) = Default::default();
         if let Some(path) = self.witnesses.clone().or(beside) {
             (addresses, stock) = (deployment::witness_addresses(&path)?, deployment::stock_witnesses(&path)?);
+            plain_text = deployment::plain_text_at_witnesses(&path)?;
             // The file comes from the operator, and one that names nobody must not pass for the auditor's choice to ask nobody.
             let is_named = |key: &tlog::VerifierKey| {
                 addresses.contains_key(key.name()) || stock.iter().any(|it| it.key == *key)
@@ -297,8 +301,13 @@ impl Args {
             let names_some = trust.ledger.witnesses.iter().any(is_named);
             anyhow::ensure!(names_some, "the witnesses.toml names none of the policy's witnesses");
         }
-        let auditor = Auditor::new(trust, endorsers, source, &addresses, memory)?;
+        let auditor = Auditor::new(trust, endorsers, source, &addresses, plain_text, memory)?;
         Ok(auditor.with_former(former).with_stock_witnesses(&stock)?)
+    }
+
+    fn auditor_of_the_log(&self, printer: &Printer) -> Result<Auditor> {
+        let auditor = self.auditor(printer.spinner())?;
+        Ok(if self.from_start { auditor } else { auditor.resuming()? })
     }
 
     fn tls(&self) -> Result<Arc<ClientConfig>> {

@@ -12,8 +12,8 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, Query, ReleaseReport, ReleaseSummary, Selection, SumQuery,
-    UnknownShare, VerifiedLog, VerifyingClient, summed_by,
+    Client, Error, Format, JobReport, NewRollout, NextStage, Query, ReleaseReport, ReleaseSummary,
+    RolloutReport, Selection, SumQuery, UnknownShare, VerifiedLog, VerifyingClient, Watched, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
@@ -42,11 +42,18 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
     };
     Ok(Router::new()
         .route("/api/schema", get(schema))
+        .route("/api/alerts", get(alerts))
         .route("/api/sql/jobs", post(create))
+        .route("/api/rollouts", post(start_rollout))
+        .route("/api/rollouts/{job}", get(rollout))
+        .route("/api/rollouts/{job}/stages", post(widen_rollout))
+        .route("/api/rollouts/{job}/promote", post(promote_rollout))
+        .route("/api/rollouts/{job}/back", post(roll_back))
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
         .route("/api/jobs/{job}/sum", get(sum))
+        .route("/api/jobs/{job}/sums/{period}", get(sums))
         .route("/api/jobs/{job}/held-back/{end}", get(held_back))
         .route("/api/jobs/{job}/export/{format}", get(export))
         .with_state(Arc::new(reader)))
@@ -55,6 +62,10 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
 /// The pages mark a sum of cohorts if the schema has values that the job lacks.
 async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Problem> {
     reader.client.schema_or(reader.schema.as_ref()).await.map(Json).map_err(as_problem)
+}
+
+async fn alerts(State(reader): State<Arc<Reader>>) -> Result<Json<Vec<Watched>>, Problem> {
+    async { reader.verifying().await?.alerts().await }.await.map(Json).map_err(as_problem)
 }
 
 /// The front compiles the SQL, and could log another job in its place.
@@ -80,8 +91,10 @@ async fn job(
 async fn releases(
     State(reader): State<Arc<Reader>>,
     Path(series): Path<String>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let verify = async { reader.verifying().await?.releases(&series).await };
+    let page = front::api::Page::parse(&query.unwrap_or_default())?;
+    let verify = async { reader.verifying().await?.page_of_releases(&series, page).await };
     verify.await.map(Json).map_err(as_problem)
 }
 
@@ -114,6 +127,17 @@ async fn sum(
     query.of(verify.await.map_err(as_problem)?.iter().map(|(job, report)| (job, report))).map(Json)
 }
 
+async fn sums(
+    State(reader): State<Arc<Reader>>,
+    Path((series, period)): Path<(String, String)>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<Vec<front::api::PeriodSum>>, Problem> {
+    let period = period.parse().map_err(|why| Problem::not_found("unknown_period", why))?;
+    let query = SumQuery::parse(&query.unwrap_or_default())?;
+    let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
+    query.per(period, verify.await.map_err(as_problem)?.iter().map(|(job, report)| (job, report))).map(Json)
+}
+
 async fn held_back(
     State(reader): State<Arc<Reader>>,
     Path((id, end)): Path<(Hash, u32)>,
@@ -136,6 +160,35 @@ async fn export(
     let verifying = reader.verifying().await.map_err(as_problem)?;
     let (table, _) = verifying.export(&series, selection).await.map_err(as_problem)?;
     Ok(([(CONTENT_TYPE, format.media_type())], table.write(format)))
+}
+
+type AboutRollout = Result<Json<RolloutReport>, Problem>;
+
+/// The pages show no verdict but this one.
+async fn rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>) -> AboutRollout {
+    let verify =
+        async { reader.client.rollout(&name).await?.verified(&name, &reader.verifying().await?).await };
+    verify.await.map(Json).map_err(as_problem)
+}
+
+async fn start_rollout(State(reader): State<Arc<Reader>>, Json(new): Json<NewRollout>) -> AboutRollout {
+    reader.client.start_rollout(&new).await.map(Json).map_err(as_problem)
+}
+
+async fn widen_rollout(
+    State(reader): State<Arc<Reader>>,
+    Path(name): Path<String>,
+    Json(next): Json<NextStage>,
+) -> AboutRollout {
+    reader.client.widen_rollout(&name, next).await.map(Json).map_err(as_problem)
+}
+
+async fn promote_rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>) -> AboutRollout {
+    reader.client.promote_rollout(&name).await.map(Json).map_err(as_problem)
+}
+
+async fn roll_back(State(reader): State<Arc<Reader>>, Path(name): Path<String>) -> AboutRollout {
+    reader.client.roll_back(&name).await.map(Json).map_err(as_problem)
 }
 
 impl Reader {

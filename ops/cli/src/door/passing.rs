@@ -33,7 +33,9 @@ pub(super) fn public(deployment: &Deployment) -> Result<Router> {
 /// Those that are sent with `token`.
 pub(super) fn private(deployment: &Deployment, token: BearerToken) -> Result<Router> {
     let fronts = Replicas::new(Client::tls(deployment.tls()?).with_token(token), deployment.fronts()?);
-    let mut router = reading(["/api/health", "/api/jobs", "/api/time"].map(|it| (it, JSON)));
+    let mut router =
+        reading(["/api/budget", "/api/fleet", "/api/health", "/api/jobs", "/api/time"].map(|it| (it, JSON)));
+    router = router.route("/api/jobs/{job}/retire", post(retire));
     for path in ["/api/sql/plan", "/api/sql/try"] {
         let send = async move |State(fronts): State<Replicas>, body: Body| {
             let body = read_body(body, MAX_BODY_BYTES, TIMEOUT).await?;
@@ -42,6 +44,10 @@ pub(super) fn private(deployment: &Deployment, token: BearerToken) -> Result<Rou
         router = router.route(path, post(send));
     }
     Ok(router.with_state(fronts))
+}
+
+async fn retire(State(fronts): State<Replicas>, Path(id): Path<Hash>) -> Result<impl IntoResponse, Problem> {
+    Ok(typed(JSON, call(&fronts, Method::POST, &format!("/api/jobs/{id}/retire"), Bytes::new()).await?))
 }
 
 fn reading(paths: impl IntoIterator<Item = (&'static str, &'static str)>) -> Router<Replicas> {

@@ -20,7 +20,9 @@ pub async fn until_out(client: &Client, job: &str, number: Option<usize>) -> Res
     spinner.enable_steady_tick(Duration::from_millis(120));
     let mut said = String::new();
     loop {
-        let news = async { Ok::<_, api::Error>((client.releases(job).await?, client.time().await?)) };
+        let news = async {
+            Ok::<_, api::Error>((super::candidates(client, job, number).await?, client.time().await?))
+        };
         let (what, countdown) = match news.await {
             Ok((releases, time)) => match awaited(&releases, number)? {
                 Some(release) => describe(release, time.witnessed_time),

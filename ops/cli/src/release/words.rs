@@ -3,12 +3,12 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Coverage, Estimate, LabelledRow, Rate, ReleaseReport};
+use front::api::{Bound, Coverage, Estimate, LabelledRow, Rate, ReleaseReport, interval_in_words};
 use protocol::Job;
 use query::Interval;
-use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term};
+use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question};
 
-use crate::output::{self, at_least, table};
+use crate::output::{self, table};
 
 /// Two values of one dimension, such as the arms of a trial.
 #[derive(Clone)]
@@ -19,23 +19,21 @@ pub struct Comparison {
 }
 
 pub fn as_table(report: &ReleaseReport) -> String {
-    let count =
-        |it: &Estimate| format!("{}{} ± {}", at_least(it.at_least), it.value, it.high.abs_diff(it.value));
+    let count = |it: &Estimate| it.words(|number| number.to_string());
     let is_any_beyond = is_any_beyond(report);
     let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
     let line = |row: &LabelledRow| {
-        let labels =
-            (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
-        let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
-            format!(
-                "{}{}",
-                at_least(found.is_some() && row.is_lower_bound(&it.formula)),
-                measure(&it.formula, *found, "")
-            )
-        });
+        let measures = report.measures.iter().zip(&row.measures).enumerate();
+        let measures =
+            measures.map(|(at, (it, found))| Bound::words(row.bound(at), &measure(&it.formula, *found, "")));
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
         let rates = (0..rates.len()).map(|at| row.per_1000.get(at).map_or("unknown".into(), rate));
-        labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).chain(rates).collect()
+        labels(report, row)
+            .chain(selected(report, row).map(count))
+            .chain(measures)
+            .chain(beyond)
+            .chain(rates)
+            .collect()
     };
     let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
     // Days, and sums of cohorts, are in order already.
@@ -50,7 +48,7 @@ pub fn as_table(report: &ReleaseReport) -> String {
         .chain(is_any_beyond.then_some("beyond_bounds"))
         .chain(rates.iter().map(String::as_str))
         .collect();
-    format!("{}\n\n{}", table(heading, rows.into_iter().map(line)), footer(report))
+    format!("{}\n\n{}", table(heading, rows.into_iter().chain(&report.rest).map(line)), footer(report))
 }
 
 impl Comparison {
@@ -62,8 +60,7 @@ impl Comparison {
             at.with_context(|| format!("the job groups by {}, not {column}", report.dimensions.join(", ")))?;
         let with = |value: &String| {
             let split = |row: &'_ LabelledRow| {
-                let mut labels: Vec<_> = row.labels.iter().map(output::value).collect();
-                labels.resize(report.dimensions.len(), "(all)".into());
+                let mut labels: Vec<_> = labels(report, row).collect();
                 (labels.remove(at) == *value).then_some(labels)
             };
             report.every_row().filter_map(|row| Some((split(row)?, row))).collect::<Vec<_>>()
@@ -74,11 +71,14 @@ impl Comparison {
             let before = *before.get(&cells)?;
             for (old, new) in selected(report, before).zip(selected(report, after)) {
                 is_of_lower_bounds |= old.at_least || new.at_least;
-                let margin = (old.high.abs_diff(old.value) as f64).hypot(new.high.abs_diff(new.value) as f64);
-                cells.push(format!("{:+} ± {}", new.value.saturating_sub(old.value), margin.ceil()));
+                let Interval { value, low, high } = new.interval().minus(old.interval());
+                let whole = Interval { value, low: low.floor(), high: high.ceil() };
+                cells.push(interval_in_words(whole, 1.0, |it| format!("{it:+}")));
             }
-            for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
-                cells.push(measure(&it.formula, new.zip(*old).map(|(new, old)| new.minus(old)), "+"));
+            for (at, it) in report.measures.iter().enumerate() {
+                is_of_lower_bounds |= before.bound(at).or(after.bound(at)).is_some();
+                let change = after.measures[at].zip(before.measures[at]).map(|(new, old)| new.minus(old));
+                cells.push(measure(&it.formula, change, "+"));
             }
             let beyond =
                 before.beyond_bounds.into_iter().chain(after.beyond_bounds).reduce(u64::saturating_add);
@@ -91,7 +91,7 @@ impl Comparison {
         let heading: Vec<_> =
             names.map(String::as_str).chain(is_any_beyond.then_some("beyond_bounds")).collect();
         let note = match is_of_lower_bounds {
-            true => "Some counts' differences are of lower bounds. The true ones may be larger or smaller.\n",
+            true => "Some differences are of lower bounds. The true ones may be larger or smaller.\n",
             false => "",
         };
         Ok(format!(
@@ -113,6 +113,11 @@ impl FromStr for Comparison {
     }
 }
 
+fn labels(report: &ReleaseReport, row: &LabelledRow) -> impl Iterator<Item = String> {
+    let none = |at| if row.rest_of.contains(&at) { "(rest)" } else { "(all)" };
+    (0..report.dimensions.len()).map(move |at| row.label(at).map_or(none(at).into(), output::value))
+}
+
 /// The names of the numbers that a table shows. It leaves out the counters that are only parts of a measure.
 fn numbers(report: &ReleaseReport) -> impl Iterator<Item = &String> {
     let counts = report.columns.iter().filter(|column| !column.is_part).map(|column| &column.name);
@@ -131,16 +136,20 @@ fn is_any_beyond(report: &ReleaseReport) -> bool {
     report.rows.iter().chain(&report.totals).any(|row| row.beyond_bounds.is_some())
 }
 
-fn rate(&Rate { interval: Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
-    let number = |it| output::measured(it, false, (high - low).max(value.abs() / 100.0));
-    format!("{}{} ± {}", at_least(is_low), number(value), number((high - value).max(value - low)))
+fn rate(&Rate { interval: it, bound, .. }: &Rate) -> String {
+    let width = output::width(it).max(it.value.abs() / 100.0);
+    Bound::words(bound, &interval_in_words(it, 0.0, |number| output::measured(number, false, width)))
 }
 
 /// A rate is in percent. `plus` goes before positive numbers.
 fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String {
-    let Some(Interval { value, low, high }) = interval else { return "unknown".into() };
+    let Some(interval @ Interval { value, low, high }) = interval else { return "unknown".into() };
     let number = |it: f64| {
-        format!("{}{}", if it > 0.0 { plus } else { "" }, output::measured(it, formula.is_rate(), high - low))
+        format!(
+            "{}{}",
+            if it > 0.0 { plus } else { "" },
+            output::measured(it, formula.is_rate(), output::width(interval))
+        )
     };
     format!("{} ({} to {})", number(value), number(low), number(high))
 }
@@ -151,21 +160,25 @@ fn footer(report: &ReleaseReport) -> String {
         report.measures.iter().any(|it| matches!(it.formula, Formula::Arithmetic(_)) == is_arithmetic)
     };
     let lines = ["± is a 95% interval.".to_owned()].into_iter();
-    let usual =
-        lines
-            .chain(has(false).then(|| ranges.into()))
-            .chain(has(true).then(|| {
+    let usual = lines
+        .chain(has(false).then(|| ranges.into()))
+        .chain(
+            has(true).then(|| {
                 "The range of arithmetic holds every result that its operands' intervals allow.".into()
-            }))
-            .chain(report.measures.iter().filter_map(hourly))
-            .chain([coverage(report)])
-            .chain(
-                report
-                    .can_answer
-                    .map(can_answer)
-                    .or(Some("The share of phones that can answer this job is unknown.".into())),
-            )
-            .chain(withheld(report));
+            }),
+        )
+        .chain(report.measures.iter().filter_map(hourly))
+        .chain([coverage(report)])
+        .chain(
+            report
+                .can_answer
+                .map(can_answer)
+                .or(Some("The share of phones that can answer this job is unknown.".into())),
+        )
+        .chain(withheld(report))
+        .chain(report.rest.first().map(|_| {
+            "(rest) is a total less the rows under it: withheld cohorts, unlisted values and noise.".into()
+        }));
     [usual.collect::<Vec<_>>().join(" ")].into_iter().chain(faults(report)).collect::<Vec<_>>().join("\n")
 }
 
@@ -179,9 +192,8 @@ fn coverage(ReleaseReport { coverage, slots, caveats, .. }: &ReleaseReport) -> S
     }
     text += &match phone_days {
         Some(it) => format!(
-            ", which cover {:.0} ± {:.0} phone-days; rates are per 1,000 phone-days.",
-            it.value,
-            it.high - it.value
+            ", which cover {} phone-days; rates are per 1,000 phone-days.",
+            interval_in_words(it, 1.0, |days| format!("{days:.0}"))
         ),
         None => "; rates are per 1,000 check-ins.".into(),
     };
@@ -228,15 +240,10 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
 
 /// Names the arithmetic that is on lower bounds, and is not one itself.
 fn off_either_way(report: &ReleaseReport) -> Option<String> {
-    let is_off = |Measure { formula, .. }: &&Measure| {
-        let Formula::Arithmetic(term) = formula else { return false };
-        report.rows.iter().chain(&report.totals).any(|row| {
-            let is_low = |at: usize| row.estimates.get(at).is_some_and(|it| it.at_least);
-            !row.is_lower_bound(formula)
-                && term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_low(*at)))
-        })
-    };
-    let names: Vec<_> = report.measures.iter().filter(is_off).map(|it| output::one_line(&it.name)).collect();
+    let rows = || report.rows.iter().chain(&report.totals);
+    let off =
+        (0..report.measures.len()).filter(|at| rows().any(|row| row.measures_of_lower_bounds.contains(at)));
+    let names: Vec<_> = off.map(|at| output::one_line(&report.measures[at].name)).collect();
     (!names.is_empty()).then(|| {
         format!("Worked out from lower bounds, so the truth may be larger or smaller: {}.", names.join(", "))
     })
@@ -364,6 +371,19 @@ mod tests {
         let (whole, cut) = (compared(0), compared(2000));
         assert!(!whole.contains("lower bounds") && !whole.contains("beyond_bounds"), "{whole}");
         assert!(cut.contains("of lower bounds") && cut.contains("  2000 uploads\n"), "{cut}");
+    }
+
+    #[test]
+    fn a_small_estimate_with_one_long_side_is_not_rounded_to_zero() {
+        let words = |value, low, high| {
+            super::rate(&super::Rate {
+                interval: query::Interval { value, low, high },
+                at_least: false,
+                bound: None,
+            })
+        };
+        assert_eq!(words(0.372, 0.361, 36.2), "0.37 (0.36 to 36.20)");
+        assert_eq!([words(0.0, 0.0, 36.2), words(40.3, 20.3, 60.3)], ["0 (0 to 36)", "40 ± 20"]);
     }
 
     #[test]

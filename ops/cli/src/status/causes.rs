@@ -39,10 +39,10 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.hung_disks()),
             self.mixed_builds(),
             self.no_leaders(),
-            Vec::from_iter(self.too_few_ledger_stores()),
-            Vec::from_iter(self.no_writer()),
             Vec::from_iter(self.too_few(Role::Keeper)),
             Vec::from_iter(self.too_few(Role::Witness)),
+            Vec::from_iter(self.no_writer()),
+            Vec::from_iter(self.too_few_ledger_stores()),
             Vec::from_iter(self.too_few_stock_witnesses()),
             Vec::from_iter(self.ledger_stalled()),
             self.groups_without_witnesses(),
@@ -57,6 +57,7 @@ impl<'a> Findings<'a> {
             // These warn of what is to come, so they must not hide an outage.
             self.reported_by(&[Role::Witness, Role::Keeper, Role::Ledger, Role::Aggregator]),
             Vec::from_iter(self.not_serving()),
+            Vec::from_iter(self.refilling()),
         ]
         .concat()
     }
@@ -124,13 +125,16 @@ impl<'a> Findings<'a> {
     fn no_writer(&self) -> Option<String> {
         let shards =
             self.groups().into_iter().filter(|it| self.is_shard(*it) && self.leader(Some(*it)).is_none());
-        let why = self.all().filter(|(node, _)| node.writes_segments()).map(|(node, answer)| {
+        let why = self.writers().map(|(node, answer)| {
             match answer.as_ref().ok().and_then(NodeStatus::waiting_for) {
                 Some(what) => format!("{} waits for {what}", node.name),
                 None => format!("{} does not answer", node.name),
             }
         });
-        Some(format!("no aggregator of group(s) {} is serving: {}", list(shards)?, list(why)?))
+        let what = format!("no aggregator of group(s) {} is serving: {}", list(shards)?, list(why)?);
+        let alert =
+            if what.contains("waits for the keepers") { "TallyTooFewWitnesses" } else { "TallyNoLeader" };
+        Some(see(alert, what))
     }
 
     fn too_few_ledger_stores(&self) -> Option<String> {
@@ -284,9 +288,17 @@ impl<'a> Findings<'a> {
     }
 
     fn not_serving(&self) -> Option<String> {
-        let serving = self.answers.iter().flatten().filter(|status| status.waiting_for().is_none()).count();
+        let serving = self.answers.iter().flatten().filter(|status| status.is_serving()).count();
         (serving < self.nodes.len())
             .then(|| format!("only {serving} of {} nodes are serving", self.nodes.len()))
+    }
+
+    fn refilling(&self) -> Option<String> {
+        let refills = |status: &NodeStatus| status.is_serving() && status.waiting_for().is_some();
+        let names = list(
+            self.all().filter(|(_, answer)| answer.as_ref().is_ok_and(refills)).map(|(node, _)| &node.name),
+        )?;
+        Some(format!("the store is still refilling on {names}, so leave the other disks alone"))
     }
 
     fn all(&self) -> impl Iterator<Item = (&'a Node, &'a Result<NodeStatus>)> + use<'a> {
@@ -297,6 +309,13 @@ impl<'a> Findings<'a> {
         self.all()
             .filter(move |(node, _)| node.role == role)
             .filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?)))
+    }
+
+    /// The nodes that ought to take uploads.
+    fn writers(&self) -> impl Iterator<Item = (&'a Node, &'a Result<NodeStatus>)> + use<'a> {
+        self.all().filter(|(node, answer)| {
+            node.writes_segments() && !answer.as_ref().is_ok_and(|it| it.is_resting && it.is_serving())
+        })
     }
 
     /// The names of those among the `wanted` nodes that gave no status, if there are any.
@@ -319,8 +338,8 @@ impl<'a> Findings<'a> {
     /// Of `group`, or with `None` of the ledger. For a shard it is the serving node that has read furthest.
     fn leader(&self, group: Option<GroupId>) -> Option<&'a NodeStatus> {
         if group.is_some_and(|group| self.is_shard(group)) {
-            let writers = self.up(Role::Aggregator).filter(|(node, _)| node.writes_segments());
-            let serving = writers.map(|(_, status)| status).filter(|status| status.waiting_for().is_none());
+            let up = self.writers().filter_map(|(_, answer)| answer.as_ref().ok());
+            let serving = up.filter(|status| status.is_serving());
             return serving.max_by_key(|status| status.witnessed_time);
         }
         let replicas = self.all().filter(|(node, _)| node.group == group);
@@ -331,6 +350,7 @@ impl<'a> Findings<'a> {
 pub fn has_full_disk(answer: &Result<NodeStatus>) -> bool {
     let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Problem>());
     problem.is_some_and(|problem| problem.code == DISK_FULL)
+        || answer.as_ref().is_ok_and(|status| status.is_disk_full)
 }
 
 fn see(alert: &str, what: String) -> String {

@@ -1,13 +1,14 @@
 //! Keepers that run alone, beside witnesses that still keep the log's entries.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use deployment::Role;
 use phone::Verdict;
+use segment::{Record, Round};
 
 use crate::{
     disks::{back_up, restore},
-    stage::{Stage, cut_power, hours},
+    stage::{Stage, cut_power, eventually, hours},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -19,9 +20,23 @@ async fn f13_keepers_reveal_a_rollback_though_one_is_wiped_and_receipts_wait_for
     let wiped = stage.all(Role::Keeper)[0];
     cut_power([stage.all(Role::Aggregator), vec![wiped]].concat());
     fs::remove_dir_all(wiped.data_folder()).unwrap();
+    let before = eventually("the log", async || stage.log().await).await.entries().len();
     restore(&stage, Role::Aggregator, "empty");
     stage.recover().await;
     stage.go_to(2).await;
+    // A segment counts only the keepers' processes that it names, and a new segment needs the witnesses.
+    eventually("segments that name the restarted keeper", async || {
+        let log = stage.log().await?;
+        let rounds = log.entries()[before..].iter().filter_map(|entry| Round::decode(entry).unwrap());
+        let nodes =
+            BTreeSet::from_iter(rounds.flat_map(|round| round.records).filter_map(|record| match record {
+                Record::Open(open) if open.keepers.iter().all(Option::is_some) => Some(open.node),
+                _ => None,
+            }));
+        anyhow::ensure!(nodes.len() == 3, "only {nodes:?} have one");
+        Ok(())
+    })
+    .await;
 
     cut_power([stage.all(Role::Witness), vec![stage.all(Role::Keeper)[1]]].concat());
     stage.save_some().await;
@@ -40,13 +55,13 @@ async fn f13_keepers_reveal_a_rollback_though_one_is_wiped_and_receipts_wait_for
 async fn f10_the_witnesses_give_back_the_log_when_the_ledger_and_the_keepers_lose_every_disk() {
     let stage = Stage::with_keepers().await;
     stage.save_some().await;
-    let before = stage.log().await.unwrap();
+    let before = eventually("the log", async || stage.log().await).await;
 
     let operators = [Role::Ledger, Role::Keeper].map(|role| stage.all(role)).concat();
     cut_power([operators.clone(), stage.all(Role::Aggregator)].concat());
     operators.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
     stage.recover().await;
-    assert!(stage.log().await.unwrap().entries().starts_with(before.entries()));
+    assert!(eventually("the log", async || stage.log().await).await.entries().starts_with(before.entries()));
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }

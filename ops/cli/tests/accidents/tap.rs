@@ -13,11 +13,11 @@ use axum::{
 };
 use protocol::{AttestedRelease, Entry, Hash, Slot, decode};
 use tokio::{net::TcpListener, sync::watch};
-use transport::{Bytes, Client, Method, Problem, read_body};
+use transport::{Bytes, Identity, Method, Problem, read_body};
 
 use crate::stage::PATIENCE;
 
-/// What a leader asks of the ledger on the way to a release.
+/// What an aggregator asks of the ledger on the way to a release.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     LogClose,
@@ -25,7 +25,7 @@ pub enum Step {
     StoreNumbers,
 }
 
-/// When the link is cut. Either way, the leader gets no answer.
+/// When the link is cut. Either way, the aggregator gets no answer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Moment {
     Before(Step),
@@ -44,28 +44,36 @@ pub enum Link {
 #[derive(Default)]
 pub struct Tap {
     link: Mutex<Link>,
-    /// The hash of every set of numbers that an aggregator has tried to log or store, with its first slot.
+    /// The aggregator whose request brought the moment of the last cut.
+    cut_by: Mutex<String>,
+    /// The hash of every set of numbers that an aggregator has revealed, with its first slot.
     numbers: Mutex<BTreeSet<(Slot, Hash)>>,
 }
 
 impl Tap {
-    /// Serves the ledger replica at `ledger` on a new port, and returns its address.
-    pub fn before(self: &Arc<Self>, ledger: String) -> String {
+    /// Serves the ledger replica at `ledger` to `caller` on a new port, and returns its address.
+    pub fn before(self: &Arc<Self>, ledger: String, caller: String, identity: Identity) -> String {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, tap) = (listener.local_addr().unwrap().to_string(), self.clone());
-        let client = Client::plain();
+        let client = identity.client();
         let relay = async move |head: Parts, body: Body| {
             let body = read_body(body, 1 << 20, PATIENCE).await?;
-            let is_record = head.uri.path() == ledger_client::SEGMENTS_PATH;
-            let steps = if is_record { Vec::new() } else { tap.steps(&head.method, &body) };
-            tap.pass(&steps, Moment::Before)?;
-            let answer = client.send(&ledger, Request::from_parts(head, body), PATIENCE).await;
-            let answer = answer.map_err(|error| Problem::unavailable("no_ledger", error))?.ok()?;
-            tap.pass(&steps, Moment::After).map(|()| answer.body)
+            let is_no_step =
+                head.uri.path() == ledger_client::SEGMENTS_PATH || head.uri.path().starts_with("/store/");
+            let steps = if is_no_step { Vec::new() } else { tap.steps(&head.method, &body) };
+            tap.pass(&caller, &steps, Moment::Before)?;
+            // A node hangs up as soon as the log shows its entry, which may be before the answer has come.
+            let forward = async move {
+                let answer = client.send(&ledger, Request::from_parts(head, body), PATIENCE).await;
+                let answer = answer.map_err(|error| Problem::unavailable("no_ledger", error))?.ok()?;
+                tap.pass(&caller, &steps, Moment::After).map(|()| answer.body)
+            };
+            tokio::spawn(forward).await.unwrap()
         };
-        tokio::spawn(transport::serve(
+        tokio::spawn(transport::serve_as(
             TcpListener::from_std(listener).unwrap(),
+            identity,
             Router::new().fallback(relay),
         ));
         address
@@ -79,6 +87,10 @@ impl Tap {
         *self.link.lock().unwrap() == Link::Cut
     }
 
+    pub fn cut_by(&self) -> String {
+        self.cut_by.lock().unwrap().clone()
+    }
+
     pub fn numbers_for(&self, slot: Slot) -> Vec<Hash> {
         self.numbers
             .lock()
@@ -89,10 +101,11 @@ impl Tap {
             .collect()
     }
 
-    fn pass(&self, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> Result<(), Problem> {
+    fn pass(&self, caller: &str, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> Result<(), Problem> {
         let mut link = self.link.lock().unwrap();
         if steps.iter().any(|(step, slot)| *link == Link::CutAt(moment(*step), *slot)) {
             *link = Link::Cut;
+            caller.clone_into(&mut self.cut_by.lock().unwrap());
         }
         if *link == Link::Cut { Err(Problem::unavailable("cut", "the link is cut")) } else { Ok(()) }
     }
@@ -111,7 +124,6 @@ impl Tap {
                         steps.extend(close.slots.iter().map(|slot| (Step::LogClose, slot)))
                     }
                     Entry::Release(release) => {
-                        numbers.insert((release.slots.start, release.numbers));
                         steps.push((Step::LogRelease, release.slots.start));
                     }
                     Entry::Watermark(_) | Entry::Nonce(_) => {}
@@ -124,35 +136,54 @@ impl Tap {
 }
 
 /// Serves the server at `address` on a new port, and returns its address. Each answer is held back for `delay`.
-pub fn delaying(address: String, delay: watch::Receiver<Duration>) -> String {
+pub fn delaying(address: String, identity: Identity, delay: watch::Receiver<Duration>) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let (ours, client) = (listener.local_addr().unwrap().to_string(), Client::plain());
+    let (ours, client) = (listener.local_addr().unwrap().to_string(), identity.client());
     let relay = async move |head: Parts, body: Body| {
         let body = read_body(body, 1 << 20, PATIENCE).await?;
         let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;
         let delay = *delay.borrow();
         tokio::time::sleep(delay).await;
-        answer.map_err(|error| Problem::unavailable("no_answer", error))?.ok().map(|answer| answer.body)
+        let answer = answer.map_err(|error| Problem::unavailable("no_answer", error))?;
+        Ok::<_, Problem>((answer.status, answer.headers, answer.body))
     };
-    tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
+    tokio::spawn(transport::serve_as(
+        TcpListener::from_std(listener).unwrap(),
+        identity,
+        Router::new().fallback(relay),
+    ));
     ours
 }
 
 /// Stands before the aggregator at `address`, and returns its own. While `loses` says so, batches of uploads get no answer.
-pub fn losing_batches(address: String, loses: watch::Receiver<bool>) -> String {
+pub fn losing_batches(address: String, identity: Identity, loses: watch::Receiver<bool>) -> String {
+    losing(protocol::service::UPLOADS_PATH, address, identity, loses)
+}
+
+/// The same before any server, for the requests to `path`.
+pub fn losing(
+    path: &'static str,
+    address: String,
+    identity: Identity,
+    loses: watch::Receiver<bool>,
+) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let (ours, client) = (listener.local_addr().unwrap().to_string(), Client::plain());
+    let (ours, client) = (listener.local_addr().unwrap().to_string(), identity.client());
     let relay = async move |head: Parts, body: Body| {
         let body = read_body(body, 1 << 20, PATIENCE).await?;
-        if head.uri.path() == protocol::service::UPLOADS_PATH && *loses.borrow() {
+        if head.uri.path() == path && *loses.borrow() {
             std::future::pending::<()>().await;
         }
         let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;
         let answer = answer.map_err(|error| Problem::unavailable("no_answer", error))?;
         Ok::<_, Problem>((answer.status, answer.headers, answer.body))
     };
-    tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
+    tokio::spawn(transport::serve_as(
+        TcpListener::from_std(listener).unwrap(),
+        identity,
+        Router::new().fallback(relay),
+    ));
     ours
 }

@@ -24,25 +24,32 @@ pub const START: Slot = Slot(Day(21915).0 * 24);
 pub struct Stage {
     pub cluster: Cluster,
     pub site: Site,
+    /// Of the first front alone, which commands and phones call too. The other may be a moment ahead or behind.
     pub api: Client,
 }
 
 impl Stage {
     pub async fn start(options: Options<'_>) -> Self {
+        Self::with_relays(0, options).await
+    }
+
+    pub async fn with_relays(relays: u8, options: Options<'_>) -> Self {
         let site = Site::empty();
         let clock = site.path("clock.json");
         ClockPlan::starting_now(START.time() - 3600, 1.0).write(&clock).unwrap();
-        let topology = Topology::local(Shape { fronts: 2, ..Shape::default() }, &site.loopback.address());
+        let topology =
+            Topology::local(Shape { fronts: 2, relays, ..Shape::default() }, &site.loopback.address());
         let options = Options { clock_plan: Some(clock), ..options };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-        let api = deployment.api(api::Role::Engineer).unwrap();
+        let api = clients_of_fronts(&site).remove(0);
         let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
         open(&cluster).await;
         Self { cluster, site, api }
     }
 
-    /// Moves the clock, and waits until both fronts have noticed.
+    /// Moves the clock, and waits until both fronts have noticed. Before and after, the ledger gets time to make its offers.
     pub async fn advance_to(&self, slot: Slot) {
+        self.cluster.wait_until_planned(PATIENCE).await.unwrap();
         ClockPlan::starting_now(slot.time(), 1.0).write(self.site.path("clock.json")).unwrap();
         for front in self.fronts() {
             persist(async || {
@@ -51,19 +58,11 @@ impl Stage {
             })
             .await;
         }
+        self.cluster.wait_until_planned(PATIENCE).await.unwrap();
     }
 
-    /// A client for each front alone.
-    fn fronts(&self) -> Vec<Client> {
-        let deployment = self.site.deployment();
-        let client = |front| {
-            Client::new(
-                vec![front],
-                deployment.tls().unwrap(),
-                deployment.token(api::Role::Engineer).unwrap(),
-            )
-        };
-        deployment.fronts().unwrap().into_iter().map(client).collect()
+    pub fn fronts(&self) -> Vec<Client> {
+        clients_of_fronts(&self.site)
     }
 
     pub async fn offer(&self) -> Offer {
@@ -95,6 +94,15 @@ impl Stage {
         }
         step.is_ok()
     }
+}
+
+/// A client for each front alone.
+fn clients_of_fronts(site: &Site) -> Vec<Client> {
+    let deployment = site.deployment();
+    let client = |front| {
+        Client::new(vec![front], deployment.tls().unwrap(), deployment.token(api::Role::Engineer).unwrap())
+    };
+    deployment.fronts().unwrap().into_iter().map(client).collect()
 }
 
 fn sql(epsilon: f64) -> String {
@@ -333,4 +341,20 @@ async fn an_offer_asks_no_more_of_the_aggregators_than_they_allow() {
     assert!((1..room).all(|number| create(number).is_ok()));
     assert!(create(room).unwrap_err().contains("the aggregators have no room"));
     stage.site.fails(&format!("job plan {room}.sql"), "of the disk that aggregators allow");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_job_needs_room_for_the_fleet_that_the_operator_has_set() {
+    let Stage { site, .. } =
+        &Stage::start(Options { phones: std::num::NonZeroU32::new(4_000_000_000), ..Options::default() })
+            .await;
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, noise = 14, threshold = 1000, releases = '8h') link_domain \
+               FROM warnings GROUP BY link_domain";
+    fs::write(site.path("domains.sql"), sql).unwrap();
+    eventually(|| match site.run("job create domains.sql").unwrap_err() {
+        said if said.contains("4000000000 uploads a day") => Ok(()),
+        said => Err(said),
+    });
+    site.configure(|settings| settings["phones"] = 400_000_000.into());
+    eventually(|| site.run("job create domains.sql"));
 }

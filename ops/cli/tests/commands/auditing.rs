@@ -295,7 +295,6 @@ async fn forged_files_a_rollback_and_false_entries_are_caught() {
 async fn a_witnessed_fork_is_caught_and_its_evidence_holds_offline() {
     let site = Site::empty();
     let cluster = start(&site, Options::default()).await;
-    // Well clear of any power of two, from which a phone's proof cannot convict.
     grow(&site, 0..36).await;
     let (outsider, between) = Outsider::through_a_go_between(&site).await;
     outsider.expect(0, "audit");
@@ -317,6 +316,11 @@ async fn a_witnessed_fork_is_caught_and_its_evidence_holds_offline() {
     while phone.checkpoint().is_none_or(|(seen, _)| seen.size < 36) {
         refresh(&mut phone).await.unwrap();
         tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    // A phone's proof cannot convict from a power of two, and a start logs no fixed number of entries.
+    if phone.checkpoint().unwrap().0.size.is_power_of_two() {
+        grow(&site, 36..37).await;
+        refresh(&mut phone).await.unwrap();
     }
 
     between.lie("/log/checkpoint", StatusCode::SERVICE_UNAVAILABLE, "");

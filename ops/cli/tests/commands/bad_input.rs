@@ -134,7 +134,7 @@ fn a_data_folder_of_another_deployment() {
 
 #[test]
 fn a_rebuilt_aggregator_is_kept_from_the_old_builds_data() {
-    let site = Site::initialised();
+    let site = Site::with_core(deployment::Core::Raft);
     site.forget_own_builds();
     site.up().signal(Signal::INT);
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();

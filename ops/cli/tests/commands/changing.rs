@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Deployment, Loopback, Shape, Topology};
+use deployment::{Binaries, Core, Deployment, Loopback, Shape, Topology};
 use platform::ClockPlan;
 use protocol::{Catalog, Day, Hash, Slot};
 use rustix::process::{Signal, kill_process};
@@ -31,7 +31,7 @@ fn wait_for_row(site: &Site, line: &str, words: &str) -> String {
 fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let site = Site::empty();
     set_day(&site, 0);
-    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    site.ok(&format!("init --address {} --test-clock clock.json --core raft", site.loopback.address()));
     fs::write(site.path("unread.sql"), UNREAD).unwrap();
     fs::write(site.path("what-people-did.sql"), WEEKLY).unwrap();
     let mut up = site.up();
@@ -128,18 +128,27 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
 
 #[test]
 fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
+    retire_after_an_upgrade(Core::Segments, "Uploads go to build", "0 serving");
+}
+
+#[test]
+fn a_raft_groups_build_that_is_retired_after_an_upgrade_is_offered_no_more() {
+    retire_after_an_upgrade(Core::Raft, "Group 0 is offered until", "1 serving");
+}
+
+fn retire_after_an_upgrade(core: Core, said_of_the_upgrade: &str, row_at_the_end: &str) {
     let site = Site::empty();
     set_day(&site, 0);
-    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    site.ok(&format!("init --address {} --test-clock clock.json --core {core}", site.loopback.address()));
     let _up = site.up();
     let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
-    assert!(site.ok("upgrade new --commit two").contains("Group 0 is offered until"));
+    assert!(site.ok("upgrade new --commit two").contains(said_of_the_upgrade));
     let deployment = Deployment::open(site.path("tally-local")).unwrap();
     // Nobody is paged for a group that only waits for its first day.
-    let monitor = transport::Client::plain().with_token(deployment.operator_token().unwrap().for_metrics());
+    let monitor = transport::Client::holding(deployment.operator_token().unwrap().for_metrics());
     let (address, runtime) =
         (site.node("ledger-1").address(deployment::Service::Status), tokio::runtime::Runtime::new().unwrap());
     eventually(|| {
@@ -180,7 +189,7 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
         Ok(said) | Err(said) => Err(said),
     });
     set_day(&site, 2);
-    wait_for_row(&site, "group list", "1 serving");
+    wait_for_row(&site, "group list", row_at_the_end);
 }
 
 #[test]
@@ -247,4 +256,27 @@ fn a_front_and_a_witness_move_to_new_addresses() {
     let moves = fs::metadata(site.path("tally-local/admin/moves.txt")).unwrap();
     assert_ne!(moves.permissions().mode() & 0o004, 0, "any user can read a copy of it");
     site.ok("model publish --version 1 @models/1");
+}
+
+#[test]
+fn status_first_names_the_nodes_without_which_no_upload_is_saved() {
+    let site = Site::initialised();
+    let _up = site.up();
+    site.ok("build publish --commit one");
+    eventually(|| site.run("group add"));
+    site.ok("group drain 0");
+    eventually(|| site.run("status"));
+    // Neither the drained triple, which is well, nor the ledger's lesser trouble may hide them.
+    let frozen = ["aggregator-1-1", "aggregator-1-2", "ledger-1", "ledger-2"].map(|it| site.processes(it));
+    let signal = |signal| frozen.iter().flatten().for_each(|it| kill_process(*it, signal).unwrap());
+    signal(Signal::STOP);
+    let said = eventually(|| {
+        let said = site.run("status").unwrap_err();
+        let is_settled = said.contains("stores and keepers") && said.contains("releases need most");
+        if is_settled { Ok(said) } else { Err(said) }
+    });
+    signal(Signal::CONT);
+    let first = said.lines().find(|line| line.starts_with("error: ")).unwrap();
+    assert!(first.contains("serving: aggregator-1-1 does not answer, aggregator-1-2 does not"), "{said}");
+    assert!(first.contains("TallyNoLeader") && !said.contains("although it is serving"), "{said}");
 }

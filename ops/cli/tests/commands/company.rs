@@ -77,7 +77,7 @@ async fn a_company_brings_its_own_certificates_sign_in_and_prometheus() {
 
     certificates_are_chosen_by_name_and_renewed(&site, &cluster, &company, &phones).await;
     with_the_provider(&site, "oidc.test.js");
-    prometheus_sees_a_spike(&site, &phones).await;
+    prometheus_sees_a_spike(&site, &cluster, &phones).await;
     a_role_that_was_taken_out_stays_out(&site, &cluster);
     a_provider_that_demands_a_secret_signs_people_in(&site);
 }
@@ -186,7 +186,7 @@ fn with_the_provider(site: &Site, tests: &str) {
     in_a_browser(tests, &settings);
 }
 
-async fn prometheus_sees_a_spike(site: &Site, phones: &Newcomers) {
+async fn prometheus_sees_a_spike(site: &Site, cluster: &Cluster, phones: &Newcomers) {
     let (first, api) = (START.plus(1), &site.deployment().api(api::Role::Engineer).unwrap());
     let sites = ["calm", ODD_SITE, "rare"].map(str::to_owned);
     let job = Job {
@@ -203,6 +203,7 @@ async fn prometheus_sees_a_spike(site: &Site, phones: &Newcomers) {
     };
     let job = job.calibrated().unwrap();
     let id = persist(async || api.create_job(&job).await).await.summary.id;
+    cluster.wait_until_planned(PATIENCE).await.unwrap();
     for (slot, crowds) in [(first, [3, 2, 1]), (first.plus(1), [4, 12, 1])] {
         set_clock(site, slot);
         until_the_relay_offers(site, id, slot).await;

@@ -87,6 +87,21 @@ fn the_console_of_a_new_deployment_explains_itself() {
     in_a_browser("empty.test.js", &[("LINK", &link(&mut door)), ("AGGREGATORS", aggregators.trim())]);
 }
 
+#[test]
+fn the_console_at_a_fronts_own_address_outlasts_a_restart_and_heeds_roles() {
+    let site = Site::initialised();
+    let (deployment, mut door) = (site.deployment(), site.start("console"));
+    let (front, token) = (deployment.fronts().unwrap().remove(0), deployment.token(Role::Engineer).unwrap());
+    let settings = [
+        ("LINK", &*format!("https://{front}/#token={}", token.reveal())),
+        ("LOCAL_LINK", &link(&mut door)),
+        ("TALLY", TALLY),
+        ("TALLY_DIR", &deployment.path().display().to_string()),
+        ("TRIAL", &repository("examples/jobs/new-model-trial.sql").display().to_string()),
+    ];
+    in_a_browser("at-a-front.test.js", &settings);
+}
+
 /// No server of the deployment runs. The steps play its fronts, with their certificate, and start `tally console`.
 #[test]
 fn a_lying_front_shows_no_numbers_and_gets_nothing_of_the_users_through_the_local_console() {

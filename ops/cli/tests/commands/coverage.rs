@@ -176,11 +176,27 @@ async fn rates_and_days_are_right_however_phones_upload() {
     };
     let mut handsets: Vec<_> =
         FLEETS.iter().flat_map(|it| (0..PHONES).map(|number| handset(*it, number))).collect();
+    let ledger = deployment.ledger().unwrap();
     // Each region's warnings and phone-days on each day.
     let mut truth = BTreeMap::<_, (f64, f64)>::new();
     for (day, quarter) in (0..4 * DAYS).map(|step| (step / 4, step % 4)) {
         stage.advance_to(START.plus(24 * day + 6 * quarter)).await;
         wait_until_offered(&stage.site, last).await;
+        // A retry is refused only once its slot has closed. Today's first quarter has those of yesterday's last.
+        let retried = Slots { start: START, end: Slot((START.0 + 24 * day - 5).max(START.0)) };
+        persist(async || {
+            let mut log = protocol::Catalog::new(deployment.trust()?.into());
+            log.advance(ledger.follow(Default::default(), &log.trust().ledger).await?.0);
+            let mut keys = log.offers_during(retried).flat_map(|offer| offer.keys());
+            let are_closed = keys.all(|key| {
+                key.slots
+                    .iter()
+                    .all(|slot| !retried.contains(slot) || log.closing(&key.public, slot).is_some())
+            });
+            anyhow::ensure!(are_closed, "yesterday has an open slot");
+            Ok(())
+        })
+        .await;
         let lives =
             handsets.iter_mut().map(|it| async move { (it.region, it.live(network, day, quarter).await) });
         for (region, warnings) in stream::iter(lives).buffer_unordered(32).collect::<Vec<_>>().await {
@@ -221,14 +237,17 @@ async fn rates_and_days_are_right_however_phones_upload() {
         ];
         println!("{fleet:?}: by upload, per phone-day, first rate, total, total of actions: {found:+.1?}");
         let expected = match fleet {
-            // Two weekly phones check in before 03:00. Their Saturday waits for actions, and is then eight days old.
-            Fleet::ThroughOnlyOnSundays => [0.0, 0.0, 0.0, -2.0],
-            Fleet::AlsoWarnedThrice => [45.0, -11.0, 0.0, -6.0 / 1.12],
+            // Two weekly phones check in before 03:00. Their Saturday waits for actions, and is then eight days old. They
+            // are taken to be like the rest.
+            Fleet::ThroughOnlyOnSundays => [0.0; 4],
+            Fleet::AlsoWarnedThrice => [45.0, -11.0, 0.0, -3.4],
             Fleet::TenthLost => [0.0, 0.0, -10.0, -10.0],
             _ => [0.0; 4],
         };
         assert!(found[1..].iter().zip(expected).all(|(a, b)| (a - b).abs() <= 2.0), "{fleet:?}: {found:?}");
         for day in JUDGED.filter(|_| fleet != Fleet::TenthLost) {
+            let actions = row(&acted, Some(day), region).estimates[1];
+            assert!((actions.low..=actions.high).contains(&(events(day) as i64)), "{fleet:?}: {actions:?}");
             let count = row(&drawn, Some(day), region).estimates[1];
             // Four standard deviations of the draw.
             assert!(
@@ -261,6 +280,11 @@ async fn rates_and_days_are_right_however_phones_upload() {
     );
     let lines = stage.site.ok("release export drawn --from 2030-01-09 --to 2030-01-10 --format jsonl");
     assert_eq!(lines, served(&stage, &format!("/api/jobs/drawn/export/jsonl?from={from}&to={to}")).await);
+    eventually(|| stage.site.run("release sync copy --format jsonl"));
+    assert_eq!(
+        lines,
+        fs::read_to_string(stage.site.path("copy/drawn/by-event-date/2030-01-09T00.jsonl")).unwrap()
+    );
     let line: serde_json::Value = serde_json::from_str(lines.lines().next().unwrap()).unwrap();
     let cells =
         ["event_date", "region", "n", "n_per_1000", "base"].map(|name| line[name].to_string()).join(" ");

@@ -56,7 +56,10 @@ async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let Estimate { value, low, high, at_least } = report.rows.last().unwrap().estimates[1];
     let (table, words) = (stage.site.ok("release get did"), if at_least { "at least " } else { "" });
     let row = table.lines().rfind(|line| line.contains("reported ")).unwrap();
-    assert!(row.contains(&format!("  {words}{value} ± {}  ", high - value)), "{table}");
+    let (shorter, longer) = ((value - low).min(high - value), (value - low).max(high - value));
+    let is_nearly_even = 10 * (shorter + 1) >= 9 * longer;
+    let interval = if is_nearly_even { format!("± {longer}") } else { format!("({low} to {high})") };
+    assert!(row.contains(&format!("  {words}{value} {interval}  ")), "{table}");
     let share = report.can_answer.unwrap().value;
     assert!(table.contains(&format!("{:.1}% of phones", 100.0 * share)), "{table}");
 
@@ -116,11 +119,19 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
     let report = in_every_form(&stage, Slots::starting(START, 24)).await;
     // A phone that kept its busiest cohort would never name the second, and one with a cap of 3 would halve the first.
     assert_eq!(report.rows.len(), 2);
+    // Noise alone gives a sign of uploads over the cap in one run of twenty, and the upper end rightly allows for those.
+    let cut = report.columns.iter().position(|it| it.name == "cut").unwrap();
+    let signs = report.rows.iter().map(|row| (row.estimates[cut].value.max(0) as f64).powi(2));
+    let seems_cut = signs.sum::<f64>().sqrt() > 2.5 * report.columns[cut].standard_deviation;
+    // And in one run of fourteen it makes so few phones show that nearly all can answer.
+    let share = report.can_answer.unwrap();
+    let is_nearly_all = share.value >= 0.99 && share.low >= 0.98;
     for (row, truth) in report.rows.iter().zip([6 * PHONES as i64, 2 * PHONES as i64]) {
-        let Estimate { value, high, at_least, .. } = row.estimates[1];
+        let Estimate { value, low, high, at_least } = row.estimates[1];
         // Nearly six standard deviations.
-        assert!((value - truth).abs() <= 3 * (high - value) && high - value < truth / 3, "{report:?}");
-        assert!(at_least, "so few phones cannot show that 99% can answer");
+        assert!((value - truth).abs() <= 3 * (value - low) && value - low < truth / 3, "{report:?}");
+        assert!(high - value < truth / 3 || seems_cut, "{report:?}");
+        assert_eq!(at_least, !is_nearly_all || row.beyond_bounds.is_some(), "{report:?}");
     }
 }
 

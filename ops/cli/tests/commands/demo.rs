@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use front::api::ReleaseReport;
 use rustix::process::Signal;
 
 use crate::{
@@ -9,12 +10,15 @@ use crate::{
     site::{Site, eventually, has_row, repository},
 };
 
-/// The cohorts of the chart that have numbers: what was released, the interval's half-width, and the truth.
-fn charted(story: &str) -> Vec<[i64; 3]> {
+/// The cohorts of the chart that have numbers: what was released, the interval's upper side, the truth, and the words of the first two.
+fn charted(story: &str) -> Vec<([i64; 3], String)> {
     let row = |line: &str| {
+        let line = line.replace(',', "");
         let words: Vec<_> = line.split_whitespace().collect();
-        let at = words.iter().position(|word| *word == "±")?;
-        Some([at - 1, at + 1, at + 2].map(|at| words[at].replace(',', "").parse().unwrap()))
+        let at = words.iter().position(|word| ["±", "to"].contains(word))?;
+        let number = |at: usize| words[at].trim_matches(['(', ')']).parse::<i64>().unwrap();
+        let (first, from) = if words[at] == "±" { (at - 1, 0) } else { (at - 2, number(at - 2)) };
+        Some(([number(first), number(at + 1) - from, number(at + 2)], words[first..=at + 1].join(" ")))
     };
     story.lines().filter(|line| line.ends_with('┤')).filter_map(row).collect()
 }
@@ -34,6 +38,7 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
         "Vatican City v3 withheld",
         "counts of 5,000 phones a day, where a real fleet has 40,000,000",
         "warnings that people overruled",
+        "On 50% of phones, overruled is",
         "domains behind the warnings",
         "took over",
         "more phones checked in",
@@ -46,12 +51,18 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
     assert!(["redelivery.", "customs.", "depot."].iter().any(|domain| story.contains(domain)), "{story}");
     let (cohorts, again) = (charted(&story), story.split_once("Asking again").unwrap().1.replace(',', ""));
     assert!(cohorts.len() >= 6, "{story}");
-    for [released, interval, truth] in cohorts {
+    for ([released, interval, truth], words) in cohorts {
         // Nearly six standard deviations.
         assert!((released - truth).abs() <= 3 * interval, "{story}");
-        assert!(again.contains(&format!(" {released} ± {interval}")), "{story}");
+        assert!(again.contains(&format!(" {words}")), "{story}");
     }
     assert_nothing_is_left(&site);
+}
+
+#[test]
+fn the_demos_outbreak_raises_its_alert() {
+    let story = Site::empty().ok("demo --exit --phones 3000 --tokens off");
+    assert!(story.contains("scam-waves: warned_twice has risen for region IN."), "{story}");
 }
 
 #[test]
@@ -83,11 +94,30 @@ fn the_demo_goes_on_as_a_sandbox_for_the_users_own_jobs() {
 }
 
 #[test]
+fn the_demos_phones_keep_their_events_until_the_day_has_ended() {
+    const LINKS_A_DAY: i64 = 4 * 2400;
+    let site = Site::empty();
+    let mut demo = site.start("demo --phones 2400 --days 1");
+    demo.wait_for("tally audit");
+    let story = demo.output();
+    let folder = story.split_once("export TALLY_DIR=").unwrap().1.lines().next().unwrap();
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, noise = 'typical')
+        event_date, COUNT(*, contribution_bounds_per_group => (0, 12)) AS links FROM links_scanned GROUP BY ALL";
+    fs::write(site.path("links.sql"), sql).unwrap();
+    eventually(|| site.run(&format!("job create links.sql --dir {folder}")));
+    let (json, _) = site.output(&format!("release get links --wait --json --dir {folder}"));
+    let report: ReleaseReport = serde_json::from_slice(&json).unwrap();
+    let links = report.rows.iter().map(|row| row.estimates[1]).max_by_key(|links| links.value).unwrap();
+    assert!((links.value - LINKS_A_DAY).abs() < LINKS_A_DAY / 5, "{links:?}");
+    assert!(demo.signal(Signal::INT).success());
+}
+
+#[test]
 fn ctrl_c_in_the_middle_of_the_demo_leaves_nothing() {
     let site = Site::empty();
     let mut demo = site.start("demo --exit --phones 200000 --days 27");
     demo.wait_for("live through 27 days");
-    assert_eq!(site.processes("run").len(), 13);
+    assert_eq!(site.processes("\0run\0").len(), 13);
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
 }

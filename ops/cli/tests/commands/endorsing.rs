@@ -51,7 +51,7 @@ fn go_to_day(site: &Site, day: u32) -> u64 {
 
 /// Waits until the ledger's metric says so.
 async fn days_left(site: &Site, days: u32) {
-    let monitor = Client::plain().with_token(site.deployment().operator_token().unwrap().for_metrics());
+    let monitor = Client::holding(site.deployment().operator_token().unwrap().for_metrics());
     persist(async || {
         let (_, metrics) = crate::monitoring::get(&monitor, &site.node("ledger-1"), "/metrics").await?;
         anyhow::ensure!(
@@ -72,7 +72,10 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
         let key = site.ok(&format!("endorse keygen {party}")).lines().last().unwrap().parse().unwrap();
         (party.to_owned(), EndorserKey(key))
     };
-    let mut topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
+    let mut topology = Topology::local(
+        Shape { core: deployment::Core::Segments, tokens: true, ..Shape::default() },
+        &site.loopback.address(),
+    );
     topology.endorsers = Some(Endorsers { quorum: 2, keys: PARTIES.map(keygen).into() });
     site.fails("endorse keygen university", "never replaced");
     assert_eq!(
@@ -159,18 +162,19 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
     days_left(&site, 45).await;
     assert!(site.ok(&renew("university")).contains("Nothing is due"));
 
-    // An upgrade drains nothing until the new build is endorsed, although its group has given its keys.
+    // An upgrade changes nothing until the new build is endorsed.
     let new_build = [fs::read(Binaries::beside(TALLY).aggregator).unwrap(), b"changed".into()].concat();
     fs::write(site.path("new-build"), &new_build).unwrap();
     let mut upgrade = site.start(&format!("upgrade new-build --commit {other}"));
-    upgrade.wait_for("Waiting for them");
-    cluster.follow_topology().unwrap().into_iter().for_each(|process| process.start().unwrap());
-    eventually(|| {
-        site.run("audit entries")
-            .and_then(|all| (all.matches("group 1, ").count() >= 2).then_some(()).ok_or(all))
+    upgrade.wait_for("Waiting for most nodes");
+    eventually(|| match site.run("status") {
+        Err(said) if said.contains(&format!("it cannot run build {}", Hash::of(&new_build).short())) => {
+            Ok(())
+        }
+        Ok(said) | Err(said) => Err(said),
     });
     let mut survey = Survey::of(&site.deployment()).await.unwrap();
-    assert_eq!(survey.phase(GroupId(1)).await.unwrap(), Phase::Joining);
+    assert_ne!(survey.group(GroupId(0)).unwrap().build, Some(Hash::of(&new_build)));
     assert_eq!(survey.phase(GroupId(0)).await.unwrap(), Phase::Serving);
     for party in ["university", "newspaper"] {
         site.ok(&build(party, &other));

@@ -1,9 +1,12 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
+mod standby;
+
 use std::{
     collections::BTreeMap,
     fs,
-    path::Path,
+    ops::Range,
+    path::PathBuf,
     process::Command,
     sync::{
         Mutex,
@@ -17,14 +20,13 @@ use deployment::{
 };
 use fleet::VolatileDisks;
 use futures_util::future::join_all;
-use platform::{ClockPlan, FencingToken, IssuanceLog, RegisterName, Seed};
+use platform::{ClockPlan, Seed};
 use power_cut::{Survivors, Syncs};
-use protocol::{Day, IssuerKey, LogPosition, RSA_BYTES, RunLength, TokenRequest};
-use tokio::{
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use protocol::{Day, IssuerKey, RSA_BYTES, RunLength, TokenRequest};
+use register::{Ballot, Keepers, Name, Outcome, Owner};
+use tokio::time::{sleep, timeout};
 use transport::{BearerToken, Bytes, Client, Method, StatusCode};
+use witness_client::ChunkName;
 
 use crate::{
     monitoring::until_answers,
@@ -52,12 +54,16 @@ impl Office {
 
     /// Nothing is started.
     fn made(days_per_token: RunLength) -> Self {
+        // So that lines move to chunks every few commits.
+        Self::made_of(|it| it, Options { days_per_token, checkpoint_every_bytes: 500, ..Options::default() })
+    }
+
+    fn made_of(extend: fn(Topology) -> Topology, options: Options<'_>) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(DAY.slots().start.time(), 10.0).write(site.path("clock.json")).unwrap();
         let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
-        let options =
-            Options { clock_plan: Some(site.path("clock.json")), days_per_token, ..Options::default() };
-        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+        let options = Options { clock_plan: Some(site.path("clock.json")), ..options };
+        let deployment = init(&extend(topology), site.path("tally-local"), options).unwrap();
         let https = Client::tls(deployment.tls().unwrap());
         Self { cluster: Cluster::new(deployment, Binaries::beside(TALLY)).unwrap(), https, site }
     }
@@ -91,7 +97,17 @@ impl Office {
 
     /// The signature, or the status of a refusal, or 0 for no answer.
     async fn post(&self, credential: BearerToken, day: Day, request: Vec<u8>) -> Result<Bytes, u16> {
-        let (address, path) = (self.issuer().node().address(Service::Main), format!("/v1/tokens/{}", day.0));
+        self.post_to(self.issuer(), credential, day, request).await
+    }
+
+    async fn post_to(
+        &self,
+        issuer: &Process,
+        credential: BearerToken,
+        day: Day,
+        request: Vec<u8>,
+    ) -> Result<Bytes, u16> {
+        let (address, path) = (issuer.node().address(Service::Main), format!("/v1/tokens/{}", day.0));
         let client = self.https.clone().with_token(credential);
         let answer =
             client.call(Method::POST, &address, &path, request.into(), PATIENCE).await.or(Err(0u16))?;
@@ -100,9 +116,13 @@ impl Office {
 
     /// Asks until the answer is final.
     async fn ask(&self, account: &str, day: Day, request: &[u8]) -> Result<Bytes, u16> {
+        self.ask_at(self.issuer(), account, day, request).await
+    }
+
+    async fn ask_at(&self, issuer: &Process, account: &str, day: Day, request: &[u8]) -> Result<Bytes, u16> {
         let credential = self.cluster.deployment().credential(account).unwrap();
         until(async || {
-            let answer = self.post(credential.clone(), day, request.to_vec()).await;
+            let answer = self.post_to(issuer, credential.clone(), day, request.to_vec()).await;
             (!matches!(answer, Err(0 | 503))).then_some(answer)
         })
         .await
@@ -122,22 +142,37 @@ impl Office {
     }
 
     async fn metrics(&self) -> String {
-        let client =
-            Client::plain().with_token(self.cluster.deployment().operator_token().unwrap().for_metrics());
-        let address = self.issuer().node().address(Service::Status);
+        self.metrics_of(self.issuer()).await
+    }
+
+    async fn metrics_of(&self, issuer: &Process) -> String {
+        let client = Client::holding(self.cluster.deployment().operator_token().unwrap().for_metrics());
+        let address = issuer.node().address(Service::Status);
         let answer = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
         String::from_utf8(answer.body.into()).unwrap()
     }
 
-    /// The issuer's files for `day`, one after another.
-    fn register(&self, day: Day) -> Vec<u8> {
-        register_in(&self.issuer().data_folder(), day)
+    fn keepers(&self) -> [&Process; 4] {
+        std::array::from_fn(|seat| self.cluster.with_role(Role::Witness).nth(seat).unwrap())
+    }
+
+    /// Waits until the issuer has moved all its lines to chunks, and every keeper knows that.
+    async fn until_archived(&self) {
+        for node in [self.issuer()].into_iter().chain(self.keepers()) {
+            let contents = || issuer::contents_in(&node.data_folder()).unwrap();
+            until(async || contents().filter(|it| it.lines().len() == 0 && !it.manifest.chunks.is_empty()))
+                .await;
+        }
     }
 
     fn restart_with(&self, seeds: impl FnOnce(Vec<Seed>) -> Vec<Seed>) {
+        self.reconfigure(|config| config.seeds = seeds(config.seeds.clone()));
+    }
+
+    fn reconfigure(&self, change: impl FnOnce(&mut issuer::Config)) {
         let path = self.cluster.deployment().machine("issuer-1").config(Role::Issuer);
         let mut config: issuer::Config = read_toml(&path).unwrap();
-        config.seeds = seeds(config.seeds);
+        change(&mut config);
         fs::write(path, toml::to_string(&config).unwrap()).unwrap();
         self.issuer().restart().unwrap();
     }
@@ -148,19 +183,39 @@ fn request(key: &IssuerKey, which: u8) -> Vec<u8> {
     TokenRequest { key: key.short_id(), blinded: [which + 1; RSA_BYTES] }.bytes()
 }
 
-fn register_in(folder: &Path, day: Day) -> Vec<u8> {
-    let files = fs::read_dir(folder).into_iter().flatten().flatten();
-    let files =
-        files.filter(|file| file.file_name().to_string_lossy().starts_with(&format!("day-{}-", day.0)));
-    files.flat_map(|file| fs::read(file.path()).unwrap_or_default()).collect()
+/// How many lines for `day` an issuer or a keeper has on its disk.
+pub fn lines_of(node: &Process, day: Day) -> usize {
+    let contents = issuer::contents_in(&node.data_folder()).unwrap().unwrap_or_default();
+    let held = contents.manifest.chunks.iter().filter(|chunk| chunk.run == day.0 && holds(node, chunk));
+    let archived: usize = held.map(|chunk| chunk.bytes as usize / 14).sum();
+    archived + contents.lines().filter(|(run, _)| *run == day).count()
+}
+
+fn holds(node: &Process, chunk: &ChunkName) -> bool {
+    chunk_files(node).iter().any(|file| file.to_string_lossy().contains(&chunk.hash.to_string()))
+}
+
+fn chunk_files(node: &Process) -> Vec<PathBuf> {
+    let files = fs::read_dir(node.data_folder().join(ChunkName::FOLDER).join("files"));
+    files.into_iter().flatten().flatten().map(|file| file.path()).collect()
+}
+
+/// Stops an issuer or a keeper, and takes away its registers and chunks.
+fn forget(node: &Process) {
+    node.kill();
+    _ = fs::remove_file(node.data_folder().join("registers"));
+    _ = fs::remove_dir_all(node.data_folder().join(ChunkName::FOLDER));
+    assert_eq!(lines_of(node, DAY), 0);
 }
 
 fn ahead(days: i32) -> Day {
     Day(DAY.0.strict_add_signed(days))
 }
 
-async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
-    let persist = async {
+#[track_caller]
+fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> impl Future<Output = T> {
+    let place = std::panic::Location::caller();
+    let persist = async move {
         loop {
             match attempt().await {
                 Some(found) => return found,
@@ -168,7 +223,7 @@ async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
             }
         }
     };
-    timeout(PATIENCE, persist).await.expect("it happens in time")
+    async move { timeout(PATIENCE, persist).await.unwrap_or_else(|_| panic!("{place} has waited too long")) }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -193,7 +248,7 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
     let crashes = async {
         for mark in [10, 25, 40] {
             while *answered.lock().unwrap() < mark {
-                tokio::task::yield_now().await;
+                sleep(Duration::from_millis(1)).await;
             }
             office.issuer().kill();
             office.issuer().start().unwrap();
@@ -208,12 +263,36 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
         assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(409))), "{answers:?}");
         assert_eq!(race(account).await, answers);
     }
-    let register = office.register(DAY);
-    assert!(!register.is_empty());
+    assert!(lines_of(office.issuer(), DAY) >= ACCOUNTS);
+    let files =
+        [chunk_files(office.issuer()), vec![office.issuer().data_folder().join("registers")]].concat();
+    let register = Vec::from_iter(files.iter().flat_map(|file| fs::read(file).unwrap_or_default()));
     let log = fs::read_to_string(office.issuer().log_path()).unwrap();
     for text in [String::from_utf8_lossy(&register).into(), log, office.metrics().await] {
         assert!(!text.contains("account-") && !text.contains(&hex::encode("account-")));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_an_accounts_requests_in_one_sync_only_one_is_granted() {
+    let office = Office::open().await;
+    let key = &office.keys().await[&DAY];
+    office.ask("early", DAY, &request(key, 0)).await.unwrap();
+    office.keepers().iter().for_each(|keeper| keeper.pause());
+    // Once this has timed out the issuer is stuck in a commit, so the rivals queue for the next.
+    let credential = office.cluster.deployment().credential("stuck").unwrap();
+    assert_eq!(office.post(credential, DAY, request(key, 0)).await, Err(503));
+    let rival = async |which| {
+        let mut blinded = [1; RSA_BYTES];
+        blinded[1] = which;
+        office.ask("zoe", DAY, &TokenRequest { key: key.short_id(), blinded }.bytes()).await
+    };
+    let resume = async {
+        sleep(Duration::from_secs(2)).await;
+        office.keepers().iter().for_each(|keeper| keeper.resume());
+    };
+    let (answers, ()) = tokio::join!(join_all((0..200).map(rival)), resume);
+    assert_eq!(Vec::from_iter(answers.into_iter().filter_map(Result::err)), [409; 199]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -272,7 +351,21 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_issuer_whose_disk_hangs_is_not_ready_and_status_names_hung_disks_first() {
-    let office = Office::made(RunLength::ONE_DAY);
+    status_names_hung_disks_first(Office::made(RunLength::ONE_DAY)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_the_hung_disks_of_nodes_that_have_nothing_to_write() {
+    let with_nodes = |mut topology: Topology| {
+        let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
+        aggregators.for_each(|aggregator| aggregator.core = Some(deployment::Core::Segments));
+        topology
+    };
+    let options = Options { days_per_token: RunLength::ONE_DAY, ..Options::default() };
+    status_names_hung_disks_first(Office::made_of(with_nodes, options)).await;
+}
+
+async fn status_names_hung_disks_first(office: Office) {
     let sick =
         ["issuer-1", "aggregator-0-1", "aggregator-0-2"].map(|name| office.cluster.process(name).unwrap());
     let disks = VolatileDisks::of(sick.iter().copied()).unwrap();
@@ -323,6 +416,10 @@ async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
     assert_eq!(directory["issuer-request-uri"], format!("/v1/tokens/{}", DAY.0));
     assert_eq!(directory["token-keys"][0]["token-type"], 2);
 
+    office.until_archived().await;
+    let chunks = issuer::contents_in(&office.issuer().data_folder()).unwrap().unwrap().manifest.chunks;
+    let todays_chunk = chunks.into_iter().find(|chunk| chunk.run == DAY.0).unwrap();
+    assert!(holds(office.issuer(), &todays_chunk));
     ClockPlan::starting_now(ahead(2).slots().start.time(), 10.0)
         .write(office.site.path("clock.json"))
         .unwrap();
@@ -330,10 +427,9 @@ async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
     assert!(office.ask("zoe", ahead(5), &request(&keys[&ahead(5)], 0)).await.is_ok());
     assert_eq!(office.ask("zoe", ahead(1), &request(&keys[&ahead(1)], 0)).await, Err(409));
     assert_eq!(office.ask("zoe", DAY, &good).await, Err(404));
-    assert!(office.register(DAY).is_empty());
-    for replica in office.cluster.with_role(Role::Ledger) {
-        until(async || register_in(&replica.data_folder().join("issuer"), DAY).is_empty().then_some(()))
-            .await;
+    for node in office.keepers().into_iter().chain([office.issuer()]) {
+        until(async || (lines_of(node, DAY) == 0).then_some(())).await;
+        until(async || (!holds(node, &todays_chunk)).then_some(())).await;
     }
 }
 
@@ -408,12 +504,7 @@ async fn a_seed_that_was_replaced_makes_no_more_keys_when_an_old_configuration_c
     let tomorrow = ahead(1).slots().start.time();
     ClockPlan::starting_now(tomorrow, 10.0).write(office.site.path("clock.json")).unwrap();
     let trust = office.cluster.deployment().trust().unwrap();
-    until(async || {
-        let mut position = LogPosition::default();
-        position.pass(&ledger.follow(position.clone(), &trust.ledger).await.ok()?.0);
-        (position.time() >= tomorrow).then_some(())
-    })
-    .await;
+    until(async || (ledger.follow_time((0, 0), &trust.ledger).await.ok()?.1 >= tomorrow).then_some(())).await;
     office.restart_with(|_| leaked.clone());
     assert!(office.ask("zoe", ahead(4), &request(&keys[&ahead(4)], 0)).await.is_ok(), "old keys still sign");
     assert!(office.keys().await == keys, "the leaked seed has made another key");
@@ -546,23 +637,19 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
-    let mut signed = Vec::new();
-    for (round, replica) in replicas.iter().enumerate() {
-        // One replica misses the account, and has lost all that it had.
-        replica.kill();
-        fs::remove_dir_all(replica.data_folder()).unwrap();
+    let (keepers, own_copy) = (office.keepers(), issuer.data_folder().join("registers"));
+    let (mut signed, old_copy) = (Vec::new(), fs::read(&own_copy).unwrap());
+    for (round, keeper) in keepers[..3].iter().enumerate() {
+        // One keeper misses the account, and has lost all that it had.
+        forget(keeper);
         let account = format!("account-{round}");
         signed.push((office.ask(&account, DAY, &first).await.unwrap(), account));
         issuer.kill();
-        replica.start().unwrap();
-        for file in fs::read_dir(issuer.data_folder()).unwrap().flatten() {
-            match (file.file_name().to_string_lossy().starts_with("day-"), round) {
-                (_, 0) => fs::remove_file(file.path()).unwrap(),
-                (true, 1) => fs::write(file.path(), []).unwrap(),
-                (true, _) => fs::write(file.path(), [0; 16]).unwrap(),
-                (false, _) => {}
-            }
+        keeper.start().unwrap();
+        match round {
+            0 => forget(issuer),
+            1 => fs::write(&own_copy, &old_copy).unwrap(),
+            _ => chunk_files(issuer).iter().chain([&own_copy]).for_each(|it| fs::write(it, [0; 16]).unwrap()),
         }
         issuer.start().unwrap();
         for (signature, account) in &signed {
@@ -573,45 +660,38 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
             );
             assert_eq!(office.ask(account, DAY, &first).await.as_ref(), Ok(signature));
         }
-        let copy = || register_in(&replica.data_folder().join("issuer"), DAY);
-        let is_refilled = || copy().len() == signed.len() * IssuanceLog::LINE_BYTES;
-        until(async || is_refilled().then_some(())).await;
+        office.until_archived().await;
+        until(async || (lines_of(keeper, DAY) == signed.len()).then_some(())).await;
         office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     }
 
-    // What neither all the replicas nor a quorum of the witnesses could keep is not signed.
-    replicas[1].kill();
-    office.cluster.with_role(Role::Witness).skip(2).for_each(|witness| witness.kill());
+    // What no quorum of the keepers could keep is not signed.
+    keepers[2..].iter().for_each(|keeper| keeper.kill());
     let credential = office.cluster.deployment().credential("late").unwrap();
     assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
-    replicas[1].start().unwrap();
+    keepers[2].start().unwrap();
     assert!(office.ask("late", DAY, &first).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_forgets_nobody() {
+async fn an_issuer_that_loses_its_disk_with_one_of_the_keepers_forgets_nobody() {
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
-    let [harmed, slow, absent] = replicas[..] else { panic!("the ledger has three replicas") };
+    let [harmed, slow, slower, absent] = office.keepers();
     absent.kill();
     let signature = office.ask("zoe", DAY, &first).await.unwrap();
-    [issuer, harmed, slow].iter().for_each(|node| node.kill());
-    // These two are put back to before the account came, which leaves no trace.
-    for folder in [issuer.data_folder(), harmed.data_folder().join("issuer")] {
-        let files = fs::read_dir(folder).unwrap().flatten();
-        let files = files.filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
-        files.for_each(|file| fs::remove_file(file.path()).unwrap());
-    }
+    [issuer, harmed].into_iter().for_each(forget);
+    [slow, slower].into_iter().for_each(Process::kill);
     [harmed, absent, issuer].iter().for_each(|node| node.start().unwrap());
     let meanwhile = timeout(Duration::from_secs(5), office.ask("zoe", DAY, &second)).await;
-    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copy was away");
-    slow.start().unwrap();
+    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copies were away");
+    [slow, slower].iter().for_each(|node| node.start().unwrap());
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
 
-    // A replica that is down holds up no start.
+    // A keeper that is down holds up no start.
+    until(async || (lines_of(harmed, DAY) == 1).then_some(())).await;
     office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     slow.kill();
     office.ask("ann", DAY, &first).await.unwrap();
@@ -641,9 +721,7 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     let others = [replicas[0], replicas[1], witnesses[0], witnesses[1], witnesses[3]];
     others.iter().for_each(|node| node.kill());
     fs::remove_dir_all(issuer.data_folder()).unwrap();
-    for node in [replicas[1], witnesses[1]] {
-        fs::remove_dir_all(node.data_folder().join("issuer")).unwrap();
-    }
+    forget(witnesses[1]);
     others.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
@@ -683,16 +761,13 @@ impl Spare {
     }
 }
 
-/// The issuer freezes, another starts from its configuration, and the first thaws. With `bad_disks`, one replica and one
-/// witness never hear of the second issuer, and one more of each forgets it.
+/// The issuer freezes, another starts from its configuration, and the first thaws. With `bad_disks`, one keeper never
+/// hears of the second issuer, and another forgets it.
 async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     let office = Office::open().await;
     let (keys, old) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let [absent, forgetful] = [0, 1].map(|place| {
-        let nodes = [Role::Ledger, Role::Witness].map(|it| office.cluster.with_role(it).nth(place).unwrap());
-        if bad_disks { nodes.to_vec() } else { Vec::new() }
-    });
+    let [absent, forgetful, ..] = office.keepers().map(|keeper| bad_disks.then_some(keeper));
     office.ask("ann", DAY, &first).await.unwrap();
     old.pause();
 
@@ -704,24 +779,24 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
         // So that it refills nobody.
         new.process.pause();
     }
-    for node in &forgetful {
-        node.kill();
-        fs::remove_dir_all(node.data_folder().join("issuer")).unwrap();
-    }
+    forgetful.map(forget);
     absent.iter().chain(&forgetful).for_each(|node| node.start().unwrap());
 
     old.resume();
     let credential = office.cluster.deployment().credential("zoe").unwrap();
-    until(async || {
-        let said =
-            office.site.run("status").err().filter(|said| said.contains("another issuer has taken over"));
-        let answer = office.post(credential.clone(), DAY, second.clone()).await;
-        assert!(matches!(answer, Err(0 | 503)), "a second token");
-        said
-    })
-    .await;
-    until_answers(old.node(), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
-    if !bad_disks {
+    if bad_disks {
+        // The other is silent, so this one takes over again.
+        assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    } else {
+        until(async || {
+            let said =
+                office.site.run("status").err().filter(|said| said.contains("another issuer has taken over"));
+            let answer = office.post(credential.clone(), DAY, second.clone()).await;
+            assert!(matches!(answer, Err(0 | 503)), "a second token");
+            said
+        })
+        .await;
+        until_answers(old.node(), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
         until(async || new.signs(&office, "max", &first).await.then_some(())).await;
     }
 
@@ -768,59 +843,52 @@ async fn of_two_issuers_that_start_at_once_one_serves_and_no_account_gets_two_to
     .await;
 }
 
-/// Its term is far ahead of the clock, as when that has since been set back. Only one replica hears it, and does not answer the next start.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next_whatever_the_clock_says() {
-    let office = Office::open().await;
-    let first = request(&office.keys().await[&DAY], 0);
-    let replicas = Vec::from_iter(office.cluster.with_role(Role::Ledger));
-    office.issuer().kill();
-    replicas.iter().for_each(|replica| replica.kill());
-    let folder = replicas[0].data_folder().join("issuer");
-    IssuanceLog::open(&folder)
-        .unwrap()
-        .admit(FencingToken::parse(&"1".repeat(28)).unwrap())
-        .unwrap()
-        .unwrap();
-    let term = || fs::read(folder.join("term")).unwrap();
-    let before = term();
-    [replicas[0], office.issuer()].iter().for_each(|node| node.start().unwrap());
-    until(async || (term() != before).then_some(())).await;
-    [office.issuer(), replicas[0]].iter().for_each(|node| node.kill());
-
-    // The ledger needs that replica to start, so only its copy of the register is out of reach.
-    let aside = office.site.path("aside");
-    fs::rename(&folder, &aside).unwrap();
-    fs::write(&folder, []).unwrap();
-    replicas.iter().chain([&office.issuer()]).for_each(|node| node.start().unwrap());
-    assert!(office.ask("ann", DAY, &first).await.is_ok());
-    replicas[0].pause();
-    fs::remove_file(&folder).unwrap();
-    fs::rename(&aside, &folder).unwrap();
-    replicas[0].resume();
-    office.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.kill());
-    assert!(office.ask("zoe", DAY, &first).await.is_ok());
+fn as_the_issuer(office: &Office) -> Keepers {
+    let config: issuer::Config =
+        read_toml(&office.cluster.deployment().machine("issuer-1").config(Role::Issuer)).unwrap();
+    let (seed, keepers) = (config.register.unwrap().seed, config.trust.ledger.witnesses);
+    let address = |name: &str| config.witnesses[name].address.clone();
+    let all = Vec::from_iter(
+        keepers.iter().map(|key| register::Seat { key: key.into(), address: address(key.name()) }),
+    );
+    Keepers::of_owner(&all, Owner::Issuer, seed.bytes()).unwrap()
 }
 
-/// The other issuer has reached the replicas and one witness when it dies. Without them, one more witness is too many to lose.
+/// Has those keepers promise a ballot to another issuer, which then dies.
+async fn promise(office: &Office, seats: Range<usize>, number: u64) {
+    let keepers = as_the_issuer(office);
+    let ballot = keepers.keys().sign_ballot(Name::ISSUER, Ballot { number, ..Ballot::default() });
+    for seat in seats {
+        let call = async || keepers.call(seat, &register::Request::Promise(Name::ISSUER, ballot)).await.ok();
+        until(async || call().await.filter(|it| matches!(it.outcome, Outcome::Holds(_)))).await;
+    }
+}
+
+/// The other issuer has reached one keeper when it dies. Without that, one more keeper is too many to lose.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_issuer_wins_back_the_keepers_from_another_that_died_while_it_started() {
     let office = Office::open().await;
     let first = request(&office.keys().await[&DAY], 0);
-    let witnesses = Vec::from_iter(office.cluster.with_role(Role::Witness));
     office.ask("ann", DAY, &first).await.unwrap();
-    witnesses[1..].iter().for_each(|witness| witness.kill());
-    let term = |node: &Process| fs::read(node.data_folder().join("issuer/term")).ok();
-    let before = until(async || term(witnesses[0])).await;
-    let spare = Spare::of(&office);
-    spare.process.start().unwrap();
-    until(async || term(witnesses[0]).filter(|term| *term != before)).await;
-    spare.process.kill();
-
-    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+    promise(&office, 0..1, 1 << 40).await;
     assert!(office.ask("zoe", DAY, &first).await.is_ok());
-    witnesses[2].kill();
+    office.keepers()[2].kill();
     assert!(office.ask("eve", DAY, &first).await.is_ok());
+}
+
+/// Only one keeper has heard of its ballot, and does not answer the next start.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next() {
+    let office = Office::open().await;
+    let (first, keepers) = (request(&office.keys().await[&DAY], 0), office.keepers());
+    office.issuer().kill();
+    promise(&office, 0..1, 1 << 40).await;
+    keepers[0].kill();
+    office.issuer().start().unwrap();
+    assert!(office.ask("ann", DAY, &first).await.is_ok());
+    keepers[0].start().unwrap();
+    keepers[1].kill();
+    assert!(office.ask("zoe", DAY, &first).await.is_ok());
 }
 
 /// Only one witness that answers remembers the other issuer, so the first cannot tell that it ever finished starting.
@@ -832,13 +900,25 @@ async fn an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request
     let witnesses = Vec::from_iter(office.cluster.with_role(Role::Witness));
     let [absent, forgetful, silent, _] = witnesses[..] else { panic!("there are four witnesses") };
     office.ask("ann", DAY, &first).await.unwrap();
-    old.pause();
-    absent.kill();
+    // Its own disk gets a line that no keeper has.
+    loop {
+        witnesses.iter().for_each(|witness| witness.restart().unwrap());
+        office.ask("ann", DAY, &first).await.unwrap();
+        witnesses.iter().for_each(|witness| witness.kill());
+        timeout(Duration::from_secs(1), office.ask("zoe", DAY, &second)).await.unwrap_err();
+        old.pause();
+        if lines_of(old, DAY) == 2 {
+            break;
+        }
+        forget(old);
+        old.start().unwrap();
+    }
+    witnesses[1..].iter().for_each(|witness| witness.start().unwrap());
     let new = Spare::of(&office);
     new.process.start().unwrap();
     until(async || new.signs(&office, "zoe", &first).await.then_some(())).await;
     [&new.process, forgetful, silent].iter().for_each(|node| node.kill());
-    fs::remove_dir_all(forgetful.data_folder().join("issuer")).unwrap();
+    forget(forgetful);
     [absent, forgetful].iter().for_each(|node| node.start().unwrap());
 
     old.resume();
@@ -852,21 +932,13 @@ async fn an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_issuer_takes_over_from_one_whose_clock_was_far_ahead() {
+async fn an_issuer_takes_over_from_one_whose_ballot_was_far_ahead() {
     let office = Office::open().await;
     let first = request(&office.keys().await[&DAY], 0);
-    // The ledger knows nothing of the first of these terms, and the witnesses nothing of the second.
-    for (role, digit) in [(Role::Witness, "1"), (Role::Ledger, "2")] {
-        office.issuer().kill();
-        for keeper in office.cluster.with_role(role) {
-            keeper.kill();
-            let files = IssuanceLog::open(&keeper.data_folder().join("issuer")).unwrap();
-            files.admit(FencingToken::parse(&digit.repeat(28)).unwrap()).unwrap().unwrap();
-            keeper.start().unwrap();
-        }
-        office.issuer().start().unwrap();
-        assert!(office.ask(digit, DAY, &first).await.is_ok());
-    }
+    office.issuer().kill();
+    promise(&office, 0..4, 1 << 60).await;
+    office.issuer().start().unwrap();
+    assert!(office.ask("zoe", DAY, &first).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -877,17 +949,31 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
     let [replicas, witnesses] =
         [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
     let [absent, harmed, slow, slower] = witnesses[..] else { panic!("there are four witnesses") };
-    let stranger = Client::plain().with_token(BearerToken::generate());
+    let stranger = office
+        .cluster
+        .deployment()
+        .identity(slow.node())
+        .unwrap()
+        .client()
+        .with_token(BearerToken::generate());
     let address = slow.node().address(Service::Main);
-    let answer = stranger.call(Method::GET, &address, "/v1/registers", Bytes::new(), PATIENCE).await.unwrap();
-    assert_eq!(answer.ok().err().map(|problem| problem.status.as_u16()), Some(401));
+    let hash = protocol::Hash::default();
+    for (method, path) in [
+        (Method::GET, "/v1/registers"),
+        (Method::GET, &format!("/v1/shelf/{hash}")),
+        (Method::PUT, "/v1/chunks/1"),
+        (Method::DELETE, "/v1/chunks-before/1"),
+    ] {
+        let answer = stranger.call(method, &address, path, Bytes::new(), PATIENCE).await.unwrap();
+        assert_eq!(answer.status, StatusCode::UNAUTHORIZED, "{path}");
+    }
 
     replicas.iter().chain([&absent]).for_each(|node| node.kill());
     let signature = office.ask("zoe", DAY, &first).await.expect("it signs while the ledger is down");
 
     [issuer, harmed, slow, slower].iter().for_each(|node| node.kill());
     fs::remove_dir_all(issuer.data_folder()).unwrap();
-    fs::remove_dir_all(harmed.data_folder().join("issuer")).unwrap();
+    forget(harmed);
     // The two witnesses that answer know nothing of the account.
     replicas.iter().chain(&[absent, harmed, issuer]).for_each(|node| node.start().unwrap());
     let meanwhile = timeout(Duration::from_secs(3), office.ask("zoe", DAY, &second)).await;
@@ -896,61 +982,124 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
     assert!(office.ask("ann", DAY, &first).await.is_ok());
-    for node in replicas.iter().chain(&witnesses) {
-        until(async || (!register_in(&node.data_folder().join("issuer"), DAY).is_empty()).then_some(()))
-            .await;
+    for node in witnesses {
+        until(async || (lines_of(node, DAY) == 2).then_some(())).await;
     }
 }
 
-/// The issuer signs while the ledger is down, and loses its disk. The first witness that it then hears from says that each
-/// of its files, and one for a day that never ends, has `length` bytes, and makes them up a few at a time.
-async fn a_witness_lies_to_an_issuer_with_an_empty_disk(length: u64) {
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_refills_keepers_that_have_all_forgotten_and_can_then_lose_its_own_disk() {
     let office = Office::open().await;
-    let (keys, issuer) = (office.keys().await, office.issuer());
+    let (keys, issuer, keepers) = (office.keys().await, office.issuer(), office.keepers());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let [replicas, witnesses] =
-        [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
-    replicas.iter().for_each(|node| node.kill());
-    let signature = office.ask("zoe", DAY, &first).await.unwrap();
+    let signature = office.ask("archived", DAY, &first).await.unwrap();
+    office.until_archived().await;
+    office.reconfigure(|config| config.register.as_mut().unwrap().chunk_every_bytes = None);
+    office.ask("recent", DAY, &first).await.unwrap();
+    issuer.kill();
+    for lost in [&keepers[..], &[issuer]] {
+        lost.iter().copied().for_each(forget);
+        office.cluster.start_all().unwrap();
+        for account in ["archived", "recent"] {
+            assert_eq!(
+                office.ask(account, DAY, &second).await.err(),
+                Some(409),
+                "{account} got a second token"
+            );
+            assert_eq!(office.ask(account, DAY, &first).await.as_ref(), Ok(&signature));
+        }
+        until(async || keepers.iter().all(|keeper| lines_of(keeper, DAY) == 2).then_some(())).await;
+    }
+}
 
-    witnesses.iter().chain([&issuer]).for_each(|node| node.kill());
-    let files = fs::read_dir(issuer.data_folder()).unwrap().flatten();
-    let names = files.filter_map(|file| RegisterName::parse(file.file_name().to_str()?));
-    let spare = names.max_by_key(|name| name.writer).unwrap();
-    fs::remove_dir_all(issuer.data_folder()).unwrap();
-    let endless = RegisterName { day: u32::MAX, ..spare };
-    let listing = protocol::encode(&BTreeMap::from([(spare, length), (endless, length)]));
-    let (asked, mut was_asked) = mpsc::unbounded_channel();
-    let made_up = async move || {
-        _ = asked.send(());
-        sleep(Duration::from_millis(100)).await;
-        [1, 2].map(|byte| IssuanceLog::line(&[byte; _])).concat()
+#[tokio::test(flavor = "multi_thread")]
+async fn every_keeper_is_replaced_in_turn_while_no_issuer_runs_and_no_chunk_is_lost() {
+    let office = Office::open().await;
+    let [first, second] = {
+        let keys = office.keys().await;
+        [0, 1].map(|which| request(&keys[&DAY], which))
     };
-    let liar = axum::Router::new()
-        .route("/v1/registers", axum::routing::get(async move || listing))
-        .route("/v1/registers/{name}/{at}", axum::routing::get(made_up));
-    let address = witnesses[0].node().address(Service::Main);
-    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
-    replicas.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
-    timeout(PATIENCE, was_asked.recv()).await.unwrap();
+    office.ask("zoe", DAY, &first).await.unwrap();
+    office.until_archived().await;
+    forget(office.issuer());
+    let config: issuer::Config =
+        read_toml(&office.cluster.deployment().machine("issuer-1").config(Role::Issuer)).unwrap();
+    for keeper in office.keepers() {
+        forget(keeper);
+        keeper.start().unwrap();
+        until_answers(keeper.node(), "/readyz", StatusCode::OK).await;
+        // Release 0.1 sent this token in plain text.
+        let (node, path) = (keeper.node(), format!("/v1/chunks-before/{}", u32::MAX));
+        let client = office.cluster.deployment().identity(node).unwrap().client();
+        let thief = client.with_token(config.witnesses[&node.machine].token.clone());
+        let answer =
+            thief.call(Method::DELETE, &node.address(Service::Main), &path, Bytes::new(), PATIENCE).await;
+        assert_eq!((answer.unwrap().status, lines_of(keeper, DAY)), (StatusCode::UNAUTHORIZED, 1));
+    }
+    office.issuer().start().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &second).await, Err(409));
+    assert!(office.ask("ann", DAY, &first).await.is_ok());
+}
 
-    witnesses[1..].iter().for_each(|node| node.start().unwrap());
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_signs_nothing_for_a_run_while_one_of_its_chunks_is_missing_everywhere() {
+    let office = Office::open().await;
+    let (keys, issuer, keepers) = (office.keys().await, office.issuer(), office.keepers());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    office.ask("zoe", DAY, &first).await.unwrap();
+    office.until_archived().await;
+    until(async || chunk_files(keepers[3]).pop().filter(|_| lines_of(keepers[3], DAY) == 1)).await;
+    keepers.iter().chain([&issuer]).for_each(|node| node.kill());
+    for node in keepers[..3].iter().chain([&issuer]) {
+        _ = fs::remove_dir_all(node.data_folder().join(ChunkName::FOLDER));
+        node.start().unwrap();
+    }
+    assert!(office.ask("zoe", ahead(1), &request(&keys[&ahead(1)], 0)).await.is_ok());
+    let credential = office.cluster.deployment().credential("zoe").unwrap();
+    assert_eq!(office.post(credential, DAY, second.clone()).await.err(), Some(503), "a second token");
+    until(async || office.site.run("status").err().filter(|said| said.contains("more chunks"))).await;
+    keepers[3].start().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &second).await, Err(409));
+}
+
+/// The issuer loses its disk. The first keeper that it then asks for a chunk makes one up, after a `delay`.
+async fn a_witness_lies_to_an_issuer_with_an_empty_disk(delay: Duration) {
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let office = Office::open().await;
+    let (keys, issuer, keepers) = (office.keys().await, office.issuer(), office.keepers());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let signature = office.ask("zoe", DAY, &first).await.unwrap();
+    office.until_archived().await;
+
+    forget(issuer);
+    keepers[0].kill();
+    let made_up = async move || {
+        ASKED.fetch_add(1, Relaxed);
+        sleep(delay).await;
+        [1; 15]
+    };
+    let liar = axum::Router::new().route("/v1/chunks/{run}/{bytes}/{hash}", axum::routing::get(made_up));
+    let address = keepers[0].node().address(Service::Main);
+    let identity = office.cluster.deployment().identity(keepers[0].node()).unwrap();
+    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
+    issuer.start().unwrap();
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
-    assert!(register_in(&issuer.data_folder(), Day(endless.day)).is_empty(), "it keeps what was made up");
+    assert!(ASKED.load(Relaxed) > 0);
+    assert!(!holds(issuer, &ChunkName::of(DAY.0, &[1; 15])), "it keeps what was made up");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_that_makes_up_lines_hides_no_account_from_the_issuer() {
-    a_witness_lies_to_an_issuer_with_an_empty_disk(32).await;
+    a_witness_lies_to_an_issuer_with_an_empty_disk(Duration::ZERO).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_that_never_finishes_does_not_keep_the_issuer_from_starting() {
-    a_witness_lies_to_an_issuer_with_an_empty_disk(witness_client::MAX_ISSUER_BYTES / 2).await;
+    a_witness_lies_to_an_issuer_with_an_empty_disk(10 * PATIENCE).await;
 }
 
-/// It refuses every other page, at great length.
+/// It refuses every other request, at great length.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_that_keeps_failing_cannot_fill_the_issuers_log() {
     const COMPLAINT_BYTES: usize = 500_000;
@@ -963,12 +1112,10 @@ async fn a_witness_that_keeps_failing_cannot_fill_the_issuers_log() {
         0 => Ok(()),
         _ => Err(transport::Problem::unavailable("disk", "x".repeat(COMPLAINT_BYTES))),
     };
-    let nothing = protocol::encode(&BTreeMap::<RegisterName, u64>::new());
-    let liar = axum::Router::new()
-        .route("/v1/registers", axum::routing::get(async move || nothing))
-        .route("/v1/registers/{name}/{at}", axum::routing::put(take));
+    let liar = axum::Router::new().fallback(take);
     let address = witness.node().address(Service::Main);
-    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
     let accounts = AtomicUsize::new(0);
     until(async || {
         office.ask(&accounts.fetch_add(1, Relaxed).to_string(), DAY, &first).await.unwrap();
@@ -987,7 +1134,8 @@ async fn a_ledger_logs_only_the_start_of_a_witnesss_complaint() {
     let refuse = async |_: Bytes| transport::Problem::unavailable("disk", "x".repeat(60_000));
     let address = witness.node().address(Service::Main);
     let liar = axum::Router::new().fallback(refuse);
-    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
     let ledgers = || office.cluster.with_role(Role::Ledger);
     ledgers().for_each(|replica| replica.restart().unwrap());
     let log = until(async || {
@@ -1007,7 +1155,8 @@ async fn a_ledger_that_wins_no_ballot_logs_only_the_start_of_each_witnesss_compl
         witness.kill();
         let refuse = async |_: Bytes| transport::Problem::bad_request("disk", "x".repeat(60_000));
         let listener = transport::listen(&witness.node().address(Service::Main)).await.unwrap();
-        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(refuse)));
+        let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+        tokio::spawn(transport::serve_as(listener, identity, axum::Router::new().fallback(refuse)));
     }
     // A new entry needs a new ballot.
     let (ledger, nonce) = (office.cluster.deployment().ledger().unwrap(), protocol::Hash([7; 32]));
@@ -1041,7 +1190,8 @@ async fn witnesses_that_keep_changing_their_complaints_do_not_fill_the_ledgers_l
             transport::Problem::bad_request("disk", format!("xxxx{:?}", began.elapsed()))
         };
         let liar = axum::Router::new().fallback_service(axum::routing::get(tell).post(refuse));
-        tokio::spawn(transport::serve(listener, liar));
+        let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+        tokio::spawn(transport::serve_as(listener, identity, liar));
     }
     for replica in office.cluster.with_role(Role::Ledger) {
         let folder = office.cluster.deployment().machine(&replica.node().machine);

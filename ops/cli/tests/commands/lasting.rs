@@ -13,13 +13,13 @@ use crate::{
     site::{eventually, has_row},
 };
 
-fn write(stage: &Stage, name: &str, options: &str, what: &str) {
+pub fn write(stage: &Stage, name: &str, options: &str, what: &str) {
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {what}");
     fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
 }
 
 /// Waits until the job that is called `name` in the hour `slot` is on offer, and has enough phones answer it.
-async fn answer(stage: &Stage, name: &str, slot: Slot) {
+pub async fn answer(stage: &Stage, name: &str, slot: Slot) {
     stage.advance_to(slot).await;
     let job = persist(async || stage.api.job(name).await).await.summary;
     assert!(job.slots.contains(slot), "{job:?}");
@@ -56,7 +56,7 @@ async fn a_job_renews_itself_under_one_name_until_it_is_retired() {
 
     answer(&stage, "phones", START).await;
     // Its next term needs nothing that the ledger's leader knew.
-    stage.cluster.leader(None).await.unwrap().restart().unwrap();
+    persist(async || stage.cluster.leader(None).await.ok_or("none answers")).await.restart().unwrap();
     answer(&stage, "phones", START.plus(24)).await;
     assert!(eventually(|| site.run("job create phones.sql")).contains("logged already"));
     stage.advance_to(START.plus(49)).await;

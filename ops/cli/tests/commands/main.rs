@@ -1,6 +1,7 @@
 //! The real binaries, driven as their users drive them.
 
 mod admission;
+mod aged;
 mod api;
 mod apps;
 mod auditing;
@@ -22,6 +23,7 @@ mod installing;
 mod issuing;
 mod lab;
 mod lasting;
+mod links;
 mod metering;
 mod mishaps;
 mod monitoring;
@@ -29,7 +31,9 @@ mod names;
 mod newcomers;
 mod operating;
 mod outages;
+mod outbreaks;
 mod outsiders;
+mod planning;
 #[path = "../private_folder/mod.rs"]
 mod private_folder;
 mod prometheus;
@@ -38,12 +42,17 @@ mod readme;
 mod relaying;
 mod released;
 mod releases;
+mod restarting;
 mod roles;
+mod rollouts;
 mod running;
 mod sdk;
 mod sdk_libraries;
+mod sdk_packages;
 mod site;
 mod slow_clients;
 mod stock_witnesses;
+mod subtotals;
+mod teams;
 mod transparency;
 mod trying;

@@ -1,4 +1,4 @@
-//! The README: its commands are run as a newcomer would paste them, and its answer and its links are checked.
+//! The README and `docs/start.md`, whose commands are run as a newcomer would paste them, and the manual's links.
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 
@@ -7,7 +7,7 @@ use crate::{
     site::{Site, TALLY, repository},
 };
 
-const README: &str = include_str!("../../../../README.md");
+const PAGES: &str = concat!(include_str!("../../../../README.md"), include_str!("../../../../docs/start.md"));
 
 /// Stands in for the reader. It leaves the servers running in the background in place of a second terminal, and at an
 /// address of this test's own. Commands that take minutes, and have tests of their own, are only checked to exist.
@@ -34,7 +34,7 @@ tally() {
 "#;
 
 fn blocks(language: &str) -> impl Iterator<Item = &'static str> {
-    README
+    PAGES
         .split("```")
         .skip(1)
         .step_by(2)
@@ -55,7 +55,8 @@ fn the_readmes_commands_work_in_the_order_given() {
     let said = run(shell.env_remove("TALLY_DIR").env_remove("TALLY_TOKEN").env_remove("MAKEFLAGS"));
     for cohort in ["stranger ", "settings ", "camera "] {
         assert!(
-            said.lines().any(|line| line.starts_with(cohort) && line.contains('±')),
+            said.lines()
+                .any(|line| line.starts_with(cohort) && (line.contains('±') || line.contains(" to "))),
             "{cohort} has no number: {said}"
         );
     }
@@ -80,16 +81,62 @@ fn the_readmes_question_has_the_answer_shown() {
 }
 
 #[test]
-fn the_readmes_links_lead_somewhere() {
-    for link in README.split("](").skip(1).filter_map(|rest| rest.split(')').next()) {
-        let (path, heading) = link.split_once('#').unwrap_or((link, ""));
-        let path = repository(if path.is_empty() { "README.md" } else { path });
-        assert!(path.exists() && (heading.is_empty() || has_heading(&path, heading)), "{link}");
+fn the_manuals_links_lead_somewhere() {
+    let docs = fs::read_dir(repository("docs")).unwrap().map(|entry| entry.unwrap().path());
+    let others = [
+        "README.md",
+        "ARCHITECTURE.md",
+        "CHANGELOG.md",
+        "CONTRIBUTING.md",
+        "SECURITY.md",
+        "enclave/counting/README.md",
+        "lab/checker/README.md",
+        "lab/simulator/README.md",
+        "lib/segment/README.md",
+        "ops/cli/tests/accidents/README.md",
+        "ops/cli/tests/attacks/README.md",
+        "planted-bugs/README.md",
+        "services/node/README.md",
+        "services/node/keys.md",
+        "workloads/README.md",
+    ];
+    let mut broken = Vec::new();
+    for page in docs.chain(others.map(repository)) {
+        if page.extension().is_none_or(|it| it != "md") {
+            continue;
+        }
+        let text = fs::read_to_string(&page).unwrap();
+        for link in text
+            .split("](")
+            .skip(1)
+            .filter_map(|rest| rest.split(')').next())
+            .filter(|it| !it.contains("://"))
+        {
+            let (path, heading) = link.split_once('#').unwrap_or((link, ""));
+            let path = if path.is_empty() { page.clone() } else { page.with_file_name(path) };
+            if !path.exists() || !heading.is_empty() && !has_heading(&path, heading) {
+                broken.push(format!("{}: {link}", page.display()));
+            }
+        }
     }
+    assert!(broken.is_empty(), "{broken:#?}");
 }
 
 fn has_heading(page: &Path, anchor: &str) -> bool {
     let text = fs::read_to_string(page).unwrap();
     let mut headings = text.lines().filter_map(|line| line.strip_prefix('#'));
-    headings.any(|words| words.trim_start_matches('#').trim().to_lowercase().replace(' ', "-") == anchor)
+    headings.any(|words| {
+        words
+            .trim_start_matches('#')
+            .trim()
+            .to_lowercase()
+            .replace(|c: char| !c.is_alphanumeric() && !" -_".contains(c), "")
+            .replace(' ', "-")
+            == anchor
+    })
+}
+
+#[test]
+fn the_reference_has_todays_commands_and_settings() {
+    run(Command::new(repository("tools/reference")).args(["--check", TALLY]));
 }

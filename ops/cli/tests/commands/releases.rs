@@ -11,7 +11,10 @@ use protocol::{Day, Domain, GroupId, Hash, MAX_UPLOAD_BYTES};
 use tokio::time::{Instant, sleep};
 use transport::{Bytes, Client, Method, Problem};
 
-use crate::site::{PATIENCE, Site, TALLY, eventually, has_row};
+use crate::{
+    running::{open, persist},
+    site::{PATIENCE, Site, TALLY, eventually, has_row},
+};
 
 /// 2030-01-01, at midnight.
 const DAY: Day = Day(21915);
@@ -116,9 +119,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     let options = Options { schema, clock_plan: Some(clock.clone()), ..Options::default() };
     let deployment = init(&topology, site.path("tally-local"), options).unwrap();
     let cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
-    cluster.wait_until_ready(PATIENCE).await.unwrap();
-    cluster.publish_build("abc123").await.unwrap();
-    cluster.wait_for_offer(PATIENCE).await.unwrap();
+    open(&cluster).await;
 
     fs::write(site.path("sites.sql"), JOB).unwrap();
     site.ok("job create sites.sql");
@@ -130,6 +131,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     assert_eq!(api.create_job(&repetitive).await.unwrap_err().code(), Some("bad_job"));
 
     let now = midnight;
+    cluster.wait_until_planned(PATIENCE).await.unwrap();
     set_clock(now);
     let phones = Phones {
         config: Config::shared(
@@ -183,7 +185,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     site.fails("release get sites 13", "numbered 1 to 12");
     assert!(has_row(&site.ok("job show sites"), "0.75 spent"), "a phone uploads into one window a day");
 
-    cluster.leader(Some(GroupId(0))).await.unwrap().kill();
+    persist(async || cluster.leader(Some(GroupId(0))).await.ok_or("none answers")).await.kill();
     cluster.with_role(Role::Ledger).chain(cluster.with_role(Role::Front)).for_each(|process| process.kill());
     cluster.start_all().unwrap();
     assert_eq!(eventually(|| site.run("release get sites 1 --format json")), json);

@@ -15,7 +15,7 @@ use protocol::{
     },
 };
 use transport::{
-    BearerToken, Client, Method,
+    BearerToken, Method,
     Party::{self, Aggregator, Front, Issuer, Ledger, Monitor},
     RoleToken, StatusCode,
 };
@@ -43,7 +43,7 @@ struct Intruder {
 impl Intruder {
     async fn in_a_default_deployment() -> Self {
         let site = Site::empty();
-        site.ok(&format!("init --address {}", site.loopback.address()));
+        site.ok(&format!("init --address {} --core segments", site.loopback.address()));
         let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
         open(&cluster).await;
         site.ok("monitoring monitor");
@@ -64,7 +64,7 @@ impl Intruder {
             Front => from_config("front-1", Role::Front),
             Issuer => from_config("issuer-1", Role::Issuer),
             Aggregator => {
-                let host = read("tally-local/machines/aggregator-0-1/aggregator-host.json");
+                let host = read("tally-local/machines/aggregator-0-1/node.json");
                 serde_json::from_str::<serde_json::Value>(&host).unwrap()["token"]
                     .as_str()
                     .unwrap()
@@ -93,8 +93,10 @@ impl Intruder {
             _ => Role::Issuer,
         };
         let nodes = self.site.deployment().topology().unwrap().nodes();
-        let address = nodes.iter().find(|node| node.role == role).unwrap().address(Service::Status);
-        let client = Client::plain().with_token(token).with_header(GROUP_HEADER, 0);
+        let node = nodes.iter().find(|node| node.role == role).unwrap();
+        let (address, identity) =
+            (node.address(Service::Status), self.site.deployment().identity(node).unwrap());
+        let client = identity.client().with_token(token).with_header(GROUP_HEADER, 0);
         persist(async || {
             let answer = client.call(method.clone(), &address, path, body.clone().into(), PATIENCE).await?;
             anyhow::ensure!(answer.status != StatusCode::SERVICE_UNAVAILABLE || path.ends_with("/lost"));
@@ -130,7 +132,7 @@ fn swap(current: &Configuration, edit: impl FnOnce(&mut Configuration)) -> Case 
 }
 
 fn grant_a_role(config: &mut Configuration) {
-    let grant = Grant { name: "intruder".into(), role: configuration::Role::Publisher };
+    let grant = Grant { name: "intruder".into(), role: configuration::Role::Publisher, team: None };
     config.document.tokens.insert(Hash::of(b"his own"), grant);
 }
 
@@ -138,7 +140,7 @@ fn grant_a_role(config: &mut Configuration) {
 async fn cases(site: &Site) -> Vec<Case> {
     let (ledger, trust) = (site.deployment().ledger().unwrap(), site.deployment().trust().unwrap());
     let log = persist(async || ledger.follow(Default::default(), &trust.ledger).await).await.0;
-    let logged: Vec<Entry> = log.entries().iter().map(|entry| decode(entry).unwrap()).collect();
+    let logged: Vec<Entry> = log.entries().iter().filter_map(|entry| decode(entry).ok()).collect();
     let first = |is: fn(&Entry) -> bool| logged.iter().find(|entry| is(entry)).unwrap();
     let job = first(|entry| matches!(entry, Entry::Job(_)));
     let view: View = decode(&fetch(site, "/v1/view/0").await.unwrap()).unwrap();
@@ -163,6 +165,8 @@ async fn cases(site: &Site) -> Vec<Case> {
         access: Access::default(),
         schema: String::new(),
     };
+    let watermark =
+        protocol::Watermark { generation: protocol::Generation { number: 1, nonce: 1 }, batches: 0 };
     let intruders = configuration::Group { hosts: vec!["intruder:1".into()], ..Default::default() };
     let blob = |method, path: String, allowed| Case { method, ..post(Ledger, &path, Vec::new(), allowed) };
 
@@ -171,6 +175,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Ledger, "/v1/config", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/unstored", &[Front, Aggregator, Issuer]),
+        get(Ledger, "/v1/unstored/0", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/chips/none", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
         get(Ledger, "/v1/registers", &[Issuer]),
@@ -181,7 +186,11 @@ async fn cases(site: &Site) -> Vec<Case> {
         post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&close)]), &[Aggregator]),
         post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&build)]), &[]),
         append(&[&release], &[Aggregator]),
-        append(&[first(|entry| matches!(entry, Entry::Watermark(_)))], &[Aggregator]),
+        append(
+            &[&Entry::Watermark(protocol::WatermarkEntry { group: GroupId(9), watermark })],
+            &[Aggregator],
+        ),
+        post(Ledger, ledger_client::SEGMENTS_PATH, Vec::new(), &[Aggregator]),
         append(&[first(|entry| matches!(entry, Entry::Key(_)))], &[]),
         append(&[&offer], &[]),
         append(&[job], &[]),
@@ -210,7 +219,10 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Aggregator, CHIP_PATH, &[Ledger]),
         get(Aggregator, &format!("{LOG_PATH}/0"), &[Ledger]),
         get(Aggregator, UNPUBLISHED_PATH, &[Front]),
-        post(Aggregator, "/v1/machines/nobody/lost", Vec::new(), &[]),
+        get(Aggregator, "/v1/settling", &[Front]),
+        get(Aggregator, "/v1/work", &[Aggregator]),
+        get(Aggregator, "/v1/puts", &[Aggregator]),
+        get(Aggregator, "/store/v1/1/files", &[Aggregator, Ledger]),
     ];
     for shelf in [Visibility::Public, Visibility::Private] {
         let path = format!("/v1/blobs/{}/{nothing}", shelf.name());

@@ -74,6 +74,12 @@ pub async fn open(cluster: &Cluster) {
     cluster.wait_for_offer(PATIENCE).await.unwrap();
 }
 
+/// [`Cluster::wait_for_offer`], from any thread.
+pub fn until_started(cluster: &Cluster) {
+    let wait = || tokio::runtime::Runtime::new()?.block_on(cluster.wait_for_offer(PATIENCE));
+    std::thread::scope(|scope| scope.spawn(wait).join()).unwrap().unwrap();
+}
+
 /// Logs a model of each version.
 pub async fn grow(site: &Site, versions: Range<u32>) {
     let ledger = site.deployment().ledger().unwrap();

@@ -49,7 +49,7 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     generated();
     // These phones read the machine's clock, so the cluster's stands still near it.
     let site = Site::empty();
-    let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
+    let (clock, slot) = (site.path("clock.json"), slot_with_time_left_today());
     ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
     // Only a test deployment offers a job that phones will decline.
     let options = Options { clock_plan: Some(clock.clone()), no_noise_jobs: true, ..Options::default() };
@@ -212,12 +212,23 @@ async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_tho
     println!("{}", run(python(&site, "client/sdk/tests/stopwatch.py").args(credentials)));
 }
 
-fn credential(site: &Site, phone: i64) -> String {
+/// The present slot. These phones read the machine's clock while the cluster's stands still, so a test waits for a midnight
+/// that would come in the middle of it.
+fn slot_with_time_left_today() -> Slot {
+    let now = Clock::system().now();
+    let left = Slot::at(now).day().slots().end.time() - now;
+    if left < 300 {
+        std::thread::sleep(std::time::Duration::from_secs(left + 1));
+    }
+    Slot::at(Clock::system().now())
+}
+
+pub fn credential(site: &Site, phone: i64) -> String {
     site.deployment().credential(&format!("p{phone}")).unwrap().reveal().to_owned()
 }
 
 /// Waits until phones that ask the relay get an offer that names the entry `id`.
-async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
+pub async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
     wait_until_offered(site, id).await;
     // A view starts the minute for which the relay keeps its offer. So its status is asked first, which usually saves that wait.
     let checkpoint = String::from_utf8(fetch(site, "/log/checkpoint").await.unwrap().into()).unwrap();
@@ -239,15 +250,19 @@ async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
 }
 
 /// The default deployment, whose clock stands still in the present slot.
-async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
+pub async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
     generated();
     let site = Site::empty();
-    let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
+    let (clock, slot) = (site.path("clock.json"), slot_with_time_left_today());
     ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
     let topology =
         Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
     let options = Options { clock_plan: Some(clock), ..Options::default() };
     let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+    // Phones must pass over issuers that are down.
+    let down = String::from_iter((1..=8).map(|port| format!("{}:{port}\n", site.loopback.address())));
+    let issuers = site.path("tally-local/public/issuer.txt");
+    fs::write(&issuers, down + &fs::read_to_string(&issuers).unwrap()).unwrap();
     let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
     open(&cluster).await;
     (site, cluster, slot)

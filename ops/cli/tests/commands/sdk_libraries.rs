@@ -28,6 +28,20 @@ fn the_library_that_apps_ship_is_under_three_megabytes() {
 #[test]
 fn an_apps_own_tests_read_back_what_it_recorded() {
     let site = Site::initialised();
+    for (name, options, column) in
+        [("sender", ", max_groups_contributed = 2", "sender"), ("day", "", "event_date")]
+    {
+        let cap = if options.is_empty() { "" } else { ", contribution_bounds_per_group => (0, 2)" };
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {column}, COUNT(*{cap}) AS seen
+            FROM warnings WHERE score > 5 GROUP BY {column}"
+        );
+        fs::write(site.path(&format!("{name}.sql")), sql).unwrap();
+        site.ok(&format!("sdk job {name}.sql {name}.job"));
+    }
+    fs::copy(repository("examples/jobs/new-scam-domains.sql"), site.path("domains.sql")).unwrap();
+    site.ok("sdk job domains.sql domains.job");
+    site.fails("sdk job day.sql sender.sql", "must end with .job");
     run(&mut python(&site, "client/sdk/tests/typed_calls.py"));
     run(&mut kotlin(&site, "typed.TypedCallsKt"));
 }
@@ -68,22 +82,28 @@ fn a_server_cannot_mark_a_phone_with_a_cookie_or_a_session_ticket() {
         .unwrap()
         .with_no_client_auth()
         .with_single_cert(vec![certified.cert.der().clone()], key.into());
-    let (tls, listener) = (Arc::new(tls.unwrap()), TcpListener::bind((host, 0)).unwrap());
+    let (tls, listener) = (Arc::new(tls.unwrap()), TcpListener::bind((&host[..], 0)).unwrap());
     fs::write(site.path("tally-local/public/relays.txt"), listener.local_addr().unwrap().to_string())
         .unwrap();
     let mut apps = [python(&site, "client/sdk/tests/marked.py"), kotlin(&site, "marked.MarkedKt")];
 
     let (sender, seen) = std::sync::mpsc::channel();
-    thread::spawn(move || {
-        for socket in listener.incoming() {
-            let mut stream = StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket.unwrap());
-            let lines = BufReader::new(&mut stream).lines().map_while(Result::ok);
-            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            sender.send((stream.conn.handshake_kind(), head)).unwrap();
-            let answer = "HTTP/1.1 503 \r\nSet-Cookie: mark=1; Path=/\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
-            stream.write_all(answer.as_bytes()).ok();
-        }
-    });
+    let serve = |listener: TcpListener| {
+        let (tls, sender, address) = (tls.clone(), sender.clone(), listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for socket in listener.incoming() {
+                let mut stream =
+                    StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket.unwrap());
+                let lines = BufReader::new(&mut stream).lines().map_while(Result::ok);
+                let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+                sender.send((listener.local_addr().unwrap(), stream.conn.handshake_kind(), head)).unwrap();
+                let answer = "HTTP/1.1 503 \r\nSet-Cookie: mark=1; Path=/\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+                stream.write_all(answer.as_bytes()).ok();
+            }
+        });
+        address
+    };
+    let first = serve(listener);
     for app in &mut apps {
         let said = run(app);
         assert!(
@@ -92,13 +112,22 @@ fn a_server_cannot_mark_a_phone_with_a_cookie_or_a_session_ticket() {
         );
     }
     fs::write(site.path("tally-local/public/ca.pem"), certified.cert.pem()).unwrap();
+    let second = serve(TcpListener::bind((&host[..], 0)).unwrap());
+    // Nothing listens at the third.
+    fs::write(site.path("tally-local/public/relays.txt"), format!("{first}\n{second}\n{host}:1")).unwrap();
     for app in &mut apps {
         assert_eq!(run(app), "the front did not answer (HTTP status 503)\n".repeat(3));
     }
 
-    let requests: Vec<_> = seen.try_iter().filter(|(_, head)| !head.is_empty()).collect();
+    let requests: Vec<_> = seen.try_iter().filter(|(.., head)| !head.is_empty()).collect();
     assert_eq!(requests.len(), 3 * apps.len());
-    for (handshake, head) in requests {
+    for of_one_app in requests.chunks(3) {
+        assert!(
+            of_one_app.windows(2).all(|pair| pair[0].0 != pair[1].0),
+            "it stayed with a relay that failed"
+        );
+    }
+    for (_, handshake, head) in requests {
         assert_ne!(handshake, Some(HandshakeKind::Resumed));
         let is_the_same_for_all = |line: &String| {
             ["Host: ", "Connection: ", "Accept-Encoding: "].iter().any(|it| line.starts_with(it))

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use deployment::{Deployment, Loopback, Node};
+use deployment::{Core, Deployment, Loopback, Node};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::{NamedTempFile, TempDir};
 
@@ -43,8 +43,12 @@ impl Site {
     }
 
     pub fn initialised() -> Self {
+        Self::with_core(Core::Segments)
+    }
+
+    pub fn with_core(core: Core) -> Self {
         let site = Self::empty();
-        site.ok(&format!("init --address {}", site.loopback.address()));
+        site.ok(&format!("init --address {} --core {core}", site.loopback.address()));
         site
     }
 
@@ -87,6 +91,15 @@ impl Site {
     pub fn fails(&self, line: &str, advice: &str) {
         let complaint = self.run(line).expect_err(line);
         assert!(complaint.contains(advice), "tally {line} should say {advice:?}, but said: {complaint}");
+    }
+
+    /// Repeats the command until it says these `words` in a row, whether or not it succeeds.
+    #[track_caller]
+    pub fn wait_for(&self, line: &str, words: &str) -> String {
+        eventually(|| {
+            let said = self.run(line).unwrap_or_else(|complaint| complaint);
+            if has_row(&said, words) { Ok(said) } else { Err(said) }
+        })
     }
 
     /// The bytes that `tally` printed, and its exit status.

@@ -75,9 +75,7 @@ async fn start(site: &Site) -> Cluster {
         front.set_binaries(Binaries { tally: tally.clone(), ..Binaries::beside(TALLY) });
     }
     cluster.start_all().unwrap();
-    cluster.wait_until_ready(PATIENCE).await.unwrap();
-    cluster.publish_build("abc123").await.unwrap();
-    cluster.wait_for_offer(PATIENCE).await.unwrap();
+    crate::running::open(&cluster).await;
     cluster
 }
 

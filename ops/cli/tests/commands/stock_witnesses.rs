@@ -5,9 +5,10 @@ use std::{fs, process::Command, time::Duration};
 use deployment::{Binaries, Cluster, Link, Options, Process, Role, Shape, Topology, init};
 use platform::Clock;
 use protocol::{Entry, Hash};
-use tlog::{AddCheckpoint, Ed25519, Signed, Witnessed};
+use tlog::{Ed25519, Signed, Witnessed};
 use tokio::time::{Instant, sleep};
 use transport::{Method, StatusCode};
+use witness_client::AddCheckpoint;
 
 use crate::{
     distant::{Litewitness, far_from},
@@ -34,7 +35,7 @@ async fn four_stock_witnesses_serve_over_https_from_afar_at_one_request_a_second
     let (ledger, mut time) = (stage.site.deployment().ledger().unwrap(), 0);
     for round in 0..6 {
         if round == 3 {
-            stage.cluster.leader(None).await.unwrap().restart().unwrap();
+            persist(async || stage.cluster.leader(None).await.ok_or("none answers")).await.restart().unwrap();
         }
         let write = async |number: u8| {
             sleep(Duration::from_millis(50) * number.into()).await;
@@ -109,8 +110,12 @@ async fn f10_a_ledger_behind_stock_witnesses_takes_its_entries_from_the_keepers_
     stage.with_folders_of(&operators, restore);
     stage.wait_for_complaint("run `tally refill-ledger`");
     let ledger = stage.site.deployment().ledger().unwrap();
-    let refusal = ledger.append(&[Entry::Nonce(Hash::of(b"a fork"))]).await.unwrap_err();
-    assert!(refusal.to_string().contains("rolled back"), "{refusal}");
+    // A replica gives that reason only once it has heard it from the leader.
+    persist(async || {
+        let refusal = ledger.append(&[Entry::Nonce(Hash::of(b"a fork"))]).await.unwrap_err();
+        refusal.to_string().contains("rolled back").then_some(()).ok_or(refusal)
+    })
+    .await;
     let head = stage.head().await;
     let forged = vec![transport::Bytes::from("forged"); head.checkpoint().size as usize];
     let refusal = ledger.refill(head.note(), &forged).await.unwrap_err();

@@ -3,8 +3,12 @@
 use crate::run::{Run, SMALL};
 
 fn run(workload: &str) -> Run {
+    run_with("", workload)
+}
+
+fn run_with(options: &str, workload: &str) -> Run {
     let small = SMALL.replace("phones = 2000", "phones = 30000").replace("window_h = 2", "window_h = 1");
-    Run::of(&format!("{small}\n{workload}"), "--relay on --tokens on")
+    Run::of(&format!("{small}\n{workload}"), &format!("--relay on --tokens on {options}"))
 }
 
 #[test]
@@ -54,13 +58,20 @@ fn p6_one_disk_from_before_the_whole_group_was_wiped_loses_nothing_further() {
 /// The rollback loses the hours that were open then. One disk from the history that it abandoned must lose no more.
 #[test]
 fn p6_one_disk_from_the_history_that_a_rollback_abandoned_loses_nothing_further() {
-    let run = run(r#"
+    return_to_an_abandoned_history("");
+}
+
+pub fn return_to_an_abandoned_history(options: &str) {
+    let run = run_with(
+        options,
+        r#"
         days = 0.5
         phase = [{ duration_s = 36, rate = 100 }]
         fault = [
           { at_s = 16, action = "restore-old-disk", role = "aggregator", count = 3, for_s = 1, age_s = 6 },
           { at_s = 26, action = "restore-old-disk", role = "aggregator-follower", for_s = 1, age_s = 11 },
           { at_s = 26.2, action = "kill-all", role = "aggregator", for_s = 1.5 },
-        ]"#);
+        ]"#,
+    );
     assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
 }

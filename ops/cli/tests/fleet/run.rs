@@ -9,6 +9,7 @@ use std::{
 };
 
 use checker::history::{self, Event};
+use deployment::Core;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -42,10 +43,14 @@ pub struct Run {
     pub events: Vec<Event>,
 }
 
-/// `tally` with the words of `line`, in `folder`.
+/// `tally` with the words of `line`, in `folder`. Any deployment that it makes has nodes, unless `line` names a core.
 pub fn tally(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tally"));
     command.args(line.split_whitespace()).current_dir(folder).env_remove("TALLY_DIR");
+    let may_deploy = line.starts_with("init ") || line.starts_with("fleet ");
+    if may_deploy && !["--core", "--deployment", "--write-clock"].iter().any(|it| line.contains(it)) {
+        command.args(["--core", &Core::Segments.to_string()]);
+    }
     command
 }
 
@@ -124,6 +129,15 @@ impl Run {
         let checks =
             promises.iter().filter(|it| !["P5", "P6"].contains(&it.promise)).flat_map(|it| &it.checks);
         checks.filter(|it| it.violations > 0).map(|it| (it.check, it.violations)).collect()
+    }
+
+    pub fn assert_it_lost_windows_or_counted_everything(&self) {
+        let counted = &self.report["judgement"]["promises"][0]["checks"][0];
+        assert_eq!(counted["check"], "acknowledged-counted");
+        assert!(
+            self.count("/releases/lost") > 0
+                || counted["checked"].as_u64() >= Some(self.count("/acknowledged"))
+        );
     }
 
     pub fn sealed(&self) -> impl Iterator<Item = &history::Sealed> {

@@ -1,4 +1,4 @@
-//! Counts, releases, repair and losses: `docs/counting.md`.
+//! Counts, releases, repair and losses: `services/node/README.md`.
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
@@ -12,6 +12,7 @@ use protocol::{Catalog, Close, Closing, Domain, Entry, GroupId, Hash, Job, coord
 use crate::{
     stage::{Stage, Upload, cut_power, eventually, hours, job, slot},
     tap::{Link, Moment, Step},
+    waits::{log_once, log_with_charge, reach, until_it_has_every_batch},
 };
 
 /// Its totals are a table, where those of [`job`] are sorted.
@@ -73,7 +74,7 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
         for absent in nodes(&stage) {
             absent.kill();
             assert_eq!(stage.deliver(&uploads[0]).await, Verdict::Saved);
-            stage.recover().await;
+            stage.recover_wholly().await;
         }
     }
     stage.go_to(7).await;
@@ -83,11 +84,15 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
     for hour in (1..6).map(|hour| hours(hour, 1)) {
         assert_eq!(stage.counted(stage.hourly, hour).await, stage.acknowledged(hour));
     }
-    for hour in [20, 40, 50] {
-        stage.set_clock(hour);
-        let has_come = |log: Catalog| (log.position().time() >= slot(hour).time()).then_some(());
-        eventually("that hour", async || stage.log().await.ok().and_then(has_come).ok_or("not yet")).await;
-    }
+    reach(&stage, [20, 40, 50]).await;
+    eventually("the deletion of the batches", async || {
+        let segments = nodes(&stage).map(|node| stored(node, "batches").len());
+        ensure!(segments.iter().all(|count| *count <= 3), "{segments:?} segments are left");
+        Ok(())
+    })
+    .await;
+    // Digests are kept for a week.
+    reach(&stage, (60..=200).step_by(20)).await;
     eventually("the deletion of all but 18 releases' numbers", async || {
         for node in nodes(&stage) {
             let (files, segments) = (stored(node, "files").len(), stored(node, "batches").len());
@@ -100,8 +105,7 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue SG2"]
-async fn known_issue_sg2_any_two_nodes_finish_a_release_from_any_step_with_the_charged_numbers() {
+async fn any_two_nodes_finish_a_release_from_any_step_with_the_charged_numbers() {
     let stage = Stage::on_nodes().await;
     let early =
         [Moment::Before(Step::LogClose), Moment::After(Step::LogClose), Moment::Before(Step::LogRelease)];
@@ -119,11 +123,9 @@ async fn known_issue_sg2_any_two_nodes_finish_a_release_from_any_step_with_the_c
         order[1..].iter().for_each(|node| node.start().unwrap());
         stage.assert_whole(hour).await;
         let numbers = Hash::of(&stage.release(stage.hourly, hours(hour, 1)).await.unwrap());
-        assert_eq!(
-            stage.log().await.unwrap().jobs()[&stage.hourly].releases[&hours(hour, 1)].numbers,
-            numbers
-        );
-        stage.recover().await;
+        let log = log_with_charge(&stage, stage.hourly, hours(hour, 1)).await;
+        assert_eq!(log.jobs()[&stage.hourly].releases[&hours(hour, 1)].numbers, numbers);
+        stage.recover_wholly().await;
         stage.look_again(hour + 2).await;
     }
     assert_nothing_is_logged_twice(&stage).await;
@@ -145,14 +147,14 @@ async fn every_disk_is_wiped_or_damaged_in_turn_and_nothing_is_lost() {
     for node in nodes(&stage) {
         node.kill();
         fs::remove_dir_all(node.data_folder()).unwrap();
-        stage.recover().await;
+        stage.recover_wholly().await;
     }
     for node in nodes(&stage) {
         node.kill();
         for path in [stored(node, "files"), stored(node, "batches")].concat() {
             fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| !byte))).unwrap();
         }
-        stage.recover().await;
+        stage.recover_wholly().await;
         eventually("the mending of its files", async || {
             let [first, others @ ..] = nodes(&stage).map(|node| {
                 BTreeSet::from_iter(stored(node, "files").iter().map(|path| fs::read(path).ok()))
@@ -167,14 +169,62 @@ async fn every_disk_is_wiped_or_damaged_in_turn_and_nothing_is_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn sg1_a_wiped_node_serves_but_is_not_ready_while_the_only_other_copy_is_away() {
+    let stage = Stage::on_nodes().await;
+    let [wiped, holder, absent] = nodes(&stage);
+    absent.kill();
+    stage.save_some().await;
+    cut_power([wiped, holder]);
+    fs::remove_dir_all(wiped.data_folder()).unwrap();
+    [wiped, absent].iter().for_each(|node| node.start().unwrap());
+    stage.save_some().await;
+    for node in [wiped, absent] {
+        eventually("a wait for the holder", async || {
+            let status = stage.cluster.status(node).await?;
+            let awaited = status.waiting_for().expect("it is ready, and lacks saved uploads");
+            ensure!(awaited.contains(&holder.node().machine), "it waits for {awaited}");
+            Ok(())
+        })
+        .await;
+    }
+    eventually("a status that shows them serving", async || {
+        let complaint = stage.tally("status").unwrap_err();
+        (!complaint.contains("no aggregator")).then_some(()).ok_or(complaint)
+    })
+    .await;
+    stage.recover_wholly().await;
+    holder.kill();
+    fs::remove_dir_all(holder.data_folder()).unwrap();
+    stage.recover_wholly().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_refilled_before_it_is_ready() {
+    let stage = Stage::on_nodes().await;
+    let [first, second, last] = nodes(&stage);
+    stage.save_some().await;
+    until_it_has_every_batch(&stage, last).await;
+    // A segment that is opened while it is away need not name it, so the others keep those.
+    let other_copies = [first, second].map(|node| stored(node, "batches")).concat();
+    last.kill();
+    delete(last, "batches");
+    stage.recover().await;
+    cut_power(nodes(&stage));
+    other_copies.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
+    stage.recover_wholly().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_missing_batch_is_awaited_until_its_last_store_returns_or_is_declared_lost() {
     let stage = Stage::on_nodes().await;
     let [first, second, last] = nodes(&stage);
     for (hour, returns) in [(1, true), (3, false)] {
         let uploads = stage.save_some().await;
-        // It is refilled before it is ready.
-        last.kill();
-        stage.recover().await;
+        until_it_has_every_batch(&stage, last).await;
         cut_power(nodes(&stage));
         for node in [first, second] {
             delete(node, "batches");
@@ -184,7 +234,7 @@ async fn a_missing_batch_is_awaited_until_its_last_store_returns_or_is_declared_
         until_it_complains(&stage, first, &["cannot count", &last.node().machine]).await;
         assert_eq!(stage.log().await.unwrap().closing(&uploads[0].header.key, slot(hour)), None);
         if returns {
-            stage.recover().await;
+            stage.recover_wholly().await;
             stage.assert_whole(hour).await;
         }
     }
@@ -207,7 +257,7 @@ async fn a_checkpoint_that_every_node_lacks_costs_its_slots_and_no_later_ones() 
     stage.save_some().await;
     cut_power(nodes(&stage));
     nodes(&stage).into_iter().for_each(|node| delete(node, "files"));
-    stage.recover().await;
+    stage.recover_wholly().await;
     stage.save_some().await;
     assert_eq!(stage.send(&early[0]).await, None, "a lost list gives no verdict");
     stage.go_to(6).await;
@@ -229,7 +279,7 @@ async fn a_key_that_every_node_lacks_costs_only_the_slots_with_its_uploads() {
             fs::remove_dir_all(entry.path()).unwrap();
         }
     }
-    stage.recover().await;
+    stage.recover_wholly().await;
     let key = uploads[0].header.key;
     eventually("another key", async || {
         stage.go_to(2).await;
@@ -239,7 +289,7 @@ async fn a_key_that_every_node_lacks_costs_only_the_slots_with_its_uploads() {
     stage.save_some().await;
     stage.go_to(4).await;
     stage.assert_whole(2).await;
-    let log = stage.log().await.unwrap();
+    let log = log_once(&stage, "the lost key's close", |log| log.closing(&key, slot(2)).is_some()).await;
     assert_eq!([1, 2].map(|hour| log.closing(&key, slot(hour))), [Closing::Lost, Closing::Unused].map(Some));
 }
 
@@ -253,7 +303,7 @@ async fn a_slow_counter_cannot_log_the_loss_of_batches_that_a_fast_one_has_count
     let ledger = stage.cluster.deployment().ledger().unwrap();
     let loss = [Entry::Close(Close { key, slots: hours(1, 1), closing: Closing::Lost })];
     assert!(ledger.append_fenced(&loss, GroupId(0), read).await.is_err());
-    let log = stage.log().await.unwrap();
+    let log = log_with_charge(&stage, stage.hourly, hours(1, 1)).await;
     assert!(matches!(log.closing(&key, slot(1)), Some(Closing::Frozen { uploads: 10, .. })));
     let read = log.position().size();
     eventually("a loss by the whole log", async || ledger.append_fenced(&loss, GroupId(0), read).await).await;
@@ -271,9 +321,10 @@ async fn no_partial_is_given_until_the_nodes_own_log_has_every_close_of_its_rang
     let machine = stage.cluster.deployment().machine(&nodes(&stage)[0].node().machine);
     let config: node::NodeConfig =
         serde_json::from_slice(&fs::read(machine.path().join("node.json")).unwrap()).unwrap();
+    let pass = Pass::of(&config.peer_seed, config.token.plain_text());
     let ask = |slots| {
         let wanted = Wanted::Partial(PartialId { key, job, slots });
-        Peer::dial(&config.listen_partials, Pass::of(&config.peer_seed), wanted)
+        Peer::dial(&config.listen_partials, &pass, wanted)
     };
     eventually("the closed hour's state", async || ask(hours(2, 1)).await).await;
     assert!(ask(hours(2, 2)).await.is_err());
@@ -285,7 +336,7 @@ async fn small_and_sorted_releases_sum_a_raft_group_and_two_shards_whichever_coo
         let mut topology =
             Topology::local(Shape { groups: 3, ..Shape::default() }, &plain.machines[0].address);
         let aggregators = topology.machines.iter_mut().filter_map(|machine| machine.aggregator.as_mut());
-        aggregators.skip(3).for_each(|aggregator| aggregator.core = Core::Segments);
+        aggregators.skip(3).for_each(|aggregator| aggregator.core = Some(Core::Segments));
         topology
     };
     let stage = Stage::shaped(Options::default(), false, mixed).await;
@@ -312,9 +363,12 @@ async fn small_and_sorted_releases_sum_a_raft_group_and_two_shards_whichever_coo
     for job in &jobs {
         assert_eq!(stage.counted(*job, hours(2, 2)).await, stage.acknowledged(hours(2, 2)));
     }
-    let log = stage.log().await.unwrap();
-    let drafter = |job| log.drafter(&log.jobs()[job].releases[&hours(2, 2)]).unwrap().group.0;
-    assert_eq!(BTreeSet::from_iter(jobs.iter().map(drafter)), [0, 1, 2].into());
+    let mut drafters = BTreeSet::new();
+    for job in jobs {
+        let log = log_with_charge(&stage, job, hours(2, 2)).await;
+        drafters.insert(log.drafter(&log.jobs()[&job].releases[&hours(2, 2)]).unwrap().group.0);
+    }
+    assert_eq!(drafters, [0, 1, 2].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -328,4 +382,44 @@ async fn nodes_give_back_a_release_that_the_ledger_and_the_fronts_have_lost() {
     forgetful.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
     stage.cluster.start_all().unwrap();
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Ok(numbers));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_triple_is_not_removed_while_it_keeps_another_shards_counts() {
+    let two = |plain: Topology| {
+        Topology::local(
+            Shape { groups: 2, core: Core::Segments, ..Shape::default() },
+            &plain.machines[0].address,
+        )
+    };
+    let stage = Stage::shaped(Options::default(), false, two).await;
+    eventually("the drain", async || stage.tally("group drain 1")).await;
+    let job = stage.publish(&job(50, 6, 6)).await;
+    for hour in [20, 40, 50] {
+        stage.go_to(hour).await;
+    }
+    let uploads = stage.save_some().await;
+    stage.go_to(52).await;
+    until_closed(&stage, &uploads[0]).await;
+    // As if the shard's own triple had been unable to store its checkpoint.
+    let all = stage.all(Role::Aggregator);
+    all.iter().for_each(|node| node.kill());
+    for (own, other) in all.iter().zip(&all[3..]) {
+        for file in stored(own, "files") {
+            fs::rename(&file, other.data_folder().join(file.strip_prefix(own.data_folder()).unwrap()))
+                .unwrap();
+        }
+    }
+    stage.recover_wholly().await;
+    eventually("the refusal", async || match stage.tally("group remove 1").unwrap_err() {
+        said if said.contains("keeps counts of group 0") => Ok(()),
+        said => Err(said),
+    })
+    .await;
+    // Phones may ask about their uploads for a week.
+    for hour in (70..=290).step_by(20) {
+        stage.go_to(hour).await;
+    }
+    assert_eq!(stage.counted(job, hours(50, 6)).await, stage.acknowledged(hours(50, 6)));
+    eventually("the removal", async || stage.tally("group remove 1")).await;
 }

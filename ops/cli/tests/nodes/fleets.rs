@@ -10,8 +10,7 @@ use crate::{
 const WHOLE: &str = "--core segments --tokens on --relay on";
 
 #[test]
-#[ignore = "known issue SG1"]
-fn known_issue_sg1_one_triple_loses_nothing() {
+fn one_triple_loses_nothing() {
     loses_nothing(5, "--core segments --groups 1 --replicas 3");
 }
 

@@ -1,4 +1,4 @@
-//! Keys, their secrets and upgrades: `docs/keys.md`.
+//! Keys, their secrets and upgrades: `services/node/keys.md`.
 
 use std::{collections::BTreeSet, fs};
 
@@ -15,6 +15,7 @@ use crate::{
     operator::{insist, run_while, workload},
     run::SMALL,
     stage::{Stage, Upload, cut_power, eventually, hours, job, slot},
+    waits::{log_once, log_with_charge, reach, until_it_has_every_batch},
 };
 
 fn nodes(stage: &Stage) -> [&Process; 3] {
@@ -40,8 +41,12 @@ async fn keyring(stage: &Stage, node: &Process, build: Hash) -> Result<KeyringSu
     let config: NodeConfig =
         serde_json::from_slice(&fs::read(folder.path().join(Core::Segments.host_file()))?)?;
     let wanted = Wanted::OfNode { node: config.id.0, build, errand: KeyErrand::Describe };
-    let peer =
-        Peer::dial(&node.node().address(Service::Partials), Pass::of(&config.peer_seed), wanted).await?;
+    let peer = Peer::dial(
+        &node.node().address(Service::Partials),
+        &Pass::of(&config.peer_seed, config.token.plain_text()),
+        wanted,
+    )
+    .await?;
     Ok(decode(&peer.read_bytes().await?)?)
 }
 
@@ -56,15 +61,16 @@ async fn until_every_keyring(stage: &Stage, build: Hash, holds: impl Fn(&Keyring
     }
 }
 
-/// Witnessed time may not leap by a day.
+/// Waits at each hour until all that is due has closed.
 async fn pass_through(stage: &Stage, hours: impl IntoIterator<Item = u32>) {
     for hour in hours {
-        stage.set_clock(hour);
-        let is_counted = |log: Catalog| {
-            let keys = log.current_offer(slot(hour - 2))?.keys();
-            keys.iter().all(|key| log.closing(&key.public, slot(hour - 2)).is_some()).then_some(())
+        reach(stage, [hour]).await;
+        let last = slot(hour - 2);
+        let is_counted = |log: &Catalog| {
+            let offer = log.current_offer(last);
+            offer.is_some_and(|it| it.keys().iter().all(|key| log.closing(&key.public, last).is_some()))
         };
-        eventually("that hour", async || stage.log().await.ok().and_then(is_counted).ok_or("not yet")).await;
+        log_once(stage, "that hour's closes", is_counted).await;
     }
 }
 
@@ -86,10 +92,24 @@ async fn a_node_gets_a_fresh_time_from_a_peer_and_needs_the_ledger_only_if_all_h
     stage.until_waiting_for(nodes(&stage).into(), "not from a backup").await;
     let upload = stage.seal().await;
     assert_eq!(stage.send(&upload).await, None);
-    stage.recover().await;
+    stage.recover_wholly().await;
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
     stage.go_to(3).await;
     stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_has_the_keys_before_it_is_ready() {
+    let stage = Stage::on_nodes().await;
+    let (key, build) = (stage.save_some().await[0].header.key, Hash::of(&installed()));
+    until_every_keyring(&stage, build, |it| it.upload_keys.contains(&key)).await;
+    let [first, second, last] = nodes(&stage);
+    last.kill();
+    fs::remove_dir_all(last.data_folder()).unwrap();
+    stage.recover().await;
+    cut_power([first, second]);
+    let held = eventually("its keyring", async || keyring(&stage, last, build).await).await;
+    assert!(held.upload_keys.contains(&key), "{held:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -98,6 +118,7 @@ async fn nothing_is_saved_under_a_key_that_only_one_disk_has() {
     let key = stage.save_some().await[0].header.key;
     let [first, second, last] = nodes(&stage);
     until_every_keyring(&stage, Hash::of(&installed()), |it| it.upload_keys.contains(&key)).await;
+    until_it_has_every_batch(&stage, last).await;
     cut_power(nodes(&stage));
     // The two can say what they have, but can ask nobody for keys.
     stage.block(&[first, second], nodes(&stage).map(|it| it.node().address(Service::Partials)));
@@ -109,7 +130,7 @@ async fn nothing_is_saved_under_a_key_that_only_one_disk_has() {
 
     stage.block(&[first, second], []);
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
-    stage.recover().await;
+    stage.recover_wholly().await;
     last.kill();
     stage.go_to(3).await;
     stage.assert_whole(1).await;
@@ -120,9 +141,8 @@ async fn receipts_go_on_under_another_key_while_the_only_node_that_has_the_first
     let stage = Stage::on_nodes().await;
     let key = stage.save_some().await[0].header.key;
     let [first, second, last] = nodes(&stage);
-    // It is refilled before it is ready.
-    last.kill();
-    stage.recover().await;
+    until_every_keyring(&stage, Hash::of(&installed()), |it| it.upload_keys.contains(&key)).await;
+    until_it_has_every_batch(&stage, last).await;
     cut_power(nodes(&stage));
     for node in [first, second] {
         fs::remove_dir_all(node.data_folder()).unwrap();
@@ -134,7 +154,7 @@ async fn receipts_go_on_under_another_key_while_the_only_node_that_has_the_first
     })
     .await;
     stage.save_some().await;
-    stage.recover().await;
+    stage.recover_wholly().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
@@ -186,7 +206,7 @@ async fn a_release_is_exact_across_an_upgrade_and_then_the_old_enclave_stops() {
         node.kill();
         fs::remove_dir_all(node.data_folder()).unwrap();
         fs::remove_dir_all(node.data_folder().with_extension("builds")).unwrap();
-        stage.recover().await;
+        stage.recover_wholly().await;
     }
     for hour in [14, 28, 49] {
         pass_through(&stage, [hour]).await;
@@ -197,7 +217,7 @@ async fn a_release_is_exact_across_an_upgrade_and_then_the_old_enclave_stops() {
     stage.assert_whole(2).await;
     for (job, lasts) in long {
         assert_eq!(stage.counted(job, hours(2, lasts)).await, stage.acknowledged(hours(2, lasts)));
-        let log = stage.log().await.unwrap();
+        let log = log_with_charge(&stage, job, hours(2, lasts)).await;
         assert_eq!(log.drafter(&log.jobs()[&job].releases[&hours(2, lasts)]).unwrap().build(), old);
     }
 
@@ -238,7 +258,7 @@ fn with_tokens_an_upgrade_waits_for_a_day_that_is_not_on_offer() {
 
 #[test]
 fn an_upgrade_replaces_a_raft_group_by_nodes_whose_build_is_then_upgraded_and_retired() {
-    let run = run_while(&workload(""), "", |tally, folder| {
+    let run = run_while(&workload(""), "--core raft", |tally, folder| {
         fs::write(folder.join("second"), another_build()).unwrap();
         fs::write(folder.join("third"), [&another_build()[..], b"!"].concat()).unwrap();
         assert!(insist(tally, "upgrade second --commit two --core segments").contains("Group 1 is serving"));

@@ -12,9 +12,14 @@ mod receipts;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;
+#[path = "../settling/mod.rs"]
+mod settling;
 #[allow(dead_code, reason = "the tests of accidents use the rest")]
 #[path = "../accidents/stage.rs"]
 mod stage;
+mod stalls;
 #[allow(dead_code, reason = "likewise")]
 #[path = "../accidents/tap.rs"]
 mod tap;
+mod verdicts;
+mod waits;

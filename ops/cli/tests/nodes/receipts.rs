@@ -41,7 +41,7 @@ async fn no_receipt_leaves_until_two_stores_and_three_keepers_have_synced() {
         hung.iter().for_each(|it| stage.disks.of_node(it).unwrap().set_syncs(Syncs::Hang));
         assert_eq!(stage.send(&upload).await, None, "{role:?}");
         lose_power(&stage, hung);
-        stage.recover().await;
+        stage.recover_wholly().await;
         assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
     }
     stage.go_to(3).await;
@@ -88,7 +88,7 @@ async fn receipts_resume_by_themselves_after_a_power_cut_from_which_the_writer_n
 async fn nodes_restart_one_by_one_and_give_receipts_while_the_ledger_is_down() {
     let stage = Stage::on_nodes().await;
     stage.save_some().await;
-    stage.recover().await;
+    stage.recover_wholly().await;
     cut_power(stage.all(Role::Ledger));
     for node in stage.all(Role::Aggregator) {
         node.stop();
@@ -101,7 +101,7 @@ async fn nodes_restart_one_by_one_and_give_receipts_while_the_ledger_is_down() {
         .await;
         stage.save_some().await;
     }
-    stage.recover().await;
+    stage.recover_wholly().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
@@ -114,7 +114,7 @@ async fn the_floor_waits_for_phones_that_an_outage_kept_away() {
     cut_power(stage.all(Role::Front));
     stage.set_clock(7);
     sleep(GRACE).await;
-    stage.recover().await;
+    stage.recover_wholly().await;
     assert_eq!(stage.deliver(&kept_away).await, Verdict::Saved);
     stage.assert_whole(1).await;
 }

@@ -6,7 +6,7 @@ import { count, number, short, time } from "../words.js";
 import { cosigning } from "./transparency.js";
 
 const REFRESH_MS = 2000;
-const TONES = { leader: "good", follower: "good", catching_up: "waiting", cut_off: "bad", down: "bad" };
+const TONES = { leader: "good", follower: "good", serving: "good", catching_up: "waiting", cut_off: "bad", down: "bad" };
 
 export async function health({ signal }) {
   const [verdict, details] = [h("p", { role: "status" }), h("div", { class: "page" })];
@@ -50,7 +50,7 @@ function judge(health, sets) {
   const stopped = sets.find(([, replicas]) => !replicas.some(isServing));
   const ailing = sets.flatMap(([, replicas]) => replicas).filter((replica) => !isServing(replica));
   if (stopped)
-    return ["bad", `${stopped[0]} has no leader. Uploads or releases wait until most of its replicas are back.`];
+    return ["bad", `${stopped[0]} is not serving. Uploads or releases wait until most of its replicas are back.`];
   if (!health.has_offer)
     return ["waiting", "Phones cannot check in: they have nothing on offer. The ledger’s notes say why."];
   if (health.ledger.some(({ state, note }) => state === "leader" && note))

@@ -2,12 +2,12 @@
 
 import { get } from "../api.js";
 import { aside, h, heading, notice, page, table } from "../dom.js";
-import { about, budget, nextRelease, stateBadge } from "../job.js";
+import { about, budget, nextRelease, retireButton, room, stateBadge } from "../job.js";
 import { number, question, span, time, wait } from "../words.js";
 
 export async function jobs({ query }) {
   // The public record has every job whole, but would not notice a token that has stopped working.
-  const [{ witnessed_time: now }, { jobs }] = await Promise.all([get("time"), get("transparency")]);
+  const [{ witnessed_time: now }, { jobs }, free] = await Promise.all([get("time"), get("transparency"), room()]);
   const create = h("a", { class: "button primary", href: "#/new" }, "New job");
   const lead =
     "A job is a question put to the fleet. Each phone has its own privacy budget, epsilon (ε), for each job. " +
@@ -26,9 +26,14 @@ export async function jobs({ query }) {
   // A job that renews itself has one row. Its page of results has its earlier terms.
   const renewed = new Set(jobs.map(({ summary }) => summary.renewal_of));
   const current = jobs.filter(({ summary }) => summary.state !== "ended" || !renewed.has(summary.id));
-  const created = jobs.find(({ summary }) => summary.id === query.get("created"));
+  const [created, retired] = ["created", "retired"].map((key) => jobs.find(({ summary }) => summary.id === query.get(key)));
+  const trouble = h("div");
   return page(
     heading("Jobs", lead, create),
+    free,
+    trouble,
+    retired?.summary.state === "retired" &&
+      h("p", { class: "banner good", role: "status" }, `“${retired.job.name}” is retired. What was collected is still released.`),
     created &&
       h(
         "p",
@@ -41,17 +46,19 @@ export async function jobs({ query }) {
       { class: "card jobs" },
       table(
         ["Job", "State", "Budget", "Next release"],
-        current.toReversed().map((job) => row(job, now)),
+        current.toReversed().map((job) => row(job, now, trouble)),
       ),
     ),
   );
 }
 
-function row(report, now) {
+function row(report, now, trouble) {
   const [{ summary, job }, next] = [report, nextRelease(report, now)];
+  // A retired job's name may have gone to another.
+  const address = summary.state === "retired" ? summary.id : encodeURIComponent(job.name);
   return [
-    [h("a", { href: `#/results/${encodeURIComponent(job.name)}` }, job.name), aside(question(job)), about(summary)],
-    [stateBadge(summary), aside(span(job.slots))],
+    [h("a", { href: `#/results/${address}` }, job.name), aside(question(job)), about(summary)],
+    [stateBadge(summary), aside(span(job.slots)), retireButton(summary, trouble)],
     budget(summary),
     [
       next ? h("span", { title: `${time(next)} UTC` }, wait(next - now)) : "none",

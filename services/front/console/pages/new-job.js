@@ -1,20 +1,26 @@
 // Writing a job in SQL, beside a plan that follows each keystroke.
 
 import { get, post } from "../api.js";
-import { aside, card, complaint, fact, facts, field, h, heading, loading, page, redraw, table } from "../dom.js";
+import { aside, card, complaint, fact, facts, field, h, heading, loading, page, redraw, select, table } from "../dom.js";
+import { room } from "../job.js";
 import { trial } from "../trial.js";
 import { HOUR, every, list, number, percent, question, time } from "../words.js";
 
 /** The plan waits for a pause in the typing. */
 const PAUSE_MS = 200;
 const VALUES_NAMED = 6;
+const KINDS = [
+  ["", "A new job"],
+  ["amend", "An amendment of the running job, from midnight"],
+];
 
-export async function newJob() {
-  const { tables, columns } = await get("schema");
-  const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns);
+export async function newJob({ signal }) {
+  const [{ tables, columns }, { phones: size }, free] = await Promise.all([get("schema"), get("fleet"), room()]);
+  const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns, size);
   const input = (id, value, attributes) =>
     h("input", { id, value, required: true, autocomplete: "off", ...attributes });
   const name = input("name", draft.name, { maxlength: 100 });
+  const kind = select("kind", KINDS, draft.amend ? "amend" : "", () => {});
   const sql = h(
     "textarea",
     { id: "sql", rows: 12, wrap: "off", spellcheck: "false", autocapitalize: "off" },
@@ -25,17 +31,20 @@ export async function newJob() {
   const skew = input("skew", draft.fleet.skew, { type: "number", min: 0, step: "any" });
   const create = h("button", { class: "primary", disabled: true }, "Create job");
   const tryIt = h("button", { type: "button", disabled: true, onclick: runTrial }, "Try it");
-  const tried = h("section", { class: "card trial", "aria-live": "polite" });
+  const tried = h("section", { class: "card trial", "aria-live": "polite", "aria-label": "Trial", tabindex: 0 });
   const [plan, mistake, trouble] = [h("div", { class: "page" }, loading()), h("div"), h("div")];
   let pause, latest;
 
   const query = () => {
     const fleet = { phones: Math.round(phones.value), warned: warned.value / 100, skew: Number(skew.value) };
-    return JSON.stringify({ name: name.value.trim(), sql: sql.value, fleet });
+    return JSON.stringify({ name: name.value.trim(), sql: sql.value, fleet, ...(kind.value && { amend: true }) });
   };
   async function replan() {
     const asked = (latest = query());
-    const answer = await post("sql/plan", asked).catch((error) => ({ error }));
+    const message =
+      (!(phones.value >= 1 && phones.value <= 1e12) && "Give the number of phones in the fleet, from 1 to a trillion.") ||
+      (!(warned.value > 0 && warned.value <= 100) && "The share warned each day must be above 0% and at most 100%.");
+    const answer = message ? { error: { message } } : await post("sql/plan", asked).catch((error) => ({ error }));
     if (asked !== latest) return;
     sql.ariaInvalid = Boolean(answer.mistake);
     create.disabled = !answer.planned || [answer.planned.plan.phone, answer.planned.plan.servers].some(({ refusal }) => refusal);
@@ -78,7 +87,7 @@ export async function newJob() {
     try {
       const { summary } = await post("sql/jobs", query());
       sessionStorage.removeItem("draft");
-      location.hash = `#/jobs?created=${summary.id}`;
+      if (!signal.aborted) location.hash = `#/jobs?created=${summary.id}`;
     } catch (error) {
       redraw(trouble, complaint(error.message));
       [create.disabled, create.textContent] = [false, "Create job"];
@@ -88,6 +97,7 @@ export async function newJob() {
   replan();
   return page(
     heading("New job", "Ask in SQL. The plan and a trial show what the answer will be worth before anything is spent."),
+    free,
     h(
       "div",
       { class: "workbench" },
@@ -95,6 +105,7 @@ export async function newJob() {
         "form",
         { class: "card", oninput: edited, onsubmit: submit },
         field("Name", name),
+        field("Log it as", kind),
         field("SQL", sql),
         mistake,
         h(
@@ -124,7 +135,7 @@ export async function newJob() {
   );
 }
 
-function example(columns) {
+function example(columns, phones) {
   const known = ["model_version", "region"].filter((wanted) => columns.some(({ name }) => name === wanted));
   const by = (known.length > 0 ? known : ["action"]).join(", ");
   const sql = `SELECT WITH DIFFERENTIAL_PRIVACY
@@ -136,7 +147,7 @@ function example(columns) {
 FROM warnings
 GROUP BY ${by}
 `;
-  return { name: "warnings-reported", sql, fleet: { phones: 40_000_000, warned: 0.02, skew: 1 } };
+  return { name: "warnings-reported", sql, fleet: { phones, warned: 0.02, skew: 1 } };
 }
 
 function planned({ job, plan: { releases, phone, servers }, sections }) {

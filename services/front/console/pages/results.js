@@ -2,12 +2,13 @@
 
 import { get, getFile } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
-import { about, due } from "../job.js";
+import { about, due, retireButton } from "../job.js";
 import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
+import { byPeriod } from "../results/periods.js";
 import { hasClauses, result } from "../results/result.js";
 import { TOO_LOW, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
-import { breakdown, byRelease } from "../results/tables.js";
+import { breakdown, byRelease, headline } from "../results/tables.js";
 import { isSampled, size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
 import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
@@ -31,24 +32,33 @@ export async function results({ id, query, signal }) {
   }
   // The address holds a name, which covers every job that has had it, or one job's id.
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
-  id = encodeURIComponent(decodeURIComponent(id));
+  const begunSo = /^[0-9a-f]{8,}$/.test(id) ? jobs.filter((job) => job.id.startsWith(id)) : [];
+  id = encodeURIComponent(begunSo.length === 1 ? begunSo[0].id : decodeURIComponent(id));
   const [report, fetched] = [await get(`jobs/${id}`), new Map()];
   const [body, trouble] = [h("div", { class: "page" }), h("div")];
-  let latest;
+  let [latest, isOutOfDate] = [null, false];
+  function recover() {
+    isOutOfDate = false;
+    redraw(trouble);
+  }
 
   async function draw() {
     const mine = (latest = load(id, report, query, fetched));
     const view = await mine;
-    if (mine === latest) redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
+    if (mine === latest) {
+      const answer = view.release.report && headline(measure(view), view);
+      redraw(body, controls(view, choose, save), answer, overTime(view, choose), view.periods && byPeriod(measure(view), view), inOneRelease(view, choose));
+    }
   }
   async function choose(key, value) {
     query.set(key, value);
     if (!signal.aborted) history.replaceState(null, "", `#/results/${id}?${query}`);
     body.ariaBusy = true;
-    await draw().then(
-      () => redraw(trouble),
-      (error) => redraw(trouble, complaint(`${error.message} What follows is out of date.`)),
-    );
+    await draw().then(recover, (error) => {
+      // A refusal would only be repeated.
+      isOutOfDate = error.status === 0 || error.status >= 500;
+      redraw(trouble, complaint(`${error.message} What follows is out of date.`));
+    });
     body.ariaBusy = false;
   }
   const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
@@ -56,10 +66,9 @@ export async function results({ id, query, signal }) {
   const releasesMade = (jobs) => d3.sum(jobs, (job) => (job.name === report.job.name ? job.releases_charged : 0));
   let made = releasesMade(jobs);
   async function showNewReleases() {
-    // Drawing again would close a list or a table that someone has open.
-    if (document.hidden || body.querySelector("details[open], select:focus")) return;
+    if (document.hidden) return;
     const now = releasesMade(await get("jobs"));
-    if (now !== made) await draw();
+    if (now !== made || isOutOfDate) await draw().then(recover);
     made = now;
   }
 
@@ -81,10 +90,13 @@ export async function results({ id, query, signal }) {
     h("summary", { class: "button" }, "Other jobs"),
     h("ul", {}, names.map(link)),
   );
-  const title = heading(report.job.name, question(report.job), names.length > 1 && others);
+  document.addEventListener("click", ({ target }) => (others.open &&= others.contains(target)), { signal });
+  document.addEventListener("keydown", ({ key }) => (others.open &&= key !== "Escape"), { signal });
+  const title = heading(report.job.name, question(report.job), [retireButton(report.summary, trouble), names.length > 1 && others]);
+  const retired = report.summary.state === "retired" && h("p", { class: "banner plain" }, "This job is retired. Only what it had collected is released.");
   // A name proves nothing: the operator can log another question under it.
   const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
-  return page(title, about(report.summary, report.running_cost), trouble, body, asked);
+  return page(title, retired, trouble, body, about(report.summary, report.running_cost), asked);
 }
 
 const measure = ({ metric }) => metric.words ?? spaced(metric.name);
@@ -114,6 +126,7 @@ function controls(view, choose, save) {
       job.releases.map(({ length }) => [length, every(length)]),
       view.length,
     ),
+    control("Add up", "per", [["", "No"], ["week", "Each week"], ["month", "Each month"]], view.per),
     control("Model", "model", [["", "All together"], ...versions], subject),
     subject !== null &&
       control(
@@ -174,7 +187,7 @@ function overTime(view, choose) {
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
     ),
-    h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
+    h("details", { id: "table" }, h("summary", { id: "as-table" }, "As a table"), byRelease(releases, series)),
   );
 }
 

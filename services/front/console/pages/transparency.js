@@ -202,7 +202,8 @@ const howToAudit = () =>
         "Build ",
         h("code", {}, "tally"),
         " from its source, and run:",
-        h("pre", {}, `tally audit --url ${location.origin} --policy trust.toml`),
+        // `tally console` is no front, and runs beside a deployment's folder, which names one.
+        h("pre", {}, location.protocol === "https:" ? `tally audit --url ${location.origin} --policy trust.toml` : 'cd "${TALLY_DIR:-tally-local}/public"\ntally audit --url "https://$(head -1 fronts.txt)" --policy trust.toml'),
       ),
       h(
         "li",

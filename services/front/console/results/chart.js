@@ -8,6 +8,8 @@ const HEIGHT = 300;
 const TICK_SPACING = 84;
 /** Marks for withheld totals lie in rows above the plot, where no height suggests a number. */
 const LANE = 16;
+/** At least the width of a label's average letter. */
+const LETTER = 8;
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** Each of `series` has a `name`, a `colour`, and one total for each of `releases`. */
@@ -42,7 +44,7 @@ function draw(title, releases, series, width) {
   const missing = releases.filter(({ standing }) => standing !== "released");
   const marks = (release) => series[0].totals[releases.indexOf(release)].marks;
   const marked = releases.filter((release) => marks(release).length > 0);
-  const isWide = ({ slots }) => ((slots.end - slots.start) / (last - first)) * width > 70;
+  const fits = ({ slots }, { name }) => ((slots.end - slots.start) / (last - first)) * width > LETTER * (name.length + 2);
   const summary = (release) =>
     [
       span(release.slots),
@@ -80,7 +82,7 @@ function draw(title, releases, series, width) {
         fill: ({ standing }) => `url(#${describe(standing).look})`,
         inset: 1,
       }),
-      Plot.text(missing.filter(isWide), { x: middle, text: ({ standing }) => describe(standing).name, className: "state" }),
+      Plot.text(missing.filter((release) => fits(release, describe(release.standing))), { x: middle, text: ({ standing }) => describe(standing).name, className: "state" }),
       Plot.rect(marked, {
         x1: ({ slots }) => slots.start,
         x2: ({ slots }) => slots.end,
@@ -88,7 +90,7 @@ function draw(title, releases, series, width) {
         inset: 1,
         className: "marked",
       }),
-      Plot.text(marked.filter(isWide), {
+      Plot.text(marked.filter((release) => marks(release).every((mark) => fits(release, mark))), {
         x: middle,
         text: (release) => marks(release).map(({ name }) => name).join("\n"),
         frameAnchor: "bottom",

@@ -3,6 +3,9 @@
 import { h } from "../dom.js";
 import { number } from "../words.js";
 
+/** See `bounds.rs`. */
+const NEARLY_EVEN = 0.9;
+
 const STATES = {
   released: ["released", "released", ""],
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
@@ -16,6 +19,7 @@ const STATES = {
     "Some of its uploads were lost. It will never be released, rather than released short.",
   ],
   not_collected: ["absent", "not collected", "Phones were not offered the job in these hours."],
+  retired: ["absent", "not collected", "The job was retired before phones answered it in these hours."],
   other_job: ["absent", "another job’s", "Another job had this name then, with another question or other bounds. The CSV has it."],
   unaffordable: ["lost", "unaffordable", "Entries outside the job’s schedule have used up its share of the budget."],
   too_large: ["lost", "too large", "It had more uploads than a job with so many cohorts has room for."],
@@ -27,6 +31,10 @@ const MARKS = {
   partial: [
     ({ report }) => report.hours_missed,
     "In those hours phones were not offered the job, or declined it. The counts lack them, and are not scaled up.",
+  ],
+  "after an outage": [
+    (release) => caveats(release, "after_outage").length > 0 && Math.round(Math.abs(release.report.coverage.extra_hours)),
+    "Uploads were missing or late the day before, so each check-in holds about that much more or less time than usual.",
   ],
   short: [
     ({ slots, length }) => length > slots.end - slots.start && slots.end - slots.start,
@@ -77,6 +85,12 @@ export const marksOf = (release) => [
 /** The release's caveats of one kind. */
 export const caveats = ({ report }, kind) => (report.caveats ?? []).filter((it) => it.kind === kind);
 
+/** What the front says of the measure at this place in `row`. */
+export const boundOf = (row, at) => ({
+  atLeast: Boolean(row.measures_at_least?.includes(at)),
+  bound: row.measures_of_lower_bounds?.includes(at) && "of_lower_bounds",
+});
+
 export const markChip = ({ meaning }, words) => h("span", { class: "chip marked", title: meaning }, words);
 
 export function describe(state) {
@@ -90,13 +104,19 @@ export function chip(state) {
 }
 
 /** A released total's value and its interval, in words. A plus on a count, or a star on another number, says that it leaves out withheld cohorts. */
-export function figures({ value, low, high, margin, withheld, isRate, atLeast }) {
-  if (margin !== undefined) return [`${atLeast ? "at least " : ""}${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
+export function figures({ value, low, high, margin, withheld, isRate, atLeast, bound }) {
+  const before = (atLeast && "at least ") || (bound === "at_most" && "at most ") || "";
+  const after = bound === "of_lower_bounds" ? ", of lower bounds" : "";
+  if (margin !== undefined) {
+    const isEven = Math.min(value - low, high - value) + 1 >= NEARLY_EVEN * margin;
+    return [before + number(value) + (withheld > 0 ? "+" : ""), isEven ? `± ${number(margin)}` : `(${number(low)}\u00a0to\u00a0${number(high)})`];
+  }
   const scale = isRate ? 100 : 1;
-  // Enough decimals to give the interval's width two digits.
-  const decimals = Math.max(0, Math.min(isRate ? 3 : 6, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));
+  // Enough decimals to give the interval's width two digits. See `width` in `output.rs`.
+  const width = Math.min(high - low, Math.max(2 * Math.min(value - low, high - value), Math.abs(value)) || Infinity);
+  const decimals = Math.max(0, Math.min(isRate ? 3 : 6, 1 - Math.floor(Math.log10(scale * width || 10))));
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
-  return [(atLeast ? "at least " : "") + words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})`];
+  return [before + words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})${after}`];
 }
 
 export function inWords(total) {

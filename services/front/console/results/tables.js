@@ -1,8 +1,8 @@
 // Totals as tables: by a dimension's values in one release, and by release.
 
-import { aside, h, table } from "../dom.js";
+import { aside, fact, facts, h, table } from "../dom.js";
 import { count, number, span } from "../words.js";
-import { beyondBounds, chip, figures, markChip } from "./states.js";
+import { TOO_LOW, beyondBounds, caveats, chip, describe, figures, markChip } from "./states.js";
 import { difference } from "./totals.js";
 
 const MAX_ROWS = 30;
@@ -28,6 +28,23 @@ export function breakdown(dimension, series, rows) {
     rows.length > MAX_ROWS &&
       aside(`These are the largest ${MAX_ROWS} of ${number(rows.length)}. The CSV has all that were released.`),
   ];
+}
+
+/** The chosen release's total for each series, and their difference. */
+export function headline(title, { releases, release, series }) {
+  const totals = series.map((line) => line.totals[releases.indexOf(release)]);
+  const figure = (total, at) => fact(series[at].name, ...(total.state === "released" ? figures(total) : [describe(total.state).name]));
+  const found = totals.length === 2 && difference(...totals);
+  const doubts = new Set(totals.flatMap(({ marks }) => marks.map(({ name }) => name)));
+  if (Object.keys(TOO_LOW).some((kind) => caveats(release, kind).length > 0)) doubts.add("may be too low");
+  if (totals.some(({ withheld }) => withheld > 0)) doubts.add("without withheld cohorts");
+  return h(
+    "section",
+    { class: "card answer" },
+    h("h2", {}, `${title}, ${span(release.slots)}`),
+    facts(totals.map(figure), found && h("div", { class: "fact" }, h("dt", {}, "Difference"), h("dd", {}, change(...totals)))),
+    doubts.size > 0 && aside(`See the notes below: ${[...doubts].join("; ")}.`),
+  );
 }
 
 export function byRelease(releases, series) {
@@ -59,7 +76,7 @@ function bar(total, scale, colour) {
 function change(first, second) {
   const found = difference(first, second);
   if (!found) return h("span", { class: "aside" }, "unknown");
-  const [figure, interval] = figures(found);
+  const [figure, interval] = figures(found).map((words, at) => words.replaceAll("%", at === 0 ? "\u00a0points" : ""));
   const words = `${found.value > 0 ? "+" : ""}${figure}`;
   const over = found.shared ? `, over the ${count(found.shared, "cohort")} that both have` : "";
   // The true difference may be larger or smaller, so it is not stressed.

@@ -2,7 +2,7 @@
 
 import { label, parsed, spaced } from "../words.js";
 import { Z_95, estimate, isRate } from "./measures.js";
-import { OUTGROWN, beyondBounds, marksOf } from "./states.js";
+import { OUTGROWN, beyondBounds, boundOf, caveats, marksOf } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
@@ -80,8 +80,9 @@ const matches = (labels, wanted) => wanted.every((value, at) => value === null |
  */
 export function total(job, release, metric, wanted) {
   if (!release.report) return { state: release.standing, marks: [] };
-  const isPartOfIt = !subtotalIn(release.report, wanted) && wanted.some((value, at) => value === null && release.outgrown[at]);
-  const found = inReport(job, release, metric, wanted);
+  const isUnlisted = (at) => caveats(release, "unlisted").some(({ column }) => column === job.dimensions[at].column);
+  const isPartOfIt = !subtotalIn(release.report, wanted) && wanted.some((value, at) => value === null && isUnlisted(at));
+  const found = inReport(job, release, metric, wanted, isPartOfIt);
   const marks = [...marksOf(release), isPartOfIt && OUTGROWN, found.beyondBounds && beyondBounds(found.beyondBounds)];
   return { ...found, marks: marks.filter(Boolean) };
 }
@@ -90,7 +91,7 @@ export function total(job, release, metric, wanted) {
 const subtotalIn = ({ totals }, wanted) =>
   totals.find(({ labels }) => wanted.every((value, at) => value === (at < labels.length ? label(labels[at]) : null)));
 
-function inReport(job, release, metric, wanted) {
+function inReport(job, release, metric, wanted, isPartOfIt) {
   const { report, sums } = release;
   if (metric.measure?.hourly && report.hours_missed > 0) return { state: "no_estimate" };
   const subtotal = subtotalIn(report, wanted);
@@ -98,19 +99,23 @@ function inReport(job, release, metric, wanted) {
   if (rows.length === 0) return { state: "withheld" };
   const cohorts = wanted.reduce((product, value, at) => product * (value === null && !subtotal ? size(job, at) : 1), 1);
   const column = metric.column ?? metric.measure.hourly?.column;
-  const atLeast = column !== undefined && rows.some(({ estimates }) => estimates[column].at_least);
+  const atLeast = column !== undefined && (isPartOfIt || rows.some(({ estimates }) => estimates[column].at_least));
   const found = { state: "released", withheld: cohorts - rows.length, atLeast };
   if (metric.measure?.hourly) return perHour(report, rows, metric, found);
   const isArithmetic = Boolean(metric.measure?.arithmetic);
   const added = isArithmetic ? null : addedUp(job, release, metric, wanted, rows, Boolean(subtotal));
   if (metric.rate !== undefined && !isSampled(job)) {
     const [value, low, high] = [added.value, added.low, added.high].map((it) => (1000 * it) / rows[0].base?.value);
-    return rows[0].base ? { ...found, value, low, high, sizes: new Map() } : { state: "no_estimate" };
+    const { bound } = rows[0].per_1000?.[metric.rate] ?? {};
+    const isEitherWay = bound === "of_lower_bounds" || (atLeast && bound === "at_most");
+    const marked = { atLeast: !isEitherWay && (atLeast || bound === "at_least"), bound: isEitherWay ? "of_lower_bounds" : bound };
+    return rows[0].base ? { ...found, ...marked, value, low, high, sizes: new Map() } : { state: "no_estimate" };
   }
-  if (!isSampled(job) && !isArithmetic) return added ? { ...found, ...added } : { state: "unknown" };
+  if (!isSampled(job) && !isArithmetic) return added ? { ...found, ...added, bound: isPartOfIt && metric.measure && "of_lower_bounds" } : { state: "unknown" };
 
   const kept = wanted.filter((value) => value !== null);
   const row = subtotal ?? (sums?.[summedBy(job, wanted)] ?? report).rows.find(({ labels }) => matches(labels.map(label), kept));
+  if (!row) return { state: "withheld" };
   if (metric.rate !== undefined) {
     const rate = row.per_1000[metric.rate];
     return rate ? { ...found, ...rate, atLeast: rate.at_least, beyondBounds: row.beyond_bounds, sizes: new Map() } : { state: "no_estimate" };
@@ -120,7 +125,7 @@ function inReport(job, release, metric, wanted) {
   if (!estimated) return { state: "unknown" };
   const { value, low, high } = estimated;
   const whole = { ...found, value, low, high, beyondBounds: row.beyond_bounds };
-  if (!metric.measure) return { ...whole, margin: high - value, atLeast: atLeast || (found.withheld === 0 && estimated.at_least) };
+  if (!metric.measure) return { ...whole, margin: Math.max(high - value, value - low), atLeast: atLeast || (found.withheld === 0 && estimated.at_least) };
   // Weighing the cohorts afresh moves the front's estimate, and never makes it surer.
   const weighed = (weights) => {
     const moved = added?.weighed(weights);
@@ -128,7 +133,7 @@ function inReport(job, release, metric, wanted) {
     const by = moved.value - added.value;
     return { value: value + by, low: by + Math.min(low, value - moved.value + moved.low), high: by + Math.max(high, value - moved.value + moved.high) };
   };
-  return { ...whole, atLeast: Boolean(row.measures_at_least?.includes(place)), isRate: metric.isRate, sizes: added?.sizes ?? new Map(), weighed };
+  return { ...whole, ...boundOf(row, place), isRate: metric.isRate, sizes: added?.sizes ?? new Map(), weighed };
 }
 
 /** The `metric` of `rows` together, if their errors are independent. Null if there is too little to go on. */
@@ -188,14 +193,14 @@ function perHour(report, rows, { name, measure: { hourly: { dimension } } }, fou
  */
 export function difference(first, second) {
   if ([first, second].some(({ state }) => state !== "released")) return null;
+  const isOfLowerBounds = [first, second].some(({ atLeast, bound }) => atLeast || bound);
   if (first.margin === undefined) {
     const compared = first.withheld + second.withheld > 0 ? onEqualTerms(first, second) : { first, second };
-    return compared && { ...less(compared.second, compared.first), isRate: first.isRate, shared: compared.shared, isOfLowerBounds: first.atLeast || second.atLeast };
+    return compared && { ...less(compared.second, compared.first), isRate: first.isRate, shared: compared.shared, isOfLowerBounds };
   }
-  const value = second.value - first.value;
-  const margin = Math.ceil(Math.hypot(first.margin, second.margin));
-  const isOfLowerBounds = first.atLeast || second.atLeast;
-  return first.withheld + second.withheld > 0 ? null : { value, margin, low: value - margin, high: value + margin, isOfLowerBounds };
+  const { value, ...ends } = less(second, first);
+  const [low, high] = [Math.floor(ends.low), Math.ceil(ends.high)];
+  return first.withheld + second.withheld > 0 ? null : { value, margin: Math.max(high - value, value - low), low, high, isOfLowerBounds };
 }
 
 /** Both over the cohorts that both have. Each cohort weighs the same on both sides, or their mixes would differ. */

@@ -11,8 +11,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode};
 
 use super::{
-    Format, JobReport, JobSummary, NewBuild, Published, Query, ReleaseReport, ReleaseSummary, Selection,
-    Stored, Time,
+    Format, JobReport, JobSummary, NewBuild, Published, Query, ReleaseReport, ReleaseSummary, RolloutReport,
+    Selection, Stored, Time,
 };
 
 /// Longer than a front waits for the ledger, so that its reason arrives.
@@ -46,6 +46,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the job's team has not made the caller a reader.
+    pub fn is_for_other_readers(&self) -> bool {
+        self.code() == Some("not_a_reader")
+    }
+
     /// The problem's code, if a front refused.
     pub fn code(&self) -> Option<&str> {
         match self {
@@ -86,6 +91,16 @@ impl Client {
         self.get("/api/time").await
     }
 
+    /// The guesses that plans go by unless they are given others. They have the size that the fleet is set to.
+    pub async fn fleet(&self) -> Result<query::Fleet, Error> {
+        self.get("/api/fleet").await
+    }
+
+    /// Who holds the budget, and what is free.
+    pub async fn budget(&self) -> Result<super::BudgetReport, Error> {
+        self.get("/api/budget").await
+    }
+
     /// Stores an aggregator binary and logs it.
     pub async fn publish_build(&self, binary: Bytes, commit: &str) -> Result<Published, Error> {
         let build = NewBuild { measurement: self.store(binary).await?, commit: commit.to_owned() };
@@ -109,11 +124,53 @@ impl Client {
         version: u32,
         files: impl IntoIterator<Item = (String, impl Into<Bytes>)>,
     ) -> Result<Published, Error> {
+        self.post("/api/models", &self.store_model(version, files).await?).await
+    }
+
+    /// The same for a model that only a rollout can give to phones.
+    pub async fn publish_candidate(
+        &self,
+        version: u32,
+        files: impl IntoIterator<Item = (String, impl Into<Bytes>)>,
+    ) -> Result<Published, Error> {
+        self.post("/api/candidates", &self.store_model(version, files).await?).await
+    }
+
+    /// Logs a rollout's first stage, unless it is logged already.
+    pub async fn start_rollout(&self, new: &super::NewRollout) -> Result<RolloutReport, Error> {
+        self.post("/api/rollouts", new).await
+    }
+
+    /// Logs a later one.
+    pub async fn widen_rollout(&self, name: &str, next: super::NextStage) -> Result<RolloutReport, Error> {
+        self.post(&format!("{}/stages", rollout_path(name)), &next).await
+    }
+
+    /// Offers its candidate to all phones, and ends it.
+    pub async fn promote_rollout(&self, name: &str) -> Result<RolloutReport, Error> {
+        self.post(&format!("{}/promote", rollout_path(name)), &()).await
+    }
+
+    /// Ends it, so that phones drop its candidate.
+    pub async fn roll_back(&self, name: &str) -> Result<RolloutReport, Error> {
+        self.post(&format!("{}/back", rollout_path(name)), &()).await
+    }
+
+    /// The rollout of this name, as the front judges it.
+    pub async fn rollout(&self, name: &str) -> Result<RolloutReport, Error> {
+        self.get(&rollout_path(name)).await
+    }
+
+    async fn store_model(
+        &self,
+        version: u32,
+        files: impl IntoIterator<Item = (String, impl Into<Bytes>)>,
+    ) -> Result<Model, Error> {
         let mut model = Model { version, files: BTreeMap::new() };
         for (name, contents) in files {
             model.files.insert(name, self.store(contents.into()).await?);
         }
-        self.post("/api/models", &model).await
+        Ok(model)
     }
 
     /// The text of the schema that jobs are compiled against.
@@ -155,7 +212,7 @@ impl Client {
     /// Why [`Self::create_sql_job`] would refuse `query` now, if it would. Nothing is logged.
     pub async fn why_refused(&self, query: &Query) -> Result<Option<String>, Error> {
         let prospect: serde_json::Value = match self.post("/api/sql/plan", query).await {
-            Err(Error::Refused(problem)) if [400, 409].contains(&problem.status.as_u16()) => {
+            Err(Error::Refused(problem)) if [400, 403, 409].contains(&problem.status.as_u16()) => {
                 return Ok(Some(problem.detail));
             }
             answer => answer?,
@@ -175,6 +232,11 @@ impl Client {
         self.post(&format!("{}/retire", job_path(job)), &()).await
     }
 
+    /// Every job that is watched for outbreaks, with its alerts, on the front's word.
+    pub async fn alerts(&self) -> Result<Vec<super::Watched>, Error> {
+        self.get("/api/alerts").await
+    }
+
     /// Every job, oldest first.
     pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
         self.get("/api/jobs").await
@@ -187,7 +249,20 @@ impl Client {
 
     /// The whole schedule of the job with this id, or of every job with this name, by first slot and then by length.
     pub async fn releases(&self, job: impl Display) -> Result<Vec<ReleaseSummary>, Error> {
-        self.get(&format!("{}/releases", job_path(job))).await
+        self.page_of_releases(job, super::Page::default()).await
+    }
+
+    /// Some of them.
+    pub async fn page_of_releases(
+        &self,
+        job: impl Display,
+        page: super::Page,
+    ) -> Result<Vec<ReleaseSummary>, Error> {
+        let mut releases: Vec<ReleaseSummary> =
+            self.get(&format!("{}/releases{}", job_path(job), page.query())).await?;
+        // A front that is not upgraded yet gives the whole list, without numbers.
+        (1..).zip(&mut releases).filter(|(_, it)| it.number == 0).for_each(|(number, it)| it.number = number);
+        Ok(releases)
     }
 
     /// One release's numbers, on the front's word. A [`VerifyingClient`](super::VerifyingClient) checks them.
@@ -245,6 +320,10 @@ impl Client {
 
 fn job_path(id_or_name: impl Display) -> String {
     format!("/api/jobs/{}", utf8_percent_encode(&id_or_name.to_string(), NON_ALPHANUMERIC))
+}
+
+fn rollout_path(name: &str) -> String {
+    job_path(name).replacen("jobs", "rollouts", 1)
 }
 
 fn release_path(job: impl Display, slots: Slots) -> String {

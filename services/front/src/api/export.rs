@@ -62,7 +62,7 @@ enum Cell {
 #[derive(Clone, PartialEq)]
 enum Source {
     JobId,
-    /// 1 in a row that is a subtotal of other rows, and otherwise 0.
+    /// 1 in a row that is a subtotal of other rows, 2 in what those leave of it, and otherwise 0.
     Subtotal,
     Start,
     End,
@@ -197,15 +197,20 @@ impl Table {
             Value::Name(name) => Cell::Text(name.clone()),
             Value::Integer(integer) => Cell::Integer(*integer),
         };
-        for row in release.rows.iter().chain(&release.totals) {
-            let is_subtotal = row.labels.len() < job.dimensions.len();
-            let mut cells =
-                vec![Some(Cell::Text(release.job.to_string())), Some(Cell::Integer(is_subtotal.into()))];
+        // Programs for version 0.1 know a subtotal by its empty cells, so a job that it could have made has no more such rows.
+        let notes = Notes::of(job);
+        let rest = release.rest.iter().filter(|_| !notes.pairs.is_empty() || !notes.grouping_sets.is_empty());
+        for row in release.rows.iter().chain(&release.totals).chain(rest) {
+            let kind =
+                i64::from(row.labels.len() < job.dimensions.len()) + i64::from(!row.rest_of.is_empty());
+            let mut cells = vec![Some(Cell::Text(release.job.to_string())), Some(Cell::Integer(kind))];
             cells.extend(when.iter().map(|number| Some(Cell::Integer(*number as i64))));
             let caveats =
                 caveats.iter().map(String::as_str).chain(row.beyond_bounds.map(|_| "beyond_bounds"));
+            let marks = release.marks(row);
+            let caveats = caveats.chain(marks.iter().map(String::as_str));
             cells.push(Some(Cell::Text(caveats.collect::<Vec<_>>().join(" "))));
-            cells.extend((0..job.dimensions.len()).map(|at| row.labels.get(at).map(label)));
+            cells.extend((0..job.dimensions.len()).map(|at| row.label(at).map(label)));
             let counts = row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]);
             cells.extend(counts.map(|count| Some(Cell::Integer(count))));
             for measure in &row.measures {
@@ -222,7 +227,7 @@ impl Table {
             cells.push(Some(Cell::Text(release.coverage.denominator.code().into())));
             cells.push(row.base.map(|it| Cell::Real(it.value)));
             for at in 0..release.counts().count() {
-                let rate = row.per_1000.get(at).map(|Rate { interval: it, at_least }| {
+                let rate = row.per_1000.get(at).map(|Rate { interval: it, at_least, .. }| {
                     [
                         Cell::Real(it.value),
                         Cell::Real(it.low),

@@ -49,7 +49,7 @@ impl Samples {
         rows.sort_by_key(|row| Reverse(row.estimates[0].value));
         for row in rows.iter().take(MAX_COHORTS) {
             let mut cohort = release.clone();
-            for (dimension, value) in dimensions.iter().zip(&row.labels) {
+            for (dimension, value) in row.dimensions().map(|at| &dimensions[at]).zip(&row.labels) {
                 _ = match value {
                     Value::Name(name) => write!(cohort, ",{dimension}={}", quoted(name)),
                     Value::Integer(number) => write!(cohort, ",{dimension}=\"{number}\""),
@@ -64,11 +64,14 @@ impl Samples {
                 samples.add(0, &format!("{cohort},column={}", quoted(&column)), &numbers);
             }
             let mut taken = BTreeSet::new();
-            for (at, Rate { interval: it, at_least }) in report.counts().zip(&row.per_1000) {
+            for (at, Rate { interval: it, at_least, .. }) in report.counts().zip(&row.per_1000) {
                 let column = unused(report.columns[at].name.clone(), &mut taken);
                 let numbers: Vec<_> =
                     [it.value, it.low, it.high].into_iter().chain(at_least.then_some(1.0)).collect();
                 samples.add(4, &format!("{cohort},column={}", quoted(&column)), &numbers);
+            }
+            for mark in BTreeSet::from_iter(report.marks(row)) {
+                samples.add(METRICS.len() - 1, &format!("{cohort},caveat={}", quoted(&mark)), &[1.0]);
             }
         }
         let about_the_release = [
@@ -117,8 +120,8 @@ fn numbers<'a>(report: &'a ReleaseReport, row: &'a LabelledRow) -> impl Iterator
         (&*column.name, numbers.map(|it| it as f64).collect())
     });
     let measures = report.measures.iter().zip(&row.measures);
-    counts.chain(measures.filter_map(|(measure, it)| {
-        let at_least = row.is_lower_bound(&measure.formula).then_some(1.0);
+    counts.chain(measures.enumerate().filter_map(|(at, (measure, it))| {
+        let at_least = row.measures_at_least.contains(&at).then_some(1.0);
         it.map(|it| (&*measure.name, [it.value, it.low, it.high].into_iter().chain(at_least).collect()))
     }))
 }

@@ -5,7 +5,7 @@ use protocol::{CheckedJob, Job, Slot, Slots};
 use query::days::{ByDay, MAX_DAYS_AGO};
 use transport::Problem;
 
-use super::{ReleaseReport, sum};
+use super::{Period, PeriodSum, ReleaseReport, sum};
 
 /// Releases of one length from each job. They never overlap, so an export's rows can be summed.
 ///
@@ -48,6 +48,17 @@ impl SumQuery {
             names.map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned()).collect()
         });
         Ok(Self { selection: Selection::parse(&pairs.join("&"))?, by })
+    }
+
+    /// The sums of the selected `releases` for each `period`.
+    pub fn per<'a>(
+        &self,
+        period: Period,
+        releases: impl Iterator<Item = (&'a CheckedJob, &'a ReleaseReport)>,
+    ) -> Result<Vec<PeriodSum>, Problem> {
+        period
+            .sums(&releases.collect::<Vec<_>>(), self.by.as_deref(), self.selection)
+            .map_err(|why| Problem::bad_request("bad_query", why))
     }
 
     /// The sum of the selected `releases`.

@@ -4,9 +4,9 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use log_copy::{TilePath, decode_bundle};
-use protocol::{Advance, Catalog, LogUpdate, Trust};
-use tlog::{Ed25519, TILE_WIDTH, TileId};
+use log_copy::{LogCopy, TILE_WIDTH, TileId, TilePath, decode_bundle};
+use protocol::{Advance, Catalog, CheckedEndorsement, Endorsement, Hash, LogUpdate, Trust, encode};
+use tlog::Ed25519;
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::{Client, Error, verifying::refused};
@@ -20,43 +20,75 @@ const MAX_UNCHECKED_BYTES: usize = 4 << 30;
 #[derive(Clone)]
 pub struct VerifiedLog {
     pub(super) trust: Arc<Trust>,
-    catalog: Arc<Mutex<Catalog>>,
+    copy: Arc<Mutex<LogCopy>>,
     cache: PathBuf,
+    /// The hash of the list that was last served, and the genuine ones in it.
+    endorsements: Arc<std::sync::Mutex<(Hash, Vec<CheckedEndorsement>)>>,
 }
 
 impl VerifiedLog {
     /// Fetches nothing yet. `trust` must not come from the front.
     ///
-    /// Full bundles of entries are kept in the folder `cache`, if it can be written, so that each is fetched only once.
+    /// Entries are kept in the folder `cache`, if it can be written, so that each is fetched only once.
     /// They are checked whenever they are read.
     pub fn new(trust: Trust, cache: PathBuf) -> Self {
         let trust = Arc::new(trust);
-        Self { catalog: Arc::new(Mutex::new(Catalog::new(trust.clone()))), trust, cache }
+        Self {
+            copy: Arc::new(Mutex::new(LogCopy::new(trust.clone()))),
+            trust,
+            cache,
+            endorsements: Arc::default(),
+        }
     }
 
-    pub(super) async fn catalog(&self) -> MutexGuard<'_, Catalog> {
-        self.catalog.lock().await
+    /// Those of `served` that are signed for this deployment. A page of the console asks fifty times, about years of them.
+    pub(super) fn genuine(&self, served: Vec<Endorsement>) -> Vec<CheckedEndorsement> {
+        let (hash, digest) = (Hash::of(&encode(&served)), self.trust.digest());
+        let mut last = self.endorsements.lock().expect("no holder panics");
+        if last.0 != hash {
+            *last = (hash, served.into_iter().filter_map(|it| it.check(&digest, &Ed25519).ok()).collect());
+        }
+        last.1.clone()
+    }
+
+    pub(super) async fn copy(&self) -> MutexGuard<'_, LogCopy> {
+        self.copy.lock().await
     }
 
     /// Reads up to the front's checkpoint. This goes on if the caller gives up, so that a long log is read in the end.
     pub(super) async fn catch_up(&self, client: &Client) -> Result<(), Error> {
         let (log, client) = (self.clone(), client.clone());
-        let mut catalog = self.catalog.clone().lock_owned().await;
+        let mut copy = self.copy.clone().lock_owned().await;
         let reading = tokio::spawn(async move {
             let note = String::from_utf8_lossy(&client.log_file("checkpoint").await?).into_owned();
             let head = log.trust.ledger.verify(&note, &Ed25519);
             let size = head.map_err(|_| refused("its log is not witnessed"))?.checkpoint().size;
-            if size >= catalog.position().size() {
-                let advance = match log.read(&client, &catalog, &note, size, true).await {
+            if copy.note.is_empty() || copy.require_sound().is_err() {
+                let saved = LogCopy::open(&log.cache, &log.trust)
+                    .map_err(|why| Error::Garbled(format!("{why:#}")))?;
+                *copy = saved.map_or_else(|| LogCopy::new(log.trust.clone()), |(copy, ())| copy);
+            }
+            if size >= copy.tree.size() {
+                let (advance, witnessed) = match log.read(&client, &copy.catalog, &note, size, true).await {
                     // The cache may be damaged, or hold what a front has lied about.
-                    Err(Error::Unattested(_)) => log.read(&client, &catalog, &note, size, false).await?,
+                    Err(Error::Unattested(_)) => log.read(&client, &copy.catalog, &note, size, false).await?,
                     outcome => outcome?,
                 };
-                catalog.advance(advance);
+                copy.advance(advance, &witnessed);
+                log.save(&mut copy);
             }
             Ok(())
         });
         reading.await.expect("reading the log does not panic")
+    }
+
+    /// Replaces old bundles with volumes, which need not be replayed.
+    fn save(&self, copy: &mut LogCopy) {
+        let bundles = |copy: &LogCopy| copy.entries().on_disk() / u64::from(TILE_WIDTH);
+        let first = bundles(copy);
+        if copy.is_worth_saving() && copy.save(&self.cache, &(), |_| true).is_ok_and(|it| copy.shed(&it)) {
+            (first..bundles(copy)).for_each(|index| _ = fs::remove_file(self.cache.join(index.to_string())));
+        }
     }
 
     /// The entries that `catalog` lacks, checked against the checkpoint `note`, which is of `size` entries.
@@ -67,7 +99,7 @@ impl VerifiedLog {
         note: &str,
         size: u64,
         use_cache: bool,
-    ) -> Result<Advance, Error> {
+    ) -> Result<(Advance, tlog::Witnessed), Error> {
         let (known, forged) = (catalog.position().size(), || refused("its log is not the witnessed one"));
         let ids = TileId::all(size).take_while(|id| id.level == 0).filter(|id| id.range().end > known);
         let fetches: Vec<_> = ids.map(|id| self.bundle(client, id, use_cache)).collect();
@@ -83,7 +115,7 @@ impl VerifiedLog {
             entries.extend(new.map(|(_, entry)| bundle.slice_ref(entry)));
         }
         let update = LogUpdate { checkpoint: note.to_owned(), size, entries };
-        Ok(catalog.position().clone().check(update, &self.trust.ledger).map_err(|_| forged())?.0)
+        catalog.position().clone().check(update, &self.trust.ledger).map_err(|_| forged())
     }
 
     async fn bundle(&self, client: &Client, id: TileId, use_cache: bool) -> Result<(TileId, Bytes), Error> {

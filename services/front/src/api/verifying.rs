@@ -14,20 +14,19 @@ use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use log_copy::{About, LogCopy};
 use protocol::{
-    Catalog, CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, ReleaseEntry, Slot, Slots, Trust,
-    decode,
+    CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, ReleaseEntry, Slot, Slots, Trust, decode,
 };
 use query::{Caveat, HeldBack, Schema};
 use question::{Notes, Question};
-use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, Export, JobReport, JobSummary, Logged, Query, ReleaseReport, ReleaseStanding,
+    Client, Error, Export, JobReport, JobSummary, Logged, Page, Query, ReleaseReport, ReleaseStanding,
     ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
 };
-use crate::engineers::held_back;
+use crate::engineers::{held_back, sql::completed};
 
 /// How many releases an export fetches at once.
 const PARALLEL_FETCHES: usize = 8;
@@ -83,8 +82,7 @@ pub enum UnknownShare {
 impl VerifyingClient {
     /// `endorsers` must not come from the front. The endorsements may, since they are signed.
     pub async fn new(client: Client, log: VerifiedLog, endorsers: Endorsers) -> Result<Self, Error> {
-        let (digest, served) = (log.trust.digest(), client.endorsements().await?);
-        let endorsements = served.into_iter().filter_map(|it| it.check(&digest, &Ed25519).ok()).collect();
+        let endorsements = log.genuine(client.endorsements().await?);
         Ok(Self { client, log, endorsers, endorsements, distrusted: BTreeSet::new(), own_schema: None })
     }
 
@@ -124,7 +122,12 @@ impl VerifyingClient {
 
     /// The schedule of `series`. Each release is of a job of that series, and has the log's marks.
     pub async fn releases(&self, series: &str) -> Result<Vec<ReleaseSummary>, Error> {
-        let mut releases = self.client.releases(series).await?;
+        self.page_of_releases(series, Page::default()).await
+    }
+
+    /// A part of the same.
+    pub async fn page_of_releases(&self, series: &str, page: Page) -> Result<Vec<ReleaseSummary>, Error> {
+        let mut releases = self.client.page_of_releases(series, page).await?;
         for id in releases.iter().map(|release| release.job).collect::<BTreeSet<_>>() {
             check_job(self.client.job(id).await?.job, id, series, &self.log.trust)?;
         }
@@ -137,7 +140,7 @@ impl VerifyingClient {
     pub async fn release(&self, job: &VerifiedJob, slots: Slots) -> Result<VerifiedRelease, Error> {
         let VerifiedJob { job, domains, schema } = job;
         let (checked, raw) = self.checked(job.id(), slots).await?;
-        let logged = Logged::of(&*self.log.catalog().await, job, slots, schema.as_ref());
+        let logged = Logged::of(&*about(&*self.log.copy().await, job.id())?, job, slots, schema.as_ref());
         let mut measured = Vec::new();
         for entry in logged.wanted() {
             // A front that keeps one back only has the counts marked.
@@ -177,6 +180,32 @@ impl VerifyingClient {
         self.fetch(&jobs, &releases).map_ok(|(job, report)| (job.clone(), report)).try_collect().await
     }
 
+    /// Every job that the front says is watched for outbreaks, with the alerts that its verified releases raise.
+    pub async fn alerts(&self) -> Result<Vec<super::Watched>, Error> {
+        let (jobs, now) = (self.client.jobs().await?, Slot::at(self.client.time().await?.witnessed_time));
+        let mut all = Vec::new();
+        'names: for name in super::watched_names(&jobs, now) {
+            let present = self.job(name, self.client.job(name).await?.summary.id).await?;
+            let Some(mut watcher) = super::Watcher::new(&present.job, now) else { continue };
+            let Selected { mut jobs, releases } = self.select(name, watcher.selection()).await?;
+            jobs.retain(|it| watcher.takes(&it.job));
+            let wanted =
+                Vec::from_iter(releases.iter().filter_map(|it| Some((&job_of(&jobs, it)?.job, it.slots))));
+            for some in wanted.chunks(PARALLEL_FETCHES) {
+                let fetches = Vec::from_iter(some.iter().map(|(job, slots)| self.checked(job.id(), *slots)));
+                let fetched = match futures_util::future::try_join_all(fetches).await {
+                    Err(why) if why.is_for_other_readers() => continue 'names,
+                    fetched => fetched?,
+                };
+                for ((job, _), (checked, _)) in some.iter().zip(fetched) {
+                    watcher.add(job, checked.release());
+                }
+            }
+            all.push(watcher.finish(&present.domains));
+        }
+        Ok(all)
+    }
+
     async fn select(&self, series: &str, selection: Selection) -> Result<Selected, Error> {
         let current = self.client.job(series).await?.job;
         let mut releases = self.client.releases(series).await?;
@@ -197,7 +226,7 @@ impl VerifyingClient {
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
         self.mark(&mut releases).await?;
-        refuse_overlaps(&*self.log.catalog().await, &releases)?;
+        refuse_overlaps(&*self.log.copy().await, &releases)?;
         Ok(Selected { jobs, releases })
     }
 
@@ -225,12 +254,18 @@ impl VerifyingClient {
             match self.checked(entry.job, entry.slots).await {
                 Ok((checked, _)) => Ok((!checked.is_too_large()).then(|| checked.release().clone())),
                 // Only the log can say that numbers will never come. A front could hide a warning by saying so.
-                Err(_) if entry.is_too_large || self.log.catalog().await.draft_is_lost(&entry) => Ok(None),
+                Err(_)
+                    if entry.is_too_large
+                        || about(&*self.log.copy().await, entry.job)?.draft_is_lost(&entry) =>
+                {
+                    Ok(None)
+                }
                 Err(error) => Err(error),
             }
         };
         self.log.catch_up(&self.client).await.or(Err(UnknownShare::NotServed))?;
-        let sources = held_back::sources(&*self.log.catalog().await, job, end);
+        let sources = about(&*self.log.copy().await, job.id()).map(|it| held_back::sources(&it, job, end));
+        let sources = sources.or(Err(UnknownShare::NotServed))?;
         if let Some(measured) = held_back::measure(sources, numbers).await.or(Err(UnknownShare::NotServed))? {
             return Ok(measured);
         }
@@ -249,39 +284,36 @@ impl VerifyingClient {
         if (checked.release().job, checked.release().slots) != (job, slots) {
             return Err(refused("it is another release than was asked for"));
         }
-        let catalog = self.catalog_with(|catalog| charged(catalog, job, slots).is_some()).await?;
-        let entry = charged(&catalog, job, slots).filter(|entry| entry.numbers == checked.hash());
+        let log = self.log_with(|log| charged(log, job, slots).is_some()).await?;
+        let entry = charged(&log, job, slots).filter(|entry| entry.numbers == checked.hash());
         let entry = entry.ok_or_else(|| refused("the log charged its job and hours for other numbers"))?;
         // Or else any build that was ever endorsed could forge a release that has not been charged yet.
-        checked.require_the_coordinators(&catalog, entry)?;
+        checked.require_the_coordinators(&*about(&log, job)?, &entry)?;
         Ok((checked, raw))
     }
 
     /// Puts the log's marks in place of the front's.
     async fn mark(&self, releases: &mut [ReleaseSummary]) -> Result<(), Error> {
-        let is_logged = |catalog: &Catalog, it: &ReleaseSummary| match it.standing {
-            ReleaseStanding::Released => charged(catalog, it.job, it.slots).is_some(),
-            _ => catalog.jobs().get(&it.job).is_some_and(|logged| logged.job.slots.covers(it.slots)),
+        let is_logged = |log: &LogCopy, it: &ReleaseSummary| match it.standing {
+            ReleaseStanding::Released => charged(log, it.job, it.slots).is_some(),
+            _ => log.catalog.jobs().get(&it.job).is_some_and(|logged| logged.job.slots.covers(it.slots)),
         };
-        let catalog = self.catalog_with(|catalog| releases.iter().all(|it| is_logged(catalog, it))).await?;
+        let log = self.log_with(|log| releases.iter().all(|it| is_logged(log, it))).await?;
         for it in releases {
-            it.hours_missed = hours_missed(&catalog, &it.job, it.slots);
+            it.hours_missed = hours_missed(&*about(&log, it.job)?, &it.job, it.slots);
         }
         Ok(())
     }
 
-    /// The catalog, once enough of the log has been read. An older checkpoint would have no marks for a newer release.
-    async fn catalog_with(
-        &self,
-        is_enough: impl Fn(&Catalog) -> bool,
-    ) -> Result<MutexGuard<'_, Catalog>, Error> {
+    /// The log, once enough of it has been read. An older checkpoint would have no marks for a newer release.
+    async fn log_with(&self, is_enough: impl Fn(&LogCopy) -> bool) -> Result<MutexGuard<'_, LogCopy>, Error> {
         let mut readings = 0;
         loop {
-            let catalog = self.log.catalog().await;
-            if is_enough(&catalog) {
-                return Ok(catalog);
+            let log = self.log.copy().await;
+            if is_enough(&log) {
+                return Ok(log);
             }
-            drop(catalog);
+            drop(log);
             if readings > SECOND_CHANCES {
                 return Err(refused("the log that comes with it does not have it"));
             }
@@ -302,21 +334,18 @@ impl JobReport {
     /// job is then taken from the job. Its state and its spending stay the front's word.
     pub fn verified(self, series: &str, trust: &Trust) -> Result<Self, Error> {
         let job = Job::clone(&*check_job(self.job, self.summary.id, series, trust)?);
-        let Notes { owner, description, .. } = Notes::of(&job);
+        let Notes { owner, team, description, .. } = Notes::of(&job);
         let summary =
-            JobSummary { name: job.name.clone(), slots: job.slots, owner, description, ..self.summary };
+            JobSummary { name: job.name.clone(), slots: job.slots, owner, team, description, ..self.summary };
         Ok(Self { summary, job, ..self })
     }
 
     /// This answer to creating `query`, verified, if its job is what that SQL compiles to under `schema`. The front
-    /// chooses only what the SQL leaves open: the start, the owner, and which term this one renews.
+    /// chooses only what the SQL leaves open: the start, the owner, the team, and which job this one renews or amends.
     pub fn verified_against(self, query: &Query, schema: &Schema, trust: &Trust) -> Result<Self, Error> {
         let report = self.verified(&query.name, trust)?;
-        let Notes { owner, renewal_of, .. } = Notes::of(&report.job);
-        let own = query::compile(&query.name, &query.sql, schema, report.job.slots.start).map(|mut job| {
-            let notes = Notes::of(&job);
-            let owner = if notes.owner.is_empty() { owner } else { notes.owner };
-            job.notes = Notes { owner, renewal_of, ..notes }.text();
+        let own = query::compile(&query.name, &query.sql, schema, report.job.slots.start).map(|job| {
+            let mut job = completed(job, Notes::of(&report.job));
             move_long_lists_out(&mut job);
             job
         });
@@ -350,8 +379,13 @@ fn job_of<'a>(jobs: &'a [VerifiedJob], release: &ReleaseSummary) -> Option<&'a V
     jobs.iter().find(|verified| verified.job.id() == release.job)
 }
 
-fn charged(catalog: &Catalog, job: Hash, slots: Slots) -> Option<&ReleaseEntry> {
-    catalog.jobs().get(&job)?.releases.get(&slots)
+fn about(log: &LogCopy, job: Hash) -> Result<About<'_>, Error> {
+    let Some(logged) = log.catalog.jobs().get(&job) else { return Ok(About::Present(&log.catalog)) };
+    log.about(&logged.job).ok_or_else(|| refused("this machine's copy of the log was damaged; try again"))
+}
+
+fn charged(log: &LogCopy, job: Hash, slots: Slots) -> Option<ReleaseEntry> {
+    about(log, job).ok()?.jobs().get(&job)?.releases.get(&slots).copied()
 }
 
 /// A schema from before the job's table or columns were added would forecast that nothing is held back.
@@ -364,10 +398,11 @@ fn describes(schema: &Schema, job: &Job) -> bool {
 
 /// A name has one job at a time. Two of its releases share hours only if one job was retired and the other took its
 /// place, and then no offer asks phones both. `releases` are of one length, and in order.
-fn refuse_overlaps(catalog: &Catalog, releases: &[ReleaseSummary]) -> Result<(), Error> {
+fn refuse_overlaps(log: &LogCopy, releases: &[ReleaseSummary]) -> Result<(), Error> {
     for (at, first) in releases.iter().enumerate() {
         for second in releases[at + 1..].iter().take_while(|it| it.slots.start < first.slots.end) {
             let (one, other) = (first.job, second.job);
+            let catalog = about(log, other)?;
             let mut offers = catalog.offers_during(second.slots.within(first.slots));
             if offers.any(|it| [one, other].iter().all(|job| it.offer().jobs.contains(job))) {
                 return Err(refused(&format!(

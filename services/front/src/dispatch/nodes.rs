@@ -12,10 +12,12 @@ use protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, OVERTAKEN_BY, PATIENCE, Replica};
+use super::{Dispatcher, Health, LATENESS_STEP, LONGEST_CALL, NODE_SILENCE, OVERTAKEN_BY, PATIENCE, Replica};
 
 /// More would multiply the work just when all are slow. The rest have their turn once these are back.
 const MAX_PROBED_NODES: usize = 3;
+/// A triple and part of the next, or a five.
+const NODES_BEFORE_SPARES: usize = 5;
 
 impl Dispatcher {
     /// Those that may be sent a spare copy of a batch, to see if they are back.
@@ -67,21 +69,35 @@ impl Dispatcher {
         let unknown =
             Vec::from_iter(uploads.filter_map(|(upload, it)| (*it == Outcome::Unknown).then_some(upload)));
         let now = Instant::now();
-        if let Some(second) = self.in_order(now).into_iter().find(|node| node.address != first.address)
-            && let Ok(Some(answers)) =
-                timeout(self.usual(now) + NODE_SILENCE, second.call(encode(&unknown).into())).await
-        {
-            if answers.iter().any(|answer| *answer != Outcome::Unknown) {
-                first.set(Health::PassedOver { probed: now });
+        let Some(second) = self.in_order(now).into_iter().find(|node| node.address != first.address) else {
+            return outcomes;
+        };
+        // There is no hurry if nobody's answer is held up.
+        let patience =
+            if unknown.len() == outcomes.len() { PATIENCE } else { self.usual(now) + NODE_SILENCE };
+        let Ok(Some(answers)) = timeout(patience, second.call(encode(&unknown).into())).await else {
+            if patience == PATIENCE {
+                second.set(Health::PassedOver { probed: now });
             }
-            let unknown = outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Unknown);
-            unknown.zip(answers).for_each(|(outcome, answer)| *outcome = answer);
+            return outcomes;
+        };
+        if answers.iter().any(|answer| *answer != Outcome::Unknown) {
+            first.set(Health::PassedOver { probed: now });
         }
+        let unknown = outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Unknown);
+        unknown.zip(answers).for_each(|(outcome, answer)| *outcome = answer);
         outcomes
     }
 }
 
 impl Replica {
+    /// Whether it is well, has had no batch lately, and will get none while the `preferred` nodes stay as they are.
+    pub(super) fn is_spare(&self, preferred: &[Arc<Self>]) -> bool {
+        let is_well = |node: &Self| node.says_it_can_commit() && !node.is_passed_over();
+        let is_idle = self.timings().last().is_none_or(|(came, _)| came.elapsed() > LONGEST_CALL);
+        is_idle && is_well(self) && preferred.iter().filter(|it| is_well(it)).count() >= NODES_BEFORE_SPARES
+    }
+
     fn is_passed_over(&self) -> bool {
         matches!(self.health(), Health::PassedOver { .. })
     }
@@ -168,6 +184,19 @@ mod tests {
                 let outcomes = dispatcher.send(vec![upload(0)]).await?;
                 (outcomes == [receipt(&upload(0))] && *first() == dispatcher.replicas[1].address)
                     .then_some(())
+            })
+            .await;
+        }
+    }
+
+    /// As when nodes return from an outage one by one, and the last is still reading the log.
+    #[tokio::test]
+    async fn a_node_that_knows_no_key_costs_no_receipt_that_a_slower_one_gives() {
+        for moods in [[Mood::Behind, Mood::Slow], [Mood::Slow, Mood::Behind]] {
+            let fakes = Fake::group(moods).await;
+            eventually(async || {
+                let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
+                dispatcher.send(vec![upload(1)]).await.filter(|it| *it == [receipt(&upload(1))])
             })
             .await;
         }

@@ -6,7 +6,7 @@ use std::{cmp::Ordering, mem::take};
 use query::{Interval, Released};
 use question::{Expr, Formula, Notes, Order, Term, Value};
 
-use crate::api::{Estimate, LabelledRow, ReleaseReport};
+use crate::api::{Bound, Estimate, LabelledRow, ReleaseReport, interval_in_words};
 
 /// Where a row stands by one term of the order. One term gives only one kind.
 #[derive(PartialEq, PartialOrd)]
@@ -24,25 +24,36 @@ impl ReleaseReport {
     /// Makes the job's result from rows that have each of the `notes`' measures.
     pub(super) fn apply(&mut self, notes: &Notes) {
         self.measures = notes.shown_measures();
+        self.rest.iter_mut().for_each(|row| row.measures = vec![None; self.measures.len()]);
         let order = self.order(notes);
         self.is_ordered = !order.is_empty();
         let mut ranked = Vec::new();
         for mut row in take(&mut self.rows).into_iter().chain(take(&mut self.totals)) {
             let count = |at: usize| row.estimates.get(at).copied().map(Estimate::interval);
             let measure = |name: &str| row.measures[notes.measures.iter().position(|it| it.name == name)?];
+            let own = Vec::from_iter(row.grouped_by.iter().map(|at| self.dimensions[*at].clone()));
             let released = Released {
-                dimensions: &self.dimensions,
+                dimensions: if own.is_empty() { &self.dimensions } else { &own },
                 labels: &row.labels,
                 count: &count,
                 measure: &measure,
             };
-            let passes = notes.having.as_ref().is_none_or(|test| released.passes(test));
+            let sets = &notes.grouping_sets;
+            let is_asked = sets.is_empty() || sets.iter().any(|set| row.dimensions().eq(set.iter().copied()));
+            let passes = is_asked && notes.having.as_ref().is_none_or(|test| released.passes(test));
             let ranks: Vec<_> = order.iter().map(|(term, _)| Rank::of(term, released)).collect();
             let selected = row.measures.iter().zip(&notes.measures).filter(|(_, it)| !notes.is_hidden(it));
             let derived = notes.derived.iter().map(|(_, term)| released.work_out(term));
             row.measures = selected.map(|(found, _)| *found).chain(derived).collect();
-            let is_low = |at: &usize| row.is_lower_bound(&self.measures[*at].formula);
-            row.measures_at_least = (0..self.measures.len()).filter(is_low).collect();
+            for (at, measure) in
+                self.measures.iter().enumerate().filter(|(at, _)| row.measures[*at].is_some())
+            {
+                match self.bound_of(&row, &measure.formula, notes) {
+                    Some(Bound::AtLeast) => row.measures_at_least.push(at),
+                    Some(_) => row.measures_of_lower_bounds.push(at),
+                    None => {}
+                }
+            }
             if passes { ranked.push((ranks, row)) } else { self.left_out.push(row) }
         }
         ranked.sort_by(|(a, _), (b, _)| {
@@ -100,6 +111,14 @@ fn compare(how: &Order, a: &Option<Rank>, b: &Option<Rank>) -> Ordering {
 }
 
 impl Estimate {
+    /// For people, with each `number` written so.
+    pub fn words(self, number: impl Fn(f64) -> String) -> String {
+        Bound::words(
+            self.at_least.then_some(Bound::AtLeast),
+            &interval_in_words(self.interval(), 1.0, number),
+        )
+    }
+
     /// Its value and its ends.
     pub fn interval(self) -> Interval {
         Interval { value: self.value as f64, low: self.low as f64, high: self.high as f64 }

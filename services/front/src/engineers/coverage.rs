@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Slot, Slots};
 use query::{
-    Caveat, Interval, Schema, Total,
+    Caveat, Interval, Schema, Total, backlog,
     coverage::{self, Census},
     days::ByDay,
 };
@@ -62,15 +62,17 @@ impl Logged {
         let coverage = Coverage {
             check_ins: uploads_in(catalog, slots),
             check_ins_before: uploads_in(catalog, earlier),
+            extra_hours: extra_hours(catalog, slots),
             ..Coverage::default()
         };
         let hours_missed = admission::hours_missed(catalog, &job.id(), slots);
         let sources = if coverage::matters_to(job) { Source::around(catalog, slots) } else { Vec::new() };
         let of_day =
             |start: Slot| sources.iter().rfind(|it| it.entry.slots == Slots::starting(start, 24)).cloned();
+        let days = slots.iter().step_by(24).map(of_day).collect::<Option<_>>();
         Self {
             context: Context { hours_missed, caveats, can_answer: None, coverage },
-            days: slots.iter().step_by(24).map(of_day).collect::<Option<_>>().unwrap_or_default(),
+            days: days.filter(|_| coverage::is_by_phone_day(job)).unwrap_or_default(),
             latest: sources.last().filter(|it| slots.end <= it.entry.slots.end.plus(FRESH_HOURS)).cloned(),
         }
     }
@@ -130,6 +132,7 @@ impl Coverage {
     pub(super) fn sum<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let mut sum = Self {
             check_ins: parts.clone().map(|it| it.check_ins).fold(0, u64::saturating_add),
+            extra_hours: mean(parts.clone().map(|it| (it.extra_hours, it.check_ins))),
             has_schema: least(parts.clone().map(|it| it.has_schema)),
             ..Self::default()
         };
@@ -149,6 +152,16 @@ impl Coverage {
         }
         let days = self.censuses.iter().map(|it| it.phone_days(region));
         Some(Total::sum(days.collect::<Option<Vec<_>>>()?.into_iter()).interval())
+    }
+
+    /// Whether its uploads hold notably more or less time than usual.
+    pub(super) fn is_after_outage(&self) -> bool {
+        self.extra_hours.abs() > backlog::NOTABLE_HOURS
+    }
+
+    /// Whether that base is only a lower bound.
+    pub(super) fn may_lack_days(&self, region: Option<&Value>) -> bool {
+        coverage::may_lack_days(self.censuses.iter().map(|it| &**it), region)
     }
 
     fn measure(&mut self, censuses: Vec<Arc<Census>>) {
@@ -180,6 +193,28 @@ pub(super) fn uploads_in(catalog: &Catalog, slots: Slots) -> u64 {
     hours.filter(|(slot, _)| *slot < slots.end).map(|(_, uploads)| uploads).fold(0, u64::saturating_add)
 }
 
+/// See [`Coverage::extra_hours`].
+fn extra_hours(catalog: &Catalog, slots: Slots) -> f64 {
+    let (first, days) = (slots.start.day().0, slots.days_touched());
+    let Some(earliest) = first.checked_sub(backlog::USUAL_DAYS + 1) else { return 0.0 };
+    let mut uploads = vec![[0; 24]; (backlog::USUAL_DAYS + days) as usize];
+    let hours = catalog.uploads_until(Slot(24 * (first + days - 1) - 1), u64::MAX);
+    for (slot, count) in hours.take_while(|(slot, _)| slot.day().0 >= earliest) {
+        uploads[(slot.day().0 - earliest) as usize][slot.0 as usize % 24] = count;
+    }
+    mean((first..).zip(uploads.windows(backlog::USUAL_DAYS as usize + 1)).filter_map(|(day, before)| {
+        let (yesterday, earlier) = before.split_last()?;
+        Some((backlog::extra_hours(yesterday, earlier), uploads_in(catalog, Day(day).slots().within(slots))))
+    }))
+}
+
+/// Of numbers with their weights.
+fn mean(numbers: impl Iterator<Item = (f64, u64)>) -> f64 {
+    let add = |(sum, all), (number, weight): (f64, u64)| (sum + number * weight as f64, all + weight as f64);
+    let (sum, all): (f64, f64) = numbers.fold((0.0, 0.0), add);
+    sum / all.max(1.0)
+}
+
 impl Neighbours {
     /// The job that measures coverage, if `job` needs it and the deployment has none for its present schema that will go on.
     /// It follows one for an earlier schema when that one's term ends.
@@ -193,7 +228,8 @@ impl Neighbours {
             Some((_, earlier)) if earlier.slots.end < self.earliest => return None,
             Some((_, earlier)) => (name, start) = (earlier.name.clone(), earlier.slots.end),
             None => {
-                while name == job.name || self.jobs.iter().any(|it| it.name == name) {
+                let is_a_teams = |name: &str| self.team_of(name).is_some_and(|team| !team.is_empty());
+                while name == job.name || is_a_teams(&name) || self.jobs.iter().any(|it| it.name == name) {
                     name.push('_');
                 }
             }

@@ -1,8 +1,12 @@
 //! Logging a job. Every route comes through [`log`], and so through one admission check.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use admission::Refusal;
+use admission::{Amended, Refusal, quota::Holding};
 use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
 use ledger_client::Visibility;
@@ -16,10 +20,10 @@ use tokio::{
 use transport::{Problem, StatusCode, read_body};
 
 use super::{
-    BODY_TIMEOUT, Shared,
-    auth::Caller,
-    compute, ledger_down, parse_document,
+    BODY_TIMEOUT, Shared, compute, ledger_down, parse_document,
     publish::{LOG_TIMEOUT, not_witnessed},
+    sql::completed,
+    teams::Caller,
 };
 use crate::{
     api::{JobReport, looks_like_id, move_long_lists_out},
@@ -39,6 +43,8 @@ pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
 #[derive(Clone)]
 pub(super) struct Neighbours {
     trust: Arc<Trust>,
+    /// The fleet's size.
+    phones: u64,
     pub now: Slot,
     /// The first slot that a new job would have whole.
     pub earliest: Slot,
@@ -48,6 +54,11 @@ pub(super) struct Neighbours {
     pub renewing: Vec<Arc<CheckedJob>>,
     /// The ids of the jobs that were withdrawn, among others.
     pub retired: BTreeSet<Hash>,
+    pub amended: Amended,
+    /// The last that was logged under each name, even if it has ended.
+    pub newest: BTreeMap<String, Arc<CheckedJob>>,
+    /// Each team's, in percent.
+    pub quotas: BTreeMap<String, u8>,
     /// Gives the present schema, which few jobs need and which is slow to parse.
     pub schema: Arc<dyn Fn() -> Option<Schema> + Send + Sync>,
     /// How many jobs the log held, of any kind.
@@ -62,24 +73,32 @@ pub(super) async fn from_json(
 ) -> Result<Json<JobReport>, Problem> {
     let _turn = ARRIVING.acquire().await;
     let body = read_body(body, MAX_JOB_BYTES, BODY_TIMEOUT).await?;
-    log(&shared, compute(move || Ok(owned_by(person, parse_document(&body)?))).await?, &caller).await
+    let job = compute(move || parse_document(&body)).await?;
+    let neighbours = shared.read(|catalog| Ok(shared.neighbours(catalog)))?;
+    log(&shared, owned_by(&caller, person, job, &neighbours)?, &caller).await
 }
 
-/// A job that names no owner belongs to the person who is signed in. With an API token it is logged as it was sent.
-fn owned_by(person: Option<Person>, job: Job) -> Job {
-    let notes = Notes::of(&job);
-    match person.filter(|_| notes.owner.is_empty()) {
-        Some(person) => Job { notes: Notes { owner: person.name, ..notes }.text(), ..job },
-        None => job,
+/// A job that names no owner belongs to the person who is signed in, and one that names no team to the caller's. With an
+/// API token of no team it is logged as it was sent.
+fn owned_by(
+    caller: &Caller,
+    person: Option<Person>,
+    job: Job,
+    neighbours: &Neighbours,
+) -> Result<Job, Problem> {
+    let (sent, mut open) = (Notes::of(&job), Notes::of(&job));
+    if let Some(person) = person.filter(|_| sent.owner.is_empty()) {
+        open.owner = person.name;
     }
+    if sent.team.is_empty() {
+        open.team = neighbours.team_for(&job.name, caller)?;
+    }
+    // Notes that have an excess are to be refused, and would lose it here.
+    Ok(if open == sent || Notes::excess(&job).is_some() { job } else { completed(job, open) })
 }
 
 /// Checks `job`, and logs it unless it is logged already.
-pub(super) async fn log(
-    shared: &Shared,
-    job: Job,
-    Caller(token): &Caller,
-) -> Result<Json<JobReport>, Problem> {
+pub(super) async fn log(shared: &Shared, job: Job, caller: &Caller) -> Result<Json<JobReport>, Problem> {
     let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
     let (job, lists) = compute(move || prepare(job, &trust)).await?;
     shared.catch_up().await?;
@@ -93,25 +112,26 @@ pub(super) async fn log(
     }
     shared.check_lists(&job, &lists).await?;
     // Blobs are kept for good, so none is stored for a job that plainly has no room.
-    shared.admit(&job).await?;
+    shared.admit(&job, caller).await?;
     for list in lists {
         shared.ledger.put_blob(Visibility::Public, list).await.map_err(ledger_down)?;
     }
     // This comes first, so that a request that fails in between and is repeated leaves the job with it.
     if let Some(coverage) = shared.read(|catalog| Ok(shared.neighbours(catalog)))?.coverage_for(&job) {
-        _ = append(shared, &coverage, token).await?;
+        // It is the deployment's own job, whoever needs it first.
+        _ = append(shared, &coverage, &Caller::named(&caller.name)).await?;
     }
-    append(shared, &job, token).await
+    append(shared, &job, caller).await
 }
 
-async fn append(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<Json<JobReport>, Problem> {
+async fn append(shared: &Shared, job: &Arc<CheckedJob>, caller: &Caller) -> Result<Json<JobReport>, Problem> {
     let mut obstacle = not_witnessed();
-    let (id, name) = (job.id().short(), &job.name);
+    let (id, name, token) = (job.id().short(), &job.name, &caller.name);
     let logging = async {
         let entry = Entry::Job(Job::clone(job));
         // Optimistic concurrency: the ledger refuses the job if another was logged since the check. So of two
         // fronts that race for the last room, one wins, and the other checks again and finds none.
-        while let Some(logged) = shared.admit(job).await? {
+        while let Some(logged) = shared.admit(job, caller).await? {
             if let Err(error) = shared.ledger.append_job(&entry, logged).await {
                 obstacle = ledger_down(error);
                 if obstacle.status.is_client_error() {
@@ -155,7 +175,9 @@ pub(super) fn prepare(mut job: Job, trust: &Trust) -> Result<(Arc<CheckedJob>, V
 pub(super) fn check_name(name: &str) -> Result<(), Problem> {
     // A name goes into paths, where dots alone mean something else.
     if name.trim_matches([' ', '.']).is_empty() || name.len() > MAX_NAME_BYTES {
-        let detail = format!("give the job a name of 1 to {MAX_NAME_BYTES} bytes");
+        let detail = format!(
+            "give the job a name of 1 to {MAX_NAME_BYTES} bytes, with more in it than dots and spaces"
+        );
         return Err(Problem::bad_request("bad_name", detail));
     }
     if looks_like_id(name) {
@@ -174,32 +196,42 @@ impl Shared {
     pub(super) fn neighbours(&self, catalog: &Catalog) -> Neighbours {
         let now = Slot::at(catalog.position().time());
         let jobs = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| &logged.job);
-        let counts =
-            |job: &&Arc<CheckedJob>| job.slots.end > now.day().slots().start && !self.groups.is_retired(job);
-        let jobs = jobs.filter(counts).cloned().collect();
+        let jobs: Vec<_> = jobs.collect();
+        let (amended, newest) =
+            (Amended::of(catalog), jobs.iter().map(|&job| (job.name.clone(), job.clone())).collect());
+        let counts = |job: &&Arc<CheckedJob>| {
+            amended.lasts_until(job, now.day().slots().start) && !self.groups.is_retired(job)
+        };
+        let jobs = jobs.into_iter().filter(counts).cloned().collect();
         let configuration = self.groups.configuration();
         let retired = configuration.retired.clone();
         let renewing = admission::renewing(catalog, &retired).into_iter().cloned().collect();
         let earliest = admission::earliest_start(catalog.position().time());
         Neighbours {
             trust: catalog.trust().clone(),
+            phones: configuration.document.phones(),
             now,
             earliest,
             jobs,
             renewing,
             retired,
+            amended,
+            newest,
+            quotas: configuration.document.teams.iter().map(|(name, it)| (name.clone(), it.quota)).collect(),
             schema: Arc::new(move || configuration.document.schema.parse().ok()),
             logged: catalog.job_entries() as usize,
         }
     }
 
     /// Checks `job` against the log as it is now, and returns how many jobs that holds. `None` if it holds this one.
-    async fn admit(&self, job: &Arc<CheckedJob>) -> Result<Option<usize>, Problem> {
+    async fn admit(&self, job: &Arc<CheckedJob>, caller: &Caller) -> Result<Option<usize>, Problem> {
         let look =
             |catalog: &Catalog| catalog.index_of(&job.id()).is_none().then(|| self.neighbours(catalog));
         let (Some(neighbours), job) = (self.read(|catalog| Ok(look(catalog)))?, job.clone()) else {
             return Ok(None);
         };
+        neighbours.authorize(&job, caller)?;
+        self.check_stage(&job, &neighbours, caller)?;
         compute(move || neighbours.admit(&job).map(|()| Some(neighbours.logged))).await
     }
 
@@ -226,18 +258,22 @@ impl Shared {
 impl Neighbours {
     /// Those in a real deployment that has logged nothing by this Unix `time`.
     pub fn none(time: u64, schema: &Schema) -> Self {
-        let (jobs, renewing, retired) = Default::default();
+        let (jobs, renewing, retired, amended, newest, quotas) = Default::default();
         let (now, earliest) = (Slot::at(time), admission::earliest_start(time));
         let schema = schema.clone();
         let schema = Arc::new(move || Some(schema.clone()));
         Self {
             trust: crate::keyless_trust().into(),
+            phones: protocol::REFERENCE_FLEET,
             schema,
             now,
             earliest,
             jobs,
             renewing,
             retired,
+            amended,
+            newest,
+            quotas,
             logged: 0,
         }
     }
@@ -259,11 +295,21 @@ impl Neighbours {
             self.renewing.retain(|it| it.name != job.name);
             self.renewing.extend(admission::can_renew(&job).then(|| job.clone()));
         }
+        self.newest.insert(job.name.clone(), job.clone());
         self.jobs.push(job);
     }
 
     /// Refuses a job that phones would not answer from start to end, or whose name is in use then.
     pub fn admit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
+        self.check_amendment(job)?;
+        let mut after = self.clone();
+        after.amended.add(job, self.jobs.iter().map(|it| &**it));
+        after.jobs.retain(|it| after.amended.lasts_until(it, it.slots.start));
+        after.check_fit(job)
+    }
+
+    /// The rest of [`Self::admit`], once any jobs that `job` amends have been cut short.
+    fn check_fit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
         let conflict = |code, detail: String| Problem::new(StatusCode::CONFLICT, code, detail);
         // Phones that have checked in this hour were not asked. A test deployment's phones wait for their jobs.
         let earliest = if self.trust.no_noise_jobs { self.now } else { self.earliest };
@@ -278,13 +324,15 @@ impl Neighbours {
             self.admit(&coverage)?;
             let mut with_it = self.clone();
             with_it.add(coverage);
-            return with_it.admit(job);
+            return with_it.check_fit(job);
         }
-        let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();
-        let namesakes: Vec<_> = others.iter().filter(|other| other.name == job.name).collect();
-        if namesakes.len() >= MAX_UNFINISHED_JOBS || namesakes.iter().any(|it| it.slots.overlaps(job.slots)) {
+        let namesakes: Vec<_> =
+            self.jobs.iter().filter(|it| it.name == job.name && it.id() != job.id()).collect();
+        if namesakes.len() >= MAX_UNFINISHED_JOBS
+            || namesakes.iter().any(|it| self.amended.slots(it).overlaps(job.slots))
+        {
             let detail = format!(
-                "another job named {} has not ended; start after it ends, retire it, or choose another name",
+                "another job named {} has not ended; start after it ends, amend it, retire it, or choose another name",
                 job.name
             );
             return Err(conflict("name_taken", detail));
@@ -306,15 +354,28 @@ impl Neighbours {
             );
             return Err(conflict("name_taken", detail));
         }
-        admission::check_with_renewals(&self.trust, job, &others, &self.renewing).map_err(|refusal| {
-            match refusal {
-                Refusal::Declined(_) | Refusal::OnTheEdge => {
-                    conflict("phones_would_refuse", refusal.to_string())
-                }
-                Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
-                Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
+        let holding = Holding::new(job.clone(), job.slots, admission::can_renew(job));
+        // Every team needs that job, and none can make room for it.
+        if !query::coverage::is_measured_by(job) {
+            self.check_quota(&holding)?;
+        }
+        self.check_offers(job).map_err(|refusal| match refusal {
+            _ if refusal.is_for_epsilon() => {
+                conflict("phones_would_refuse", format!("{refusal}{}", self.advice(&holding)))
             }
-        })
+            Refusal::Declined(_) | Refusal::OnTheEdge => conflict("phones_would_refuse", refusal.to_string()),
+            Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
+            Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
+        })?;
+        let no_room =
+            |why| conflict("too_costly", format!("the aggregators have no room for this job: {why}"));
+        self.lacks_room(job).map(no_room).map_or(Ok(()), Err)
+    }
+
+    /// Why a new `job` is too large for this deployment's fleet. A fleet that grows stops no renewal.
+    pub fn lacks_room(&self, job: &Job) -> Option<String> {
+        let is_exempt = self.trust.no_noise_jobs || question::Notes::of(job).renewal_of.is_some();
+        admission::check_room(job, self.phones).err().filter(|_| !is_exempt).map(|why| why.to_string())
     }
 }
 

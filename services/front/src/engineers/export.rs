@@ -42,17 +42,39 @@ pub(super) async fn sum(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let query = SumQuery::parse(&query.unwrap_or_default())?;
-    let keep = |all: &mut Vec<_>, job: &Arc<CheckedJob>, report| {
-        all.push((job.clone(), report));
-        Some(())
-    };
-    let (reports, _room) = shared.fold(job, query.selection, |_| Vec::new(), keep).await?;
+    let (reports, _room) = shared.reports(job, query.selection).await?;
     compute(move || Ok(Json(query.of(reports.iter().map(|(job, it)| (&**job, it)))?).into_response())).await
 }
 
+pub(super) async fn sums(
+    State(shared): State<Shared>,
+    Path((job, period)): Path<(String, String)>,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Problem> {
+    let period = period.parse().map_err(|why| Problem::not_found("unknown_period", why))?;
+    let query = SumQuery::parse(&query.unwrap_or_default())?;
+    let (reports, _room) = shared.reports(job, query.selection).await?;
+    compute(
+        move || Ok(Json(query.per(period, reports.iter().map(|(job, it)| (&**job, it)))?).into_response()),
+    )
+    .await
+}
+
 impl Shared {
+    async fn reports(
+        &self,
+        series: String,
+        selection: Selection,
+    ) -> Result<(Vec<(Arc<CheckedJob>, ReleaseReport)>, Room), Problem> {
+        let keep = |all: &mut Vec<_>, job: &Arc<CheckedJob>, report| {
+            all.push((job.clone(), report));
+            Some(())
+        };
+        self.fold(series, selection, |_| Vec::new(), keep).await
+    }
+
     /// Adds each selected release of `series` that is out to what `begin` makes of its jobs.
-    async fn fold<T: Send + 'static>(
+    pub(super) async fn fold<T: Send + 'static>(
         &self,
         series: String,
         selection: Selection,
@@ -81,7 +103,7 @@ impl Shared {
                         format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");
                     return Err(Problem::bad_request("too_many_rows", detail));
                 }
-                let rows = rows + report.rows.len() + report.totals.len();
+                let rows = rows + report.rows.len() + report.totals.len() + report.rest.len();
                 add(&mut all, &release.job, report).ok_or_else(unfit)?;
                 Ok((all, rows, room))
             })
@@ -99,5 +121,5 @@ fn select(series: &Series<'_>, selection: Selection) -> Result<(Vec<Arc<CheckedJ
     if jobs.is_empty() {
         return Err(Selection::no_such_length(current));
     }
-    Ok((jobs, series.releases(|job, slots| selection.includes(job, slots))))
+    Ok((jobs, series.releases(|job, slots| selection.includes(job, slots))?))
 }

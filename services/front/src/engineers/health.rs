@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use protocol::{GroupId, Hash, Slot, Weight, service::STATUS_PATH};
 use serde::Deserialize;
 use tokio::join;
-use transport::{Client, Method, Replicas};
+use transport::{Client, Method};
 
 use super::{ASKING, Shared, transparency::witnesses};
 use crate::{
@@ -23,11 +23,14 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The part of a replica's status that is passed on.
 #[derive(Deserialize)]
 struct Status {
-    replica: Raft,
+    /// A node has none.
+    replica: Option<Raft>,
     log_size: Option<u64>,
     witnessed_time: Option<u64>,
     measurement: Option<Hash>,
     waiting_for: Option<String>,
+    lacks: Option<String>,
+    refilling: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -45,9 +48,10 @@ pub(super) async fn cluster(State(shared): State<Shared>) -> Json<ClusterHealth>
     let groups = groups.map(async |(id, route)| GroupHealth {
         id,
         weight: weights.get(&id).copied(),
-        replicas: each(&route.replicas).await,
+        replicas: each(route.replicas.client(), &route.members).await,
     });
-    let (ledger, groups) = join!(each(shared.ledger.replicas()), join_all(groups));
+    let proposers = shared.ledger.replicas();
+    let (ledger, groups) = join!(each(proposers.client(), proposers.addresses()), join_all(groups));
     let (has_offer, witnesses) =
         shared.mirror.look(|log| (log.views.is_some(), witnesses(log))).unwrap_or_default();
     Json(ClusterHealth { has_offer, ledger, groups, witnesses })
@@ -57,23 +61,25 @@ fn weights(log: &Log) -> Option<BTreeMap<GroupId, Weight>> {
     Some(log.catalog.current_offer(Slot::at(log.catalog.position().time()))?.weights().collect())
 }
 
-async fn each(replicas: &Replicas) -> Vec<ReplicaHealth> {
-    join_all(replicas.addresses().iter().map(|address| one(replicas.client(), address.clone()))).await
+async fn each(client: &Client, addresses: &[String]) -> Vec<ReplicaHealth> {
+    join_all(addresses.iter().map(|address| one(client, address.clone()))).await
 }
 
 async fn one(client: &Client, address: String) -> ReplicaHealth {
-    let Status { replica, log_size, witnessed_time, measurement, waiting_for } =
+    let Status { replica, log_size, witnessed_time, measurement, waiting_for, lacks, refilling } =
         match ask(client, &address).await {
             Ok(status) => status,
             Err(why) => return ReplicaHealth { address, note: Some(why.to_string()), ..Default::default() },
         };
-    let state = match (replica.role.as_str(), replica.in_touch) {
-        ("Leader", true) => ReplicaState::Leader,
-        ("Follower", true) => ReplicaState::Follower,
-        ("Leader" | "Follower", false) => ReplicaState::CutOff,
+    let state = match replica.as_ref().map(|it| (it.role.as_str(), it.in_touch)) {
+        Some(("Leader", true)) => ReplicaState::Leader,
+        Some(("Follower", true)) => ReplicaState::Follower,
+        Some(("Leader" | "Follower", false)) => ReplicaState::CutOff,
+        None if lacks.is_none() => ReplicaState::Serving,
         _ => ReplicaState::CatchingUp,
     };
-    let note = replica.waiting_for.map(|what| format!("waits for {what}")).or(waiting_for);
+    let awaited = replica.and_then(|it| it.waiting_for).or(lacks).or(refilling);
+    let note = awaited.map(|what| format!("waits for {what}")).or(waiting_for);
     ReplicaHealth { address, state, log_size, witnessed_time, measurement, note }
 }
 

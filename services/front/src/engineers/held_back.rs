@@ -45,10 +45,10 @@ pub(super) async fn estimate(
     let unknown = || Problem::not_found("unknown_release", "the job does not run until that slot");
     let (end, reader) = (Slot(end.parse().map_err(|_| unknown())?), shared.clone());
     let look = move || {
-        reader.read_series(&job, |catalog, series| {
+        reader.read_series(&job, |_, series| {
             let ran = series.jobs.iter().rfind(|it| it.job.slots.start < end && end <= it.job.slots.end);
             let job = ran.ok_or_else(unknown)?.job.clone();
-            Ok((sources(catalog, &job, end), job))
+            Ok((sources(&*super::about(series.log, &job)?, &job, end), job))
         })
     };
     let (sources, job) = compute(look).await?;
@@ -78,6 +78,8 @@ pub(crate) fn sources(catalog: &Catalog, job: &CheckedJob, end: Slot) -> Option<
     let running = catalog.jobs().values().map(|logged| &logged.job).filter(|it| it.slots.overlaps(job.slots));
     let mut references: Vec<_> =
         running.filter_map(|it| Some((it, HeldBack::column_of_phones(it, &table)?))).collect();
+    // The estimate shows something of their numbers, and a reader who checks it must be able to fetch them.
+    references.retain(|(it, _)| super::teams::newest(catalog, &it.name).readers.is_none());
     // The job with fewest cohorts withholds least.
     references.sort_by_key(|(job, _)| (job.cohorts(), job.id()));
     let of = |slots: Slots| {

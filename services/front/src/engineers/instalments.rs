@@ -101,9 +101,10 @@ impl<'a> Instalments<'a> {
         let phone_days =
             days.clone().flat_map(|(_, day)| self.of(*day, self.region.and_then(label)).map(|it| it.1));
         let phone_days: Option<Vec<_>> = phone_days.collect();
+        let parts = MAX_DAYS_AGO as usize + usize::from(self.by_day.awaits_actions);
         Completion {
             is_final: withheld.is_some()
-                && phone_days.as_ref().is_some_and(|it| it.len() == days.count() * MAX_DAYS_AGO as usize),
+                && phone_days.as_ref().is_some_and(|it| it.len() == days.count() * parts),
             phone_days: withheld.and(phone_days).map(|it| coverage::sum(it.into_iter())),
             withheld,
             cohorts: cohorts.len() as u64,
@@ -112,17 +113,37 @@ impl<'a> Instalments<'a> {
 
     /// For one cohort, which was `released` on some days.
     fn withheld(&self, labels: &[Value], released: &BTreeSet<Day>) -> Option<Interval> {
-        let all = self.of(self.days[&labels[self.by_day.dimension]], self.region.map(|at| &labels[at]));
-        let all: Vec<_> = all.map(|(day, it)| Some((released.contains(&day), it?))).collect::<Option<_>>()?;
+        let (day, region) = (self.days[&labels[self.by_day.dimension]], self.region.map(|at| &labels[at]));
+        let all = self.of(day, region).map(|(day, it)| Some((released.contains(&day), it?)));
+        let all: Vec<_> = all.collect::<Option<_>>()?;
         let [shown, hidden] = [true, false]
             .map(|is_released| coverage::sum(all.iter().filter(|it| it.0 == is_released).map(|it| it.1)));
         (shown.value > 0.0).then(|| hidden.scaled(shown.value.recip()))
     }
 
     /// The releases that have an instalment of `day`, each with its phone-days if those are known.
+    ///
+    /// A phone that keeps a day for its actions, and then stays away for a week, never sends it. It did send that day to
+    /// the jobs that wait for nothing, so the difference is measured, and counts as an eighth instalment that is withheld.
     fn of(&self, day: Day, region: Option<&Value>) -> impl Iterator<Item = (Day, Option<Total>)> {
+        let whole = |awaits_actions| {
+            let all = self.sent(ByDay { awaits_actions, ..self.by_day }, day, region).map(|it| it.1);
+            let all = all.collect::<Option<Vec<_>>>().filter(|it| it.len() == MAX_DAYS_AGO as usize)?;
+            Some(Total::sum(all.into_iter()))
+        };
+        let unsent = || Some(Total::sum([whole(false)?, whole(true)?.scaled(-1.0)].into_iter()));
+        let unsent = self.by_day.awaits_actions.then(unsent).flatten();
+        self.sent(self.by_day, day, region).chain(unsent.map(|it| (Day(day.0 + MAX_DAYS_AGO + 1), Some(it))))
+    }
+
+    fn sent(
+        &self,
+        by_day: ByDay,
+        day: Day,
+        region: Option<&Value>,
+    ) -> impl Iterator<Item = (Day, Option<Total>)> {
         self.releases.range(Day(day.0 + 1)..=Day(day.0 + MAX_DAYS_AGO)).map(move |(later, report)| {
-            let phone_days = report.coverage.of_instalment(self.by_day, region, later.0 - day.0);
+            let phone_days = report.coverage.of_instalment(by_day, region, later.0 - day.0);
             let none = (report.coverage.check_ins == 0).then(|| Total::sum([].into_iter()));
             (*later, none.or(phone_days.filter(|_| report.hours_missed == 0)))
         })
@@ -137,7 +158,7 @@ mod tests {
     use query::{Caveat, Schema, coverage::Census};
 
     use super::*;
-    use crate::api::{Context, Coverage, Denominator, Format, Selection, Table, label, sum};
+    use crate::api::{Bound, Context, Coverage, Denominator, Format, Samples, Selection, Table, label, sum};
 
     /// The first day of one region of 200,000 phones, with the aggregators' noise. One in 50 is warned once. A twentieth are a day
     /// late, and `busier` times as many of those are warned.
@@ -172,7 +193,9 @@ mod tests {
             }
         };
         let report = |day: u32| {
-            let covered = [vec![200_000, 25 * 200_000, 0, 190_000, 10_000], vec![0; 12]].concat();
+            // The late ones never send the day to a job that waits for actions.
+            let days = [[190_000, 10_000, 0, 0, 0, 0, 0], [190_000, 0, 0, 0, 0, 0, 0]].concat();
+            let covered = [vec![200_000, 25 * 200_000, 0], days].concat();
             let measured = release(census, Day(day).slots(), [(0, covered.clone()), (250, covered)]);
             let censuses = vec![Arc::new(Census::of(census, &measured).unwrap())];
             let coverage = Coverage {
@@ -245,6 +268,32 @@ mod tests {
     #[test]
     fn a_sum_over_a_dimension_that_lacks_values_is_a_lower_bound() {
         let row = first_day(1, 0, &[Caveat::Unlisted { column: "region".into() }]).rows.remove(0);
-        assert!(row.estimates[1].at_least && row.per_1000[0].at_least);
+        assert!(row.estimates[1].at_least && row.per_1000[0].bound == Some(Bound::OfLowerBounds));
+    }
+
+    #[test]
+    fn a_day_allows_for_the_phones_that_kept_it_for_actions_until_it_was_too_old() {
+        let jobs = selecting("COUNTIF(action = 'reported')");
+        let counts: Vec<_> =
+            (0..100).map(|seed| first_day_of(&jobs, 0, seed, &[]).rows[0].estimates[1]).collect();
+        let held = counts.iter().filter(|it| !it.at_least && (it.low..=it.high).contains(&4400)).count();
+        let mean = counts.iter().map(|it| it.value).sum::<i64>() / 100;
+        assert!(held >= 93 && (3920..4400).contains(&mean), "{held}, {mean}");
+    }
+
+    #[test]
+    fn numbers_that_rest_on_lower_bounds_are_marked_in_exports_and_metrics() {
+        let jobs = selecting("5000 - COUNT(*) AS rest, COUNT(*)");
+        let unlisted = vec![Caveat::Unlisted { column: "region".into() }];
+        // A twentieth of the uploads have no sign of the day before, and may have been offline.
+        for (caveats, mark) in [(vec![], "at_most:n_per_1000"), (unlisted, "of_lower_bounds:rest")] {
+            let mut day = first_day_of(&jobs, 1, 0, &caveats);
+            let page = Samples::page(&[Box::new(Samples::of("a", &day, 0))]);
+            assert!(page.contains(&format!("caveat=\"{mark}\"}} 1")), "{page}");
+            day.rows[0].labels = ["1970-01-01", "IN"].map(|it| Value::Name(it.into())).into();
+            let mut table = Table::default();
+            table.add_rows(&jobs[0], &day).unwrap();
+            assert!(String::from_utf8(table.write(Format::Csv)).unwrap().contains(mark));
+        }
     }
 }

@@ -2,21 +2,26 @@
 
 use std::collections::BTreeSet;
 
+use admission::Amended;
 use axum::{
     Extension, Json,
     extract::{Path, State},
 };
 use configuration::Change;
+use log_copy::{Account, LogCopy};
 use protocol::{Catalog, Hash, Job, LoggedJob, Slot};
 use question::Notes;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, auth::Caller, ledger_down};
+use super::{
+    Shared, ledger_down,
+    teams::{Caller, newest},
+};
 use crate::api::{JobReport, JobState, JobSummary};
 
 pub(super) async fn list(State(shared): State<Shared>) -> Result<Json<Vec<JobSummary>>, Problem> {
-    shared.read(|catalog| {
-        Ok(Json(shared.summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it))))
+    shared.look(|log| {
+        Ok(Json(shared.summaries(log, log.catalog.in_log_order(log.catalog.jobs()).map(|(_, it)| it))))
     })
 }
 
@@ -35,7 +40,8 @@ pub(super) async fn retire(
 ) -> Result<Json<JobSummary>, Problem> {
     shared.catch_up().await?;
     let (current, mut retired, known) = shared.read_series(&job, |catalog, series| {
-        let now = Slot::at(catalog.position().time());
+        let (now, name) = (Slot::at(catalog.position().time()), &series.current().job.name);
+        caller.require_owner(name, &newest(catalog, name).team)?;
         // The last term too, which would be renewed even if it has ended.
         let terms = admission::terms_of(catalog, &series.current().job);
         let live = series.jobs.iter().map(|logged| &logged.job).chain(terms.iter().copied());
@@ -72,7 +78,7 @@ pub(super) async fn retire(
             break;
         }
     }
-    tracing::info!(job, token = caller.0, "retired a job");
+    tracing::info!(job, token = caller.name, "retired a job");
     // A successor ends the renewals before it, and frees their room. So they can go on only if they are admitted again.
     let resumed = |catalog: &Catalog| {
         Ok(admission::term_to_resume(catalog, &shared.groups.configuration().retired, &current))
@@ -108,9 +114,9 @@ fn refuse_gap(catalog: &Catalog, retired: &BTreeSet<Hash>, successor: &Hash) -> 
 
 impl Shared {
     pub(super) fn describe(&self, job: &str) -> Result<Json<JobReport>, Problem> {
-        self.read_series(job, |catalog, series| {
+        self.read_series(job, |_, series| {
             let (logged, mut terms) =
-                (series.current(), self.summaries(catalog, series.jobs.iter().copied()));
+                (series.current(), self.summaries(series.log, series.jobs.iter().copied()));
             let running_cost =
                 admission::spending::running_cost(terms.iter().filter_map(|term| term.spending));
             terms.retain(|term| term.id == logged.job.id());
@@ -120,38 +126,41 @@ impl Shared {
 
     pub(super) fn summaries<'a>(
         &self,
-        catalog: &Catalog,
+        log: &LogCopy,
         jobs: impl Iterator<Item = &'a LoggedJob>,
     ) -> Vec<JobSummary> {
+        let catalog = &log.catalog;
         let renewing = admission::renewing(catalog, &self.groups.configuration().retired);
         let terms = renewing.into_iter().flat_map(|job| admission::terms_of(catalog, job));
         let renewing: BTreeSet<_> = terms.map(|job| job.id()).collect();
-        jobs.map(|logged| self.summary(catalog, logged, renewing.contains(&logged.job.id()))).collect()
+        let amended = Amended::of(catalog);
+        jobs.map(|it| self.summary(log, it, renewing.contains(&it.job.id()), &amended)).collect()
     }
 
-    fn summary(&self, catalog: &Catalog, logged: &LoggedJob, renews: bool) -> JobSummary {
-        let (job, now) = (&logged.job, Slot::at(catalog.position().time()));
-        let Notes { owner, description, renewal_of, .. } = Notes::of(job);
+    fn summary(&self, log: &LogCopy, logged: &LoggedJob, renews: bool, amended: &Amended) -> JobSummary {
+        let (job, now) = (&logged.job, Slot::at(log.catalog.position().time()));
+        let Account { releases: releases_charged, spending } = log.account(logged);
+        let Notes { owner, team, description, renewal_of, .. } = Notes::of(job);
         JobSummary {
             id: job.id(),
             name: job.name.clone(),
             owner,
+            team,
             description,
             renews,
+            alerts: query::outbreaks::Watch::of(job).is_some(),
             renewal_of,
             slots: job.slots,
+            amended_at: amended.at(job),
             state: match now {
                 _ if self.groups.is_retired(job) => JobState::Retired,
+                now if !amended.lasts_until(job, now) => JobState::Ended,
                 now if now < job.slots.start => JobState::Scheduled,
-                now if now < job.slots.end => JobState::Running,
-                _ => JobState::Ended,
+                _ => JobState::Running,
             },
             releases_scheduled: releases_scheduled(job),
-            releases_charged: logged.releases.len(),
-            spending: admission::spending::spending(
-                job,
-                logged.releases.values().map(|it| (it.slots, it.share)),
-            ),
+            releases_charged,
+            spending,
         }
     }
 }

@@ -5,9 +5,10 @@ use std::{
     sync::Arc,
 };
 
-use axum::{extract::State, response::IntoResponse};
+use axum::{Extension, extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
-use protocol::{Catalog, Entry, Hash, Slot, Slots};
+use log_copy::LogCopy;
+use protocol::{Entry, Hash, Slot, Slots};
 use transport::Problem;
 
 use super::{
@@ -15,6 +16,7 @@ use super::{
     releases::{charged, report},
     room::keep_largest,
     series::{Listed, Series},
+    teams::{Caller, newest},
 };
 use crate::api::{Context, Samples};
 
@@ -26,39 +28,44 @@ pub(super) type Rendered = HashMap<Hash, Kept>;
 /// What is kept under the id of a release's entry. Nothing but the context can change.
 type Kept = (Context, Arc<Samples>);
 
-pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
+pub(super) async fn results(
+    State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
+) -> Result<impl IntoResponse, Problem> {
     let reader = shared.clone();
-    let recent = compute(move || reader.read(|catalog| Ok(reader.recent_releases(catalog)))).await?;
+    let recent = compute(move || reader.look(|log| reader.recent_releases(log))).await?;
     let mut rendered = shared.rendered.lock().await;
-    let mut page = Vec::new();
-    for releases in recent.into_values() {
+    let (mut all, mut page) = (Rendered::new(), Vec::new());
+    for ((name, _), releases) in recent {
+        let may_read = shared.read(|catalog| Ok(caller.may_read(&newest(catalog, &name))))?;
         for release in releases.into_iter().rev() {
-            if let Some(samples) = shared.samples(release, &rendered).await? {
-                page.push(samples);
+            if let Some((id, kept)) = shared.samples(release, &rendered).await? {
+                page.extend(may_read.then(|| kept.1.clone()));
+                all.insert(id, kept);
                 break;
             }
         }
     }
-    *rendered = page.iter().cloned().collect();
-    let page: Vec<_> = page.into_iter().map(|(_, (_, samples))| samples).collect();
+    *rendered = all;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], compute(move || Ok(Samples::page(&page))).await?))
 }
 
 impl Shared {
     /// For each name and length of release, those that are recent enough for the page, oldest first.
-    fn recent_releases(&self, catalog: &Catalog) -> BTreeMap<(String, u32), Vec<Listed>> {
+    fn recent_releases(&self, log: &LogCopy) -> Result<BTreeMap<(String, u32), Vec<Listed>>, Problem> {
+        let catalog = &log.catalog;
         let now = Slot::at(catalog.position().time());
         let is_recent = |slots: Slots| slots.end <= now && now < slots.end.plus(slots.len() + KEPT_HOURS);
         let jobs = catalog.jobs().values().filter(|logged| logged.releases.keys().copied().any(is_recent));
         let names: BTreeSet<_> = jobs.map(|logged| &logged.job.name).collect();
         let mut recent = BTreeMap::<_, Vec<_>>::new();
         for name in names {
-            let series = Series::find(catalog, name, |job| self.groups.is_retired(job));
-            for release in series.iter().flat_map(|series| series.releases(|_, slots| is_recent(slots))) {
+            let Some(series) = Series::find(log, name, |job| self.groups.is_retired(job)) else { continue };
+            for release in series.releases(|_, slots| is_recent(slots))? {
                 recent.entry((release.job.name.clone(), release.slots.len())).or_default().push(release);
             }
         }
-        recent
+        Ok(recent)
     }
 
     /// `None` if the release is not out.

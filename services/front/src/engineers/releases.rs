@@ -22,8 +22,8 @@ use protocol::{
 use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, ledger_down, report::label_rows, room::Room, series::Listed};
-use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
+use super::{Shared, about, compute, ledger_down, report::label_rows, room::Room, series::Listed};
+use crate::api::{Context, Logged, Page, ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -38,16 +38,17 @@ type ReleasePath = Path<(String, String, String)>;
 pub(super) async fn list(
     State(shared): State<Shared>,
     Path(job): Path<String>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let reader = shared.clone();
-    let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
+    let (reader, page) = (shared.clone(), Page::parse(&query.unwrap_or_default())?);
+    let schedule = compute(move || reader.read_series(&job, |_, series| series.page(page)));
     let shared = &shared;
-    let summarise = |Listed { job, slots, share, hours_missed, standing }| async move {
+    let summarise = |(number, Listed { job, slots, share, hours_missed, standing })| async move {
         let standing = match charged(standing) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
         };
-        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed })
+        Ok(ReleaseSummary { number, job: job.id(), slots, share, standing, hours_missed })
     };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
@@ -94,9 +95,10 @@ pub(super) fn report(
 impl Shared {
     pub(super) async fn context(&self, Listed { job, slots, .. }: &Listed) -> Result<Context, Problem> {
         let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await.ok());
-        let logged =
-            compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, schema.as_ref()))))
-                .await?;
+        let logged = compute(move || {
+            reader.look(|log| Ok(Logged::of(&*about(log, &asked)?, &asked, slots, schema.as_ref())))
+        })
+        .await?;
         let mut releases = Vec::new();
         for entry in logged.wanted() {
             let blob = self.numbers(&entry).await?.ok();
@@ -130,7 +132,7 @@ impl Shared {
             reader.read_series(&job, |_, series| {
                 let detail = "the job has no release of those slots; see `tally release list`";
                 let release = slots.and_then(|slots| series.release(slots));
-                release.ok_or_else(|| Problem::not_found("unknown_release", detail))
+                release.ok_or_else(|| Problem::not_found("unknown_release", detail))?
             })
         })
         .await?;
@@ -138,7 +140,7 @@ impl Shared {
         Ok((release, self.numbers(&entry).await?.map_err(not_out)?))
     }
 
-    async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
+    pub(super) async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
         if self.known_releases().contains(&Hash::of(&encode(&(entry, self.endorsers()?)))) {
             return Ok(if entry.is_too_large {
                 ReleaseStanding::TooLarge
@@ -195,12 +197,15 @@ impl Shared {
         &self,
         entry: &ReleaseEntry,
         blob: Bytes,
-        endorsers: impl FnOnce(&Catalog) -> Endorsers,
+        endorsers: impl FnOnce(&Catalog) -> Endorsers + Send + 'static,
     ) -> Result<bool, Problem> {
-        let trust = self.read(|catalog| Ok(catalog.trust().clone()))?;
-        let quoted = compute(move || Ok(QuotedRelease::check(&blob, &trust))).await?;
-        let checked =
-            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &endorsers(catalog)))))?;
+        let (reader, job) = (self.clone(), entry.job);
+        let check = move |log: &log_copy::LogCopy| {
+            let (present, quoted) = (&log.catalog, QuotedRelease::check(&blob, log.catalog.trust()));
+            let catalog = about(log, &present.jobs().get(&job).ok_or_else(unfit)?.job)?;
+            Ok(quoted.and_then(|it| it.require_charged_in(&catalog, present, &endorsers(present))))
+        };
+        let checked = compute(move || reader.look(check)).await?;
         Ok(checked.is_ok_and(|it| (it.release().job, it.release().slots) == (entry.job, entry.slots)))
     }
 

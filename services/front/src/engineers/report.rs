@@ -7,7 +7,8 @@ use query::{
 };
 use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
 
-use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
+use super::subtotals::Subtotals;
+use crate::api::{Bound, Column, Context, Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
@@ -22,8 +23,9 @@ pub(crate) struct Columns {
     sources: Vec<usize>,
     /// For each of the release's columns, whether it is only a lower bound.
     is_bounded: Vec<bool>,
+    is_of_events: bool,
     notes: Notes,
-    rollup: bool,
+    pub rollup: bool,
 }
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
@@ -73,6 +75,7 @@ pub fn label_rows(
         is_ordered: false,
         rows: Vec::new(),
         totals: Vec::new(),
+        rest: Vec::new(),
         left_out: Vec::new(),
     };
     report.set_shares(job, can_answer);
@@ -92,11 +95,12 @@ pub fn label_rows(
                 .and(report.coverage.of_instalment(by_day, region.as_ref(), days_ago as u32))
                 .map(Total::interval);
         }
-        report.divide(&mut row, base, columns.by_day.is_none());
+        report.divide(&mut row, base, region.as_ref(), columns.by_day.is_none(), &columns);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
     report.withheld = (!job.is_opaque()).then(withheld);
+    Subtotals::of(&report, &[(job, &report)]).add_to(&mut report);
     report.apply(&columns.notes);
     Some(report)
 }
@@ -112,6 +116,12 @@ pub(super) fn noisy(job: &Job, scheduled: &Scheduled<'_>, values: &[i64]) -> Vec
             cap: f64::from(cap) * f64::from(scheduled.slots.days_touched()),
         })
         .collect()
+}
+
+/// The columns of one `cohort` of `report`, as they were released.
+pub(crate) fn totals_of_cohort(job: &CheckedJob, report: &ReleaseReport, cohort: u64) -> Option<Vec<Total>> {
+    let row = report.every_row().find(|row| row.cohort == Some(cohort))?;
+    Some(noisy(job, &job.scheduled(report.slots)?, &Columns::of(job).as_released(row)))
 }
 
 impl Columns {
@@ -133,6 +143,7 @@ impl Columns {
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
+            is_of_events: question.as_ref().is_some_and(|it| it.from != question::CHECK_INS),
             rollup: question.is_some_and(|it| it.rollup),
             notes,
         }
@@ -169,7 +180,9 @@ impl Columns {
         let phones = query::phones_behind(report.coverage.check_ins, report.slots);
         let measure = |Measure { formula, .. }: &Measure| {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
-            Some(estimated.measure(formula, report.slots, &labels)?.scaled(scale))
+            let is_known = !(report.coverage.is_after_outage()
+                && query::rests_on_backlog(formula, report.slots, &labels));
+            Some(estimated.measure(formula, report.slots, &labels).filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
             cohort: None,
@@ -183,8 +196,11 @@ impl Columns {
                 .collect(),
             measures: self.notes.measures.iter().map(measure).collect(),
             measures_at_least: Vec::new(),
+            measures_of_lower_bounds: Vec::new(),
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
+            grouped_by: Vec::new(),
+            rest_of: Vec::new(),
             base: None,
             per_1000: Vec::new(),
         };
@@ -253,19 +269,39 @@ impl ReleaseReport {
         if !self.can_answer.is_some_and(coverage::is_nearly_all) {
             self.caveats.push(Caveat::OlderSdks);
         }
+        let is_hourly = |it: &Measure| matches!(it.formula, Formula::Hourly { .. });
+        if self.coverage.is_after_outage()
+            && Caveat::depends_on_backlog(job)
+            && (self.coverage.denominator == Denominator::CheckIns
+                || Notes::of(job).measures.iter().any(is_hourly))
+        {
+            self.caveats.push(Caveat::AfterOutage);
+        }
         if self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
         }
     }
 
     /// Divides the counts of `row` by its `base`. They are then marked as lower bounds, unless the phones in that base are all.
-    pub(super) fn divide(&self, row: &mut LabelledRow, base: Option<Interval>, is_base_whole: bool) {
+    pub(super) fn divide(
+        &self,
+        row: &mut LabelledRow,
+        base: Option<Interval>,
+        region: Option<&Value>,
+        is_base_whole: bool,
+        columns: &Columns,
+    ) {
         let lacks_old_phones = self.caveats.contains(&Caveat::OlderSdks);
         let has_old_phones = lacks_old_phones && self.coverage.denominator == Denominator::CheckIns;
         row.base = base.filter(|it| it.low > 0.0);
+        let is_moved = columns.is_of_events
+            && self.coverage.denominator == Denominator::CheckIns
+            && self.coverage.is_after_outage();
+        let is_low = has_old_phones || is_moved && self.coverage.extra_hours < 0.0;
+        let is_high = self.coverage.may_lack_days(region) || is_moved && self.coverage.extra_hours > 0.0;
         let rate = |count: Estimate| {
             let interval = coverage::per_thousand(count.interval(), row.base?)?;
-            Some(Rate { interval, at_least: count.at_least || has_old_phones })
+            Some(Rate::new(interval, Bound::of_opposed(count.at_least || is_low, is_high)))
         };
         row.per_1000 = self.counts().filter_map(|at| rate(row.estimates[at])).collect();
         row.estimates.iter_mut().for_each(|count| count.at_least |= lacks_old_phones || !is_base_whole);
@@ -278,7 +314,7 @@ impl ReleaseReport {
 }
 
 /// A cohort's value in each dimension that is not rolled up. `None` if no honest phone names the cohort.
-fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, rollup: bool) -> Option<Vec<Value>> {
+pub fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, rollup: bool) -> Option<Vec<Value>> {
     if job.is_opaque() {
         return Some(vec![Value::Name(domain_name::unpack(cohort)?)]);
     }
@@ -354,6 +390,39 @@ mod tests {
         assert_eq!(estimates(0, 100), [Some(447.0), Some(468.0)]);
         assert_eq!(estimates(0, 1000), [Some(45.0), Some(47.0)]);
         assert_eq!([estimates(1, 100), estimates(0, 0)], [[None, None], [None, None]]);
+    }
+
+    #[test]
+    fn after_an_outage_rates_for_each_check_in_are_marked_and_hours_before_midnight_have_no_estimate() {
+        let read = |select: &str, extra_hours| {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '1h') {select} GROUP BY 1"
+            );
+            let job = query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(48)).unwrap();
+            let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+            let values = [9000, 9000, 9000, 0][..job.columns()].to_vec();
+            let rows = [3, 4].map(|cohort: u64| Row { cohort: cohort.into(), values: values.clone() }).into();
+            let release =
+                Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(51), 1), rows };
+            let coverage = crate::api::Coverage { check_ins: 100_000, extra_hours, ..Default::default() };
+            let context = Context { coverage, can_answer: Some(coverage::ALL), ..Context::default() };
+            let report = label(&job, &domains, &release, Hash::default(), context).unwrap();
+            let sum = crate::api::sum(&[(&job, &report)], None, Default::default()).unwrap();
+            let [one, summed] = [report, sum].map(|it| {
+                let marks = it.caveats.iter().filter(|it| **it == Caveat::AfterOutage).count();
+                let estimates =
+                    Vec::from_iter(it.rows.iter().flat_map(|row| &row.measures).map(Option::is_some));
+                (marks, it.rows[0].per_1000[0].bound, estimates)
+            });
+            assert_eq!(one, summed);
+            one
+        };
+        let by_age = "hours_ago, COUNT(*) AS n FROM warnings";
+        assert_eq!(read(by_age, 1.0), (0, None, vec![true, true]));
+        assert_eq!(read(by_age, 6.0), (1, Some(Bound::AtMost), vec![true, false]));
+        assert_eq!(read(by_age, -6.0), (1, Some(Bound::AtLeast), vec![true, false]));
+        assert_eq!(read("language, COUNTIF(warnings_seen = 0) AS n FROM check_ins", 6.0), (1, None, vec![]));
+        assert_eq!(read("language, COUNT(*) AS n FROM check_ins", 6.0), (0, None, vec![]));
     }
 
     #[test]

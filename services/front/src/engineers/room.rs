@@ -43,9 +43,11 @@ impl Room {
             rows.iter().map(|row| 256 + 96 * numbers + 3 * names + 4 * label_bytes(job, domains, row));
         let detail = "that is too large for a front to label; ask for fewer releases with `from` and `to`, or use \
                       `tally release get` or `tally release export`, which label the `/raw` numbers on your own machine";
+        // A subtotal has its rest, and each grouping set may have a row for each that was released.
+        let copies = (1 + usize::from(Columns::of(job).rollup)) * Notes::of(job).grouping_sets.len().max(1);
         self.left = self
             .left
-            .checked_sub(needed.sum())
+            .checked_sub(copies * needed.sum::<usize>())
             .ok_or_else(|| Problem::bad_request("too_many_rows", detail))?;
         Ok(())
     }

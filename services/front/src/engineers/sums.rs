@@ -13,6 +13,7 @@ use super::{
     coverage::least,
     instalments::Instalments,
     report::{Columns, noisy},
+    subtotals::{self, Subtotals},
 };
 use crate::api::{Coverage, LabelledRow, ReleaseReport, Selection};
 
@@ -48,7 +49,7 @@ pub fn sum(
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
-    let (&(job, first), &(_, last)) = releases.first().zip(releases.last()).ok_or(SumError::Nothing)?;
+    let &(job, first) = releases.first().ok_or(SumError::Nothing)?;
     if !releases.iter().all(|(other, _)| asks_the_same(job, other)) {
         return Err(SumError::OtherQuestion);
     }
@@ -56,11 +57,35 @@ pub fn sum(
         return Err(SumError::NoSuchColumn(unknown.clone()));
     }
     let is_kept = |at: &usize| by.is_none_or(|names| names.contains(&first.dimensions[*at]));
-    let (kept, summed): (Vec<_>, Vec<_>) = (0..first.dimensions.len()).partition(is_kept);
+    let (all, mut notes) = (first.dimensions.len(), Notes::of(job));
+    let kept = Vec::from_iter((0..all).filter(is_kept));
+    // Subtotals have the withheld cohorts, and less noise than their sum.
+    let depth = if Columns::of(job).rollup && !job.is_opaque() { subtotals::depth(&kept) } else { all };
+    let mut report = add(releases, &kept, depth, selection)?;
+    if kept.len() == all {
+        Subtotals::of(&report, releases).add_to(&mut report);
+    } else {
+        // These are about the job's own cohorts, and not about sums of several.
+        (notes.grouping_sets, notes.having, notes.limit, notes.offset) = Default::default();
+    }
+    report.apply(&notes);
+    Ok(report)
+}
+
+/// That sum before the job's clauses, by the `kept` dimensions of the rows that have `depth` labels.
+pub(super) fn add(
+    releases: &[(&CheckedJob, &ReleaseReport)],
+    kept: &[usize],
+    depth: usize,
+    selection: Selection,
+) -> Result<ReleaseReport, SumError> {
+    let (&(job, first), &(_, last)) = releases.first().zip(releases.last()).ok_or(SumError::Nothing)?;
+    let summed = Vec::from_iter((0..depth).filter(|at| !kept.contains(at)));
+    let keeps_all = kept.len() == first.dimensions.len();
     let columns = Columns::of(job);
     let reports = || releases.iter().map(|(_, report)| *report);
     let days = columns.by_day.map(|it| Instalments::new(it, columns.region, reports(), selection.starts()));
-    let sums = add_up(releases, &columns, &kept, |row| days.as_ref().is_none_or(|it| it.wants(row)));
+    let sums = add_up(releases, &columns, kept, depth, |row| days.as_ref().is_none_or(|it| it.wants(row)));
     let level = |labels: &[Value]| kept.len() - labels.len();
     let estimator = Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
 
@@ -82,14 +107,20 @@ pub fn sum(
         dimensions: kept.iter().map(|at| first.dimensions[*at].clone()).collect(),
         rows: Vec::new(),
         totals: Vec::new(),
+        rest: Vec::new(),
         left_out: Vec::new(),
-        ..last.clone()
+        columns: last.columns.clone(),
+        measures: Vec::new(),
+        ..*last
     };
     for (at, column) in report.columns.iter_mut().enumerate() {
         let variances = reports().map(|it| it.columns[at].standard_deviation.powi(2));
         column.standard_deviation = variances.sum::<f64>().sqrt();
     }
-    for caveat in reports().flat_map(|it| &it.caveats).filter(|it| **it != Caveat::OlderSdks) {
+    for caveat in reports()
+        .flat_map(|it| &it.caveats)
+        .filter(|it| ![Caveat::OlderSdks, Caveat::AfterOutage].contains(it))
+    {
         if !report.caveats.contains(caveat) {
             report.caveats.push(caveat.clone());
         }
@@ -112,11 +143,11 @@ pub fn sum(
             size(&summed).saturating_mul(if days.is_some() { 1 } else { releases.len() as u64 }),
         );
         let mut row = columns.row(&estimator, level, &sum.totals, labels, &report);
-        row.cohort = sum.cohort.filter(|_| summed.is_empty() && days.is_none());
+        row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
         if !summed.is_empty() && columns.is_grouped_by_age() {
             columns.drop_hourly(&mut row);
         }
-        let completion = days.as_ref().map(|it| it.complete(&sum.rows, &kept));
+        let completion = days.as_ref().map(|it| it.complete(&sum.rows, kept));
         let cohorts = completion.as_ref().map_or(sum.rows.len() as u64, |it| it.cohorts);
         for (at, count) in row.estimates.iter_mut().enumerate() {
             // A withheld cohort's count is unknown, and not zero.
@@ -128,32 +159,31 @@ pub fn sum(
                 (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
             }
         }
-        let by_upload =
-            || report.coverage.base(region.and_then(|at| row.labels.get(at))).filter(|_| is_answered);
+        let region = region.and_then(|at| row.labels.get(at).cloned());
+        let by_upload = || report.coverage.base(region.as_ref()).filter(|_| is_answered);
         let (base, is_whole) =
             completion.map_or_else(|| (by_upload(), true), |it| (it.phone_days, it.is_final));
-        report.divide(&mut row, base, is_whole);
+        report.divide(&mut row, base, region.as_ref(), is_whole, &columns);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
-    report.withheld = first.withheld.map(|_| size(&kept) - report.rows.len() as u64);
-    // `HAVING` and `LIMIT` are about the job's own cohorts, and not about sums of several.
-    let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
-    report.apply(&if summed.is_empty() { notes } else { Notes { having, limit, offset, ..notes } });
+    report.withheld = first.withheld.map(|_| size(kept) - report.rows.len() as u64);
     Ok(report)
 }
 
-/// By the labels in the `kept` dimensions. Subtotals are of use only if those are all of them.
+/// By the labels in the `kept` dimensions. Rows with other than `depth` labels are of use only if all dimensions are kept.
 fn add_up<'a>(
     releases: &[(&CheckedJob, &'a ReleaseReport)],
     columns: &Columns,
     kept: &[usize],
+    depth: usize,
     is_wanted: impl Fn(&LabelledRow) -> bool,
 ) -> BTreeMap<Vec<Value>, Sum<'a>> {
     let mut sums = BTreeMap::<Vec<Value>, Sum<'a>>::new();
     for (job, report) in releases {
         let Some(scheduled) = job.scheduled(report.slots) else { continue };
-        let is_of_use =
-            |row: &&LabelledRow| [kept.len(), row.labels.len()].contains(&report.dimensions.len());
+        let is_of_use = |row: &&LabelledRow| {
+            row.grouped_by.is_empty() && (row.labels.len() == depth || kept.len() == report.dimensions.len())
+        };
         for row in report.every_row().filter(is_of_use).filter(|row| is_wanted(row)) {
             let labels = kept.iter().filter_map(|at| row.labels.get(*at).cloned()).collect();
             let totals = noisy(job, &scheduled, &columns.as_released(row));

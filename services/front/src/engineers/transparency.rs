@@ -12,7 +12,7 @@ use axum::{
 };
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use protocol::{Endorsers, Entry, Job, Slot, Subject, decode, encode};
+use protocol::{Endorsers, Job, Slot, Subject, encode};
 use tlog::{Ed25519, Signed, VerifierKey};
 use transport::Problem;
 
@@ -22,7 +22,7 @@ use crate::{
     mirror::Log,
 };
 
-/// Anyone can ask, so a record serves for this long, or until the next checkpoint. A retirement makes no checkpoint.
+/// Anyone can ask, so a record serves for this long, or until the next checkpoint or retirement.
 const KEEP: Duration = Duration::from_secs(1);
 
 /// How many endorsements there were when they were last listed, by which endorsers, and that list.
@@ -33,6 +33,8 @@ pub(super) struct Kept {
     note: String,
     endorsers: Endorsers,
     made: Instant,
+    /// How many jobs and builds were retired then.
+    retired: usize,
     json: Bytes,
     /// It depends on the entries alone, and can be slow to work out, so it lasts as long as the checkpoint.
     review: Review,
@@ -43,11 +45,14 @@ pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Pro
     let json = shared.mirror.look(|log| {
         let mut last = shared.last_record.lock().unwrap_or_else(PoisonError::into_inner);
         last.take_if(|kept| kept.note != log.note || kept.endorsers != endorsers);
-        let review = last.take_if(|kept| kept.made.elapsed() > KEEP).map(|kept| kept.review);
+        let retired = shared.groups.configuration().retired.len();
+        let review = last
+            .take_if(|kept| kept.made.elapsed() > KEEP || kept.retired != retired)
+            .map(|kept| kept.review);
         let work_out = || {
             let record = shared.record(
                 log,
-                review.unwrap_or_else(|| Review::of(&log.catalog, &endorsers)),
+                review.unwrap_or_else(|| log.reviewed.extended(log, &endorsers, &[]).review(&log.catalog)),
                 &endorsers,
             );
             let json = serde_json::to_vec(&record).expect("the record has only plain values");
@@ -55,6 +60,7 @@ pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Pro
                 note: log.note.clone(),
                 endorsers: endorsers.clone(),
                 made: Instant::now(),
+                retired,
                 json: json.into(),
                 review: record.review,
             }
@@ -76,11 +82,7 @@ pub(super) async fn endorsements(State(shared): State<Shared>) -> Result<Bytes, 
             return Ok(list.clone());
         }
         let known = catalog.endorsements().iter().filter(|(_, it)| endorsers.includes(&it.endorser));
-        let entries =
-            known.filter_map(|(id, _)| match decode(&catalog.entries()[catalog.index_of(id)? as usize]) {
-                Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
-                _ => None,
-            });
+        let entries = known.map(|(_, it)| it.signed());
         Ok(last.insert((inputs, encode(&entries.collect::<Vec<_>>()).into())).1.clone())
     })
 }
@@ -130,15 +132,13 @@ impl Shared {
                 .in_log_order(catalog.models())
                 .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
                 .collect(),
-            jobs: (self
-                .summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it))
-                .into_iter())
-            .map(|summary| JobReport {
-                job: Job::clone(&catalog.jobs()[&summary.id].job),
-                summary,
-                running_cost: None,
-            })
-            .collect(),
+            jobs: (self.summaries(log, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it)).into_iter())
+                .map(|summary| JobReport {
+                    job: Job::clone(&catalog.jobs()[&summary.id].job),
+                    summary,
+                    running_cost: None,
+                })
+                .collect(),
         }
     }
 }

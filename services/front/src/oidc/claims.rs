@@ -1,6 +1,6 @@
 //! Checking a token from the provider: a JSON Web Token (RFC 7519). No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jsonwebtoken::{
     AlgorithmFamily, DecodingKey, Validation,
@@ -22,6 +22,7 @@ const MAX_NAME_BYTES: usize = 200;
 pub struct Person {
     pub name: String,
     pub role: Role,
+    pub groups: BTreeSet<String>,
 }
 
 /// The provider's public keys, by their ids. A provider that has only one need not name it.
@@ -99,7 +100,8 @@ fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
         };
         Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail)
     })?;
-    Ok(Person { name: name.to_owned(), role: *role })
+    let groups = groups.iter().filter_map(Value::as_str).map(String::from).collect();
+    Ok(Person { name: name.to_owned(), role: *role, groups })
 }
 
 /// A list of one may be given as that one.
@@ -119,12 +121,8 @@ mod tests {
 
     /// Who has `claims`, under the guide's settings for the provider at `host`.
     fn by_the_guide(host: &str, claims: Value) -> Result<(String, Role), String> {
-        let blocks = concat!(
-            include_str!("../../../../docs/company.md"),
-            include_str!("../../../../docs/providers.md")
-        )
-        .split("```")
-        .filter_map(|it| it.strip_prefix("toml"));
+        let blocks =
+            include_str!("../../../../docs/company.md").split("```").filter_map(|it| it.strip_prefix("toml"));
         let settings: Value =
             toml::from_str(blocks.into_iter().find(|it| it.contains(host)).unwrap()).unwrap();
         let config = serde_json::from_value(settings["fronts"]["oidc"].clone()).unwrap();

@@ -21,6 +21,7 @@ use crate::{
 
 const NAMES_PATH: &str = "/blob-names";
 const NAMES_TIMEOUT: Duration = Duration::from_secs(30);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// The same until the first comparison, for which the proposer is not ready.
 const FIRST_COMPARE_AFTER: Duration = Duration::from_millis(50);
@@ -38,7 +39,16 @@ pub(super) fn routes() -> Router<Arc<Node>> {
 
 /// The names of the peer's blobs, in order, unless they have this `digest`.
 pub(super) async fn names_at(peer: &Peer, digest: Hash) -> Result<Option<Vec<Name>>> {
-    peer.ask(NAMES_PATH, &digest, NAMES_TIMEOUT).await
+    // A connection that died with its machine fails only by its timeout, which must allow for a long list.
+    let ask = || peer.ask(NAMES_PATH, &digest, NAMES_TIMEOUT);
+    let again = async {
+        sleep(ASK_AGAIN_AFTER).await;
+        ask().await
+    };
+    tokio::select! {
+        names = ask() => names,
+        names = again => names,
+    }
 }
 
 /// Runs for as long as the proposer does.
@@ -53,6 +63,8 @@ async fn keep_copying(node: &Node) -> Infallible {
     loop {
         let peers = node.heard_peers();
         let (mut is_whole, mut problem) = (node.config.is_majority(1 + peers.len()), None);
+        // Our own disk may be an old copy, and among five so may a peer's.
+        let hears_all = peers.len() == node.peers.len();
         for peer in peers {
             let copied = tokio::select! {
                 copied = copy_from(peer, &node.shelves) => copied,
@@ -61,9 +73,10 @@ async fn keep_copying(node: &Node) -> Infallible {
             is_whole &= copied == Ok(true);
             problem = problem.or(copied.err().map(|error| format!("it cannot store blobs: {error}")));
         }
-        node.has_all_blobs.fetch_or(is_whole, Relaxed);
+        node.has_peers_blobs.fetch_or(is_whole, Relaxed);
+        node.has_all_blobs.fetch_or(is_whole && hears_all, Relaxed);
         node.blob_problem.send_replace(problem);
-        sleep(COMPARE_EVERY).await;
+        sleep(if node.has_all_blobs.load(Relaxed) { COMPARE_EVERY } else { COMPARE_EVERY / 4 }).await;
     }
 }
 

@@ -41,7 +41,10 @@ impl Shelves {
                 DataFolder::claim(config.folder.join(shelf.name()), &config.trust.deployment)?,
                 0,
             )?;
-            store.list_blobs().into_iter().for_each(|hash| index.note((shelf, hash), true));
+            // A set that is built at once takes half the memory.
+            let mut names = BTreeSet::from_iter(store.list_blobs().into_iter().map(|hash| (shelf, hash)));
+            names.iter().for_each(|name| index.flip(*name));
+            index.names.append(&mut names);
             anyhow::Ok(store)
         });
         Ok(Self { stores: [public?, private?], index: Arc::new(index.into()) })
@@ -93,7 +96,11 @@ impl Index {
     fn note(&mut self, name: Name, is_here: bool) {
         let is_news = if is_here { self.names.insert(name) } else { self.names.remove(&name) };
         if is_news {
-            self.digest.0.iter_mut().zip(Hash::of(&encode(&name)).0).for_each(|(ours, byte)| *ours ^= byte);
+            self.flip(name);
         }
+    }
+
+    fn flip(&mut self, name: Name) {
+        self.digest.0.iter_mut().zip(Hash::of(&encode(&name)).0).for_each(|(ours, byte)| *ours ^= byte);
     }
 }

@@ -119,7 +119,8 @@ impl OldFolder {
                     .context("cannot import a blob: the disk needs room for a second copy of each")?;
             }
         }
-        let (entries, head) = (old.state.catalog.entries().to_vec(), old.state.head.clone());
+        let (entries, head) =
+            (Vec::from_iter(old.state.entries().range(0..u64::MAX)), old.state.head.clone());
         let (from, to) = (copy.tree.size(), old.state.published_size());
         if copy.head.serial == 0 && from <= to && old.state.holds(&copy.checkpoint()) {
             copy.splice(from, entries[from as usize..to as usize].to_vec());

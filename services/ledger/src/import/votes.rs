@@ -80,9 +80,10 @@ async fn fetch<'a>(
     sleep(pause).await;
     for source in [Source::OldFolder(&node.imported.entries), Source::OldKeeper(keeper)] {
         let tree = node.read_copy(|state| settled(state, 0));
-        let published = tree.size() as usize;
-        if let Some(rest) = source.proven_entries(tree, &[vote.head()]).await {
-            let entries = node.read_copy(|state| [&state.catalog.entries()[..published], &rest].concat());
+        let (published, head) = (tree.size(), vote.head());
+        let none = (head.size <= published && node.read_copy(|state| state.holds(&head))).then(Vec::new);
+        if let Some(rest) = source.proven_entries(tree, &[head]).await.or(none) {
+            let entries = node.read_copy(|state| state.entries().range(0..published).chain(rest).collect());
             return (keeper, vote, Some(entries));
         }
     }

@@ -686,6 +686,21 @@ fn an_offer_of_a_key_that_was_logged_before_its_chip_and_again_after_it_is_audit
 }
 
 #[test]
+fn the_audit_finds_a_second_count_of_a_slot_and_passes_a_repeated_close_and_a_loss() {
+    let mut world = World::new(&[OLD]);
+    world.settle();
+    let key = world.catalog.current_offer(world.now).unwrap().keys()[0].public;
+    let [counted, empty] = [7, 0].map(|uploads| Closing::Frozen { mark: Hash::default(), uploads });
+    let (first, slots) = (world.catalog.position().size(), Slots::starting(world.now, 1));
+    for (closing, is_found) in [(counted, false), (counted, false), (empty, true), (Closing::Lost, true)] {
+        _ = world.catalog.push(encode(&Entry::Close(Close { key, slots, closing })).into());
+        let findings = audit::Review::of(&world.catalog, &endorsing::policy_of(&world.endorsers)).findings;
+        let found = Vec::from_iter(findings.iter().map(|it| (it.fault.code(), it.entry)));
+        assert_eq!(found, is_found.then_some(("second-close", Some(first + 2))).as_slice());
+    }
+}
+
+#[test]
 fn a_later_job_does_not_crowd_out_a_renewal_whether_or_not_fronts_admitted_it() {
     for is_admitted in [true, false] {
         let mut world = World::new(&[OLD]);
@@ -787,7 +802,7 @@ fn what_the_ledger_appends_does_not_depend_on_whether_earlier_entries_had_an_eff
         let entries = vec![encode(&Entry::Offer(Offer { serial, ..offer })).into()];
         assert!(state.accept(Command::AppendPlanned { now: world.now, entries }));
     }
-    assert_eq!(state.catalog.ignored().len(), 2);
+    assert_eq!(state.ignored().len(), 2);
 }
 
 #[test]

@@ -95,7 +95,7 @@ async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_histor
     let (log, _) = cluster.log(&ledger, |log| log.entries().len() >= written.len()).await;
     let ids: Vec<_> = log.entries().iter().map(|entry| Hash::leaf(entry)).collect();
     assert_eq!((ids.len(), ids.iter().copied().collect()), (written.len(), written));
-    let tree: tlog::Tree = ids.into_iter().collect();
+    let tree: merkle_tree::Tree = ids.into_iter().collect();
     let seen: BTreeSet<_> =
         seen.iter().flatten().map(|checkpoint| (checkpoint.size, checkpoint.root)).collect();
     assert!(seen.len() > 10 && seen.iter().all(|(size, root)| tree.root(*size) == Some(*root)));
@@ -128,7 +128,7 @@ async fn p5_a_replica_left_alone_answers_nobody() {
     let alone = cluster.leader().await;
     cluster.assert_serves(alone, &entries([0])).await;
     (0..3).filter(|n| *n != alone).for_each(|n| cluster.replicas[n] = None);
-    (0..2).for_each(|n| cluster.start_witness_without_entries(n));
+    cluster.withhold_entries_from(&[0, 1]).await;
 
     assert!(cluster.ledger().append(&entries([1])).await.is_err());
     assert!(
@@ -189,13 +189,14 @@ async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_wi
 
     // One entry to a page, and a count of how often the third was asked for.
     let asked = Arc::new(AtomicU32::new(0));
+    let identity = cluster.identity(transport::Party::Aggregator);
     let group = |log: Vec<Entry>| {
         let asked = asked.clone();
         let page = async move |Path(from): Path<usize>| {
             asked.fetch_add((from == 2).into(), Relaxed);
             encode(&log.get(from).iter().map(|entry| Bytes::from(encode(entry))).collect::<Vec<_>>())
         };
-        Process::serve(&port, Router::new().route("/v1/log/{from}", get(page)))
+        Process::serve(&port, identity.clone(), Router::new().route("/v1/log/{from}", get(page)))
     };
     let liar = group(entries([0, 7, 2]));
     cluster.stop_witnesses_and_lose_their_copies();
@@ -222,6 +223,7 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     (0..4).for_each(|n| cluster.start_witness(n));
     cluster.append(&entries([40])).await;
     eventually("a cosignature", async || cluster.witnessed_by(3).await.filter(|size| *size == 42)).await;
+    eventually("its keeper's vote", async || cluster.kept_by(3).await.filter(|size| *size == 42)).await;
     let (before, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 42).await;
 
     cluster.replicas = Default::default();
@@ -321,7 +323,7 @@ async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_
 /// Offers the ledger `entry` as its second, until `keepers` have it. The others that run get no entries, and are then stopped.
 async fn leave_with(cluster: &mut Cluster, keepers: &[usize], entry: u32) {
     let others = Vec::from_iter((0..4).filter(|n| !keepers.contains(n) && cluster.witnesses[*n].is_some()));
-    others.iter().for_each(|n| cluster.start_witness_without_entries(*n));
+    cluster.withhold_entries_from(&others).await;
     let (ledger, entries) = (cluster.ledger(), entries([entry]));
     let offer = eventually("no answer", async || ledger.append(&entries).await.ok());
     let are_kept = async {

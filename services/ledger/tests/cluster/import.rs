@@ -13,7 +13,7 @@ use crate::rig::{Cluster, Port, START, entries, eventually};
 /// Sends witness `n` the first `pages` of `log`, as release 0.1 would. `None` if it does not keep them.
 async fn deposit(cluster: &Cluster, n: usize, number: u64, log: &[Entry], pages: usize) -> Option<()> {
     let log = Vec::from_iter(log.iter().map(|it| Bytes::from(encode(it))));
-    let tree: tlog::Tree = log.iter().map(|it| Hash::leaf(it)).collect();
+    let tree: merkle_tree::Tree = log.iter().map(|it| Hash::leaf(it)).collect();
     let (ballot, mut size) = (Ballot { number, size: tree.size(), root: tree.root(tree.size()).unwrap() }, 0);
     for page in log.chunks(PAGE_ENTRIES).take(pages) {
         size += page.len() as u64;

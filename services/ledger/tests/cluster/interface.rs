@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use ledger_client::{Ledger, LedgerError, Visibility};
+use merkle_tree::Tree;
 use platform::Seed;
 use protocol::{Build, Entry, Hash, LogPosition, LogUpdate, MAX_ENTRY_BYTES, Slot, Subject, decode, encode};
-use tlog::{Checkpoint, Signer, Tree};
+use tlog::{Checkpoint, Signer};
 use transport::{Method, Party, RoleToken, StatusCode};
 
 use crate::rig::{Cluster, Port, Process, START, endorsers, entries, eventually};
@@ -71,6 +72,7 @@ async fn a_blob_can_be_read_at_once_from_every_replica_but_only_from_its_own_she
 async fn bad_requests_are_refused_and_change_nothing() {
     let cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
+    cluster.assert_serves(0, &entries([0])).await;
     let with_good_one = |bad: Vec<u8>| encode(&vec![encode(&entries([1])[0]), bad]);
     for (method, path, body, code) in [
         (Method::POST, "/v1/entries", vec![0xff; 20], "malformed"),
@@ -86,7 +88,9 @@ async fn bad_requests_are_refused_and_change_nothing() {
     let beyond = cluster.call(0, Method::GET, &format!("/v1/follow/{0}/{0}", u64::MAX), Vec::new()).await;
     assert_eq!(beyond.unwrap().status, StatusCode::SERVICE_UNAVAILABLE);
     let stranger = Ledger::new(vec![cluster.config(0).listen], &RoleToken::generate());
-    assert!(stranger.append(&entries([2])).await.unwrap_err().to_string().contains("401"));
+    assert!(
+        stranger.append(&entries([2])).await.unwrap_err().to_string().contains("does not know this token")
+    );
 
     cluster.append(&entries([3])).await;
     cluster.assert_serves(0, &entries([0, 3])).await;
@@ -154,6 +158,7 @@ async fn a_follower_that_starts_afresh_can_read_a_log_of_over_a_gibibyte() {
     };
     let _server = Process::serve(
         &port,
+        cluster.identity(Party::Ledger),
         axum::Router::new().route("/v1/follow/{size}/{time}", axum::routing::get(page)),
     );
     let ledger = Ledger::new(vec![port.address.clone()], &cluster.token);
@@ -189,7 +194,7 @@ async fn the_largest_blob_can_be_read_over_a_link_that_takes_longer_than_a_small
         tokio::time::sleep(std::time::Duration::from_micros(answer.body.len() as u64 / 10)).await;
         Ok::<_, StatusCode>((answer.status, answer.headers, answer.body))
     };
-    let _link = Process::serve(&link, axum::Router::new().fallback(carry));
+    let _link = Process::serve(&link, cluster.identity(Party::Ledger), axum::Router::new().fallback(carry));
     let far = Ledger::new(vec![link.address.clone()], &cluster.token);
     assert!(
         eventually("the blob", async || far.blob(Visibility::Public, &name).await.ok()).await == Some(blob)

@@ -41,7 +41,7 @@ fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process 
     let callers = cluster.token.callers_of(Party::Aggregator);
     let routes =
         Router::new().route(KEYS_PATH, post(give_key)).route(CHIP_PATH, axum::routing::get(evidence));
-    Process::serve(port, callers.guard(&[Party::Ledger], routes))
+    Process::serve(port, cluster.identity(Party::Aggregator), callers.guard(&[Party::Ledger], routes))
 }
 
 fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {
@@ -104,17 +104,20 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
 
 #[tokio::test]
 async fn a_leader_that_alone_cannot_reach_a_group_passes_the_lead_on() {
-    assert_offers_go_on(|_| None).await;
+    assert_offers_go_on(|_, _| None).await;
 }
 
 #[tokio::test]
 async fn a_leader_that_reaches_only_an_aggregator_without_a_quorum_passes_the_lead_on() {
     let refuse = async || transport::Problem::unavailable("unavailable", "it has no quorum");
-    assert_offers_go_on(|port| Some(Process::serve(port, Router::new().fallback(refuse)))).await;
+    assert_offers_go_on(|port, identity| {
+        Some(Process::serve(port, identity, Router::new().fallback(refuse)))
+    })
+    .await;
 }
 
 /// Each replica reaches the group at an address of its own. At the leader's it finds `instead`.
-async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
+async fn assert_offers_go_on(instead: impl FnOnce(&Port, transport::Identity) -> Option<Process>) {
     let (mut cluster, ports) = (Cluster::new(), [(); 3].map(|()| Port::reserve()));
     let mut ways = ports.each_ref().map(|port| Some(start_group(&cluster, port, 0, 0)));
     (0..4).for_each(|n| cluster.start_witness(n));
@@ -126,7 +129,7 @@ async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
     }
     let leader = cluster.leader().await;
     ways[leader] = None;
-    ways[leader] = instead(&ports[leader]);
+    ways[leader] = instead(&ports[leader], cluster.identity(Party::Aggregator));
 
     let now = Slot::at(START);
     let endorse = |signer: endorsing::Signer| {

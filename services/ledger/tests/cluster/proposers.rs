@@ -7,6 +7,8 @@ use ledger_client::Visibility::Public;
 use platform::ClockPlan;
 use protocol::Hash;
 
+use transport::Method;
+
 use crate::rig::{Cluster, START, entries, eventually};
 
 #[tokio::test]
@@ -81,6 +83,15 @@ async fn p6_a_blob_is_said_to_be_stored_only_once_two_disks_have_it() {
 }
 
 #[tokio::test]
+async fn p6_a_proposer_says_nothing_of_the_releases_among_entries_that_it_lacks() {
+    let cluster = Cluster::new().started();
+    cluster.append(&entries(0..3)).await;
+    let ledger = cluster.ledger();
+    assert_eq!(eventually("an answer", async || ledger.unstored_releases_among(3).await.ok()).await, []);
+    assert!(ledger.unstored_releases_among(1000).await.is_err(), "their releases would pass for stored");
+}
+
+#[tokio::test]
 async fn p6_blobs_outlive_each_disk_in_turn_if_each_is_ready_before_the_next_is_lost() {
     let mut cluster = Cluster::new().started();
     let (ledger, blobs) =
@@ -100,4 +111,54 @@ async fn p6_blobs_outlive_each_disk_in_turn_if_each_is_ready_before_the_next_is_
                 == Some(blob)
         );
     }
+}
+
+#[tokio::test]
+async fn sg1_a_wiped_proposer_is_not_ready_while_a_blobs_only_other_copy_is_away() {
+    let mut cluster = Cluster::new().started();
+    let (ledger, blob) = (cluster.ledger(), Bytes::from("a model"));
+    // A new ledger's first start needs every replica.
+    cluster.append(&entries([0])).await;
+    cluster.replicas[2] = None;
+    eventually("a stored blob", async || ledger.put_blob(Public, blob.clone()).await.ok()).await;
+    (cluster.replicas[0], cluster.replicas[1]) = (None, None);
+    fs::remove_dir_all(cluster.config(0).folder).unwrap();
+    cluster.start_replica(0);
+    cluster.start_replica(2);
+    eventually("its service", async || cluster.status(0).await.filter(|it| it.replica.is_serving())).await;
+    let is_ready = async |cluster: &Cluster| {
+        let ask = async || cluster.call(0, Method::GET, "/readyz", Vec::new()).await;
+        eventually("an answer", ask).await.status.is_success()
+    };
+    assert!(!is_ready(&cluster).await);
+
+    cluster.start_replica(1);
+    eventually("its refill", async || is_ready(&cluster).await.then_some(())).await;
+    cluster.replicas[1] = None;
+    let name = Hash::of(&blob);
+    assert_eq!(eventually("an answer", async || ledger.blob(Public, &name).await.ok()).await, Some(blob));
+}
+
+#[tokio::test]
+async fn entries_that_are_only_in_volumes_refill_the_keepers_and_are_not_logged_twice() {
+    let mut cluster = Cluster::new().started();
+    for first in (0..10_000).step_by(1000) {
+        cluster.append(&entries(first..first + 1000)).await;
+    }
+    for n in 0..3 {
+        let folder = cluster.config(n).folder.join("log");
+        eventually("a journal that begins after two volumes", async || {
+            folder.join("entries8192").exists().then_some(())
+        })
+        .await;
+    }
+    cluster.stop_witnesses_and_lose_their_copies();
+    cluster.power_cut(|_| {});
+    (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([0, 10_000])).await;
+    cluster.assert_serves(1, &entries(0..=10_000)).await;
+
+    cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
+    cluster.append(&entries([10_001])).await;
+    cluster.assert_serves(2, &entries(0..=10_001)).await;
 }

@@ -10,7 +10,8 @@ use std::{
 
 use axum::{Router, extract::State, http::StatusCode, routing::post};
 use platform::ClockPlan;
-use tlog::{AddCheckpoint, Checkpoint, Signer};
+use tlog::{Checkpoint, Signer};
+use witness_client::AddCheckpoint;
 
 use crate::rig::{Cluster, Process, START, entries, eventually};
 
@@ -36,7 +37,11 @@ async fn any_three_witnesses_are_enough_and_the_fourth_is_brought_along_later() 
         pending::<()>().await
     };
     let frozen = Router::new().route("/add-checkpoint", post(freeze)).fallback(pending::<()>);
-    let frozen = Process::serve(&cluster.witness_ports[0], frozen.with_state(calls.clone()));
+    let frozen = Process::serve(
+        &cluster.witness_ports[0],
+        cluster.witness_identity(0),
+        frozen.with_state(calls.clone()),
+    );
     cluster.power_cut(|_| ());
     for n in 2..22 {
         cluster.append(&entries([n])).await;
@@ -50,7 +55,11 @@ async fn any_three_witnesses_are_enough_and_the_fourth_is_brought_along_later() 
         let other = Checkpoint::empty(request.note.lines().next().unwrap());
         Ok(Signer::witness("witness-0", &[0; 32]).cosign(&other, START))
     };
-    cluster.witnesses[0] = Some(Process::serve(&cluster.witness_ports[0], Router::new().fallback(lie)));
+    cluster.witnesses[0] = Some(Process::serve(
+        &cluster.witness_ports[0],
+        cluster.witness_identity(0),
+        Router::new().fallback(lie),
+    ));
     for n in 22..30 {
         cluster.append(&entries([n])).await;
     }
@@ -65,7 +74,7 @@ async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
     let mut cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
     // They go down after they have promised, so that the other two are given the entry.
-    (0..2).for_each(|n| cluster.start_witness_without_entries(n));
+    cluster.withhold_entries_from(&[0, 1]).await;
     eventually("a commit without a quorum", async || {
         assert!(cluster.ledger().append(&entries([1])).await.is_err());
         cluster.kept_by(2).await.filter(|size| *size == 2)

@@ -76,7 +76,7 @@ pub(super) struct Agenda {
     pub finished_below: Slot,
     /// The first finished slot that waits for a count, of each shard that has one.
     uncounted: BTreeMap<GroupId, Slot>,
-    /// Keys that end by this slot are closed and have expired.
+    /// Keys that end by this slot are closed, and no phone asks about them any more.
     pub keys_settled_below: Slot,
     /// By job: no release that covers an earlier slot needs counts.
     jobs_settled_below: BTreeMap<Hash, Slot>,
@@ -87,11 +87,15 @@ impl Needs {
     pub const OF_A_RELEASE: Self = Self { counts: true, ids: false, digests: false };
     const OF_A_LATE_RETRY: Self = Self { counts: false, ids: false, digests: true };
 
+    pub fn are_a_counts(&self) -> bool {
+        self.ids
+    }
+
     pub fn include(self, kind: Kind) -> bool {
         match kind {
             Kind::Mutable | Kind::Cells(_) => self.counts,
             Kind::Ids(_) => self.ids,
-            Kind::Digests(_) => self.digests,
+            Kind::Digests(_) | Kind::Index => self.digests,
         }
     }
 }
@@ -125,7 +129,7 @@ impl Agenda {
         let mut next = Self {
             read: catalog.position().size(),
             finished_below,
-            keys_settled_below: finished_below.min(Slot::first_not_overdue(catalog.position().time())),
+            keys_settled_below: finished_below.min(first_asked_about(catalog)),
             ..Self::default()
         };
         let mut shards = BTreeMap::<_, Vec<_>>::new();
@@ -172,8 +176,7 @@ impl Agenda {
 
     fn keep_checkpoints_of(&mut self, catalog: &Catalog, keys: &[&CheckedKey]) {
         for key in keys {
-            // Late retries get verdicts for as long as their key opens them.
-            if key.slots.end > Slot::first_not_overdue(catalog.position().time()) {
+            if key.slots.end > first_asked_about(catalog) {
                 for root in key.slots.iter().filter_map(|slot| root_at(catalog, key, slot)) {
                     self.keep(root, Needs::OF_A_LATE_RETRY);
                 }
@@ -273,6 +276,11 @@ pub(super) fn root_at(catalog: &Catalog, key: &CheckedKey, slot: Slot) -> Option
     (mark != NO_CHECKPOINT).then_some(RootName { shard: key.group, day: slot.day(), mark })
 }
 
+/// No phone asks for a verdict on a day that has ended by this slot.
+pub(super) fn first_asked_about(catalog: &Catalog) -> Slot {
+    Day(Slot::at(catalog.position().time()).day().0.saturating_sub(digests::DAYS_KEPT)).slots().start
+}
+
 /// As few entries as close these slots, which are in order for each key.
 pub(super) fn closes(slots: impl IntoIterator<Item = (PublicKey, Slot)>, closing: Closing) -> Vec<Close> {
     let mut closes = Vec::<Close>::new();
@@ -287,6 +295,7 @@ pub(super) fn closes(slots: impl IntoIterator<Item = (PublicKey, Slot)>, closing
 
 /// The checkpoints that `keys` name on `day`, latest first.
 fn roots_of(catalog: &Catalog, keys: &[&CheckedKey], day: Day) -> Vec<RootName> {
+    let keys = Vec::from_iter(keys.iter().filter(|key| key.slots.start.day() == day));
     let at = |slot| keys.iter().find_map(|key| root_at(catalog, key, slot));
     let mut roots = Vec::from_iter(day.slots().iter().filter_map(at));
     roots.dedup();

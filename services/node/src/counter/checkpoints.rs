@@ -29,8 +29,8 @@ pub(super) const GONE: &str = "no store has the checkpoint that it needs";
 /// The checkpoint that one count is making.
 pub(super) struct NewCheckpoint<'a> {
     turn: &'a Turn,
-    shard: GroupId,
-    slot: Slot,
+    pub shard: GroupId,
+    pub slot: Slot,
     secret: SealingKeyId,
     /// Those that are on a quorum, by the enclave's names.
     chunks: BTreeMap<Hash, Part>,
@@ -89,16 +89,17 @@ impl<'a> NewCheckpoint<'a> {
         Ok(state.free_chunks(self.chunks.keys().copied().collect()).await?)
     }
 
-    /// Closes the slot for `keys`, puts the state and the `pages` of digests on a quorum, and returns their mark.
+    /// Closes the slot for `keys`, puts the state and the `list` of digests on a quorum, and returns their mark.
     pub async fn finish(
         mut self,
         state: &ShardState,
         keys: &[PublicKey],
-        pages: Vec<(Kind, Bytes)>,
+        list: Vec<(Kind, Bytes)>,
     ) -> Result<Hash, Setback> {
         let Self { shard, slot, .. } = self;
         let Checkpoint { manifest, parts: sealed } =
             self.seal(state, keys.iter().map(|key| (*key, slot)).collect()).await?;
+        state.free_chunks(self.chunks.keys().copied().collect()).await?;
         let (mut parts, mut mutable) = (Vec::new(), Vec::new());
         for (name, bytes) in sealed {
             match Kind::of(name).chunk() {
@@ -108,7 +109,7 @@ impl<'a> NewCheckpoint<'a> {
         }
         let packed = Bytes::from(encode(&mutable));
         let pieces = packed.chunks(PIECE_BYTES).map(|piece| (Kind::Mutable, packed.slice_ref(piece)));
-        let files = pieces.chain(pages).collect();
+        let files = pieces.chain(list).collect();
         parts.extend(self.store(files).await);
         let root = Root { manifest, shard, slot, parts };
         Ok(self.turn.put(shard, Label::Root { shard, day: slot.day() }, root.encode()).await)

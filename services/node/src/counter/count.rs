@@ -1,23 +1,28 @@
 //! Counting one finished slot of one shard.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use aggregator::api::SealingKeyId;
 use enclave_host::ShardState;
 use protocol::{Close, Closing, Hash, PublicKey};
 use segment::{Contents, Digest, Section};
-use tokio::{task::spawn_blocking, time::Instant};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use super::{
-    agenda::{Count, NO_CHECKPOINT, closes},
+    agenda::{Count, NO_CHECKPOINT, Needs, closes},
     build_of,
     chain::{Chain, Link},
     checkpoints::{self, GONE, NewCheckpoint},
-    files::pages,
+    files::{RootName, list},
+    leftovers::Leftovers,
     losses,
     turns::Turn,
 };
 use crate::{
+    Node,
     keys::{Build, Found, secure},
     node::Setback,
 };
@@ -26,6 +31,10 @@ use crate::{
 const REQUEST_BYTES: usize = 256 << 10;
 /// After so many bytes of sections, the chunks that they filled leave the enclave's memory.
 const SPILL_BYTES: usize = 128 << 20;
+/// A node that has saved so many in the last second or two counts for only a third of its time.
+const BUSY_UPLOADS: u64 = 500;
+/// So that a count still ends in good time on a machine that is slow for other reasons.
+const LONGEST_REST: Duration = Duration::from_millis(20);
 
 /// A count that has met an upload. A slot with none costs neither the enclave nor the stores anything.
 struct Tally<'a> {
@@ -60,6 +69,7 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     let mut tally = None;
     for (open, seal) in &chains {
         let mut chain = Chain::new(open.segment, *seal, slot);
+        node.counter.leftovers.guide(open.segment, &mut chain);
         loop {
             let batch = match chain.next(|name| turn.stores().batch(open, name)).await {
                 Ok(Link::Batch(batch)) => batch,
@@ -84,14 +94,15 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
                     Some(tally) => tally,
                     None => tally.insert(Tally::begin(turn, &build, count, &key).await?),
                 };
-                tally.add(section.clone()).await?;
+                give_way(node, tally.add(section.clone()).await?).await;
             }
         }
+        node.counter.leftovers.keep_outline(open.segment, chain);
     }
 
     let (mark, first_uses) = match tally {
-        Some(tally) => tally.finish(keys).await?,
-        None => (previous.map_or(NO_CHECKPOINT, |root| root.mark), BTreeMap::new()),
+        Some(tally) => tally.finish(keys, &node.counter.leftovers).await?,
+        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new()),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
         let closing = match secrets[key] {
@@ -108,6 +119,19 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     Ok(())
 }
 
+/// Fronts send the counting node their uploads only when the others are late or down. Receipts then come first.
+async fn give_way(node: &Node, worked: Duration) {
+    if !worked.is_zero() && node.intake.uploads_lately() >= BUSY_UPLOADS {
+        sleep(LONGEST_REST.min(2 * worked)).await;
+    }
+}
+
+/// The mark of a slot with no uploads. If it named a checkpoint that is gone, that loss would take this slot too.
+async fn repeated_mark(turn: &Turn, previous: Option<RootName>, key: &PublicKey) -> Result<Hash, Setback> {
+    let Some(root) = previous else { return Ok(NO_CHECKPOINT) };
+    Ok(losses::is_whole(turn, root, Needs::OF_A_COUNT, key).await?.then_some(root.mark).ok_or(GONE)?)
+}
+
 impl<'a> Tally<'a> {
     /// The checkpoint is sealed under the secret of `key`, which has uploads, and so is known to be held.
     async fn begin(
@@ -121,13 +145,14 @@ impl<'a> Tally<'a> {
             Some(name) => Some(checkpoints::root(turn.stores(), name).await?.ok_or(GONE)?),
             None => None,
         };
-        let state = match &root {
-            Some(root) => {
+        let state = match (turn.node.counter.leftovers.take_state(count.previous), &root) {
+            (Some(state), _) => state,
+            (None, Some(root)) => {
                 let state = checkpoints::load(turn.stores(), build, root).await?;
                 checkpoints::index(turn.stores(), &state, root).await?;
                 state
             }
-            None => ShardState::empty(&build.enclave).await?,
+            (None, None) => ShardState::empty(&build.enclave).await?,
         };
         Ok(Self {
             state,
@@ -140,17 +165,21 @@ impl<'a> Tally<'a> {
         })
     }
 
-    async fn add(&mut self, section: Section) -> Result<(), Setback> {
+    /// Returns for how long the enclave was at work.
+    async fn add(&mut self, section: Section) -> Result<Duration, Setback> {
         self.waiting_bytes += section.sealed.len();
         self.waiting.push(section);
-        if self.waiting_bytes >= REQUEST_BYTES {
-            self.count_waiting().await?;
+        if self.waiting_bytes < REQUEST_BYTES {
+            return Ok(Duration::ZERO);
         }
+        let began = Instant::now();
+        self.count_waiting().await?;
+        let worked = began.elapsed();
         if self.unspilled_bytes >= SPILL_BYTES {
             self.unspilled_bytes = 0;
             self.checkpoint.spill(&self.state).await?;
         }
-        Ok(())
+        Ok(worked)
     }
 
     async fn count_waiting(&mut self) -> Result<(), Setback> {
@@ -158,13 +187,13 @@ impl<'a> Tally<'a> {
         let waiting = std::mem::take(&mut self.waiting);
         for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
             let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
-            let uses = self.state.count(sealed).await?;
+            let uses = self.state.count(sealed).await.map_err(|why| self.uncountable(why))?;
             let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
             // Each digest stands for a receipt that may have left.
             if uses.first + uses.repeats != listed as u64 {
-                return Err(
-                    format!("its batches list {listed} uploads, and the enclave found {uses:?}").into()
-                );
+                return Err(self.uncountable(format!(
+                    "its batches list {listed} uploads, and the enclave found {uses:?}"
+                )));
             }
             *self.first_uses.entry(sections[0].header.key).or_default() += uses.first;
             self.digests.extend(sections.iter().flat_map(|it| &it.digests));
@@ -172,10 +201,23 @@ impl<'a> Tally<'a> {
         Ok(())
     }
 
+    /// A mended program might count it yet, so only a person gives it up.
+    fn uncountable(&self, why: impl Display) -> Setback {
+        let (shard, slot) = (self.checkpoint.shard, self.checkpoint.slot.0);
+        format!("{why}; if no node ever can, run `tally group give-up {shard} {slot}`").into()
+    }
+
     /// Returns the checkpoint's mark, and how many uploads each key counted.
-    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>), Setback> {
+    async fn finish(
+        mut self,
+        keys: &[PublicKey],
+        leftovers: &Leftovers,
+    ) -> Result<(Hash, BTreeMap<PublicKey, u64>), Setback> {
         self.count_waiting().await?;
-        let pages = spawn_blocking(move || pages(self.digests)).await?;
-        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses))
+        let NewCheckpoint { shard, slot, .. } = self.checkpoint;
+        let list = spawn_blocking(move || list(slot, self.digests)).await?;
+        let mark = self.checkpoint.finish(&self.state, keys, list).await?;
+        leftovers.keep_state(RootName { shard, day: slot.day(), mark }, slot, self.state);
+        Ok((mark, self.first_uses))
     }
 }

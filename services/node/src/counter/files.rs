@@ -1,14 +1,13 @@
-//! What counters keep in the stores, and under which labels. No I/O. `docs/counting.md` gives the formats.
+//! What counters keep in the stores, and under which labels. No I/O. `services/node/README.md` gives the formats.
 
 use aggregator::api::{PartName, ROOT_VERSION, Sealed};
 use bytes::Bytes;
+use digests::{Index, Page};
 use protocol::{Day, GroupId, Hash, ReleaseEntry, Slot, Slots, decode, encode};
 use segment::Digest;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use store::FileName;
 
-/// A list of digests is cut into pages of 1 MiB, so that a late retry reads only one.
-const DIGESTS_PER_PAGE: usize = 1 << 16;
 const DRAFT_VERSION: u8 = 1;
 
 /// What a file is. A new format gets a new label, and a node neither copies nor deletes what it does not know.
@@ -34,6 +33,8 @@ pub(super) enum Kind {
     Cells(Hash),
     /// A page of the slot's sorted digests, of which this is the first.
     Digests(Digest),
+    /// The [`Index`] of those pages. It is a root's last part, so a phone finds its hash at the end of the root.
+    Index,
 }
 
 /// Names a checkpoint, by what its closes say.
@@ -107,7 +108,7 @@ impl Kind {
     pub fn chunk(self) -> Option<Hash> {
         match self {
             Self::Ids(name) | Self::Cells(name) => Some(name),
-            Self::Mutable | Self::Digests(_) => None,
+            Self::Mutable | Self::Digests(_) | Self::Index => None,
         }
     }
 }
@@ -135,7 +136,9 @@ impl Root {
 
     /// The only page that can hold `digest`.
     pub fn page_of(&self, digest: Digest) -> Option<Part> {
-        self.parts.iter().copied().rfind(|part| matches!(part.kind, Kind::Digests(first) if first <= digest))
+        let mut pages = self.parts.iter().copied().filter(|part| matches!(part.kind, Kind::Digests(_)));
+        let first = pages.next();
+        pages.rfind(|part| matches!(part.kind, Kind::Digests(first) if first <= digest)).or(first)
     }
 }
 
@@ -160,18 +163,11 @@ pub(super) fn decode_draft(bytes: &[u8]) -> Result<Sealed, Unreadable> {
     decode_version(DRAFT_VERSION, bytes)
 }
 
-/// Sorts `digests`, drops repeats, and cuts them into pages.
-pub(super) fn pages(mut digests: Vec<Digest>) -> Vec<(Kind, Bytes)> {
-    digests.sort_unstable_by_key(|digest| u128::from_be_bytes(digest.0));
-    digests.dedup();
-    let page = |digests: &[Digest]| {
-        (Kind::Digests(digests[0]), Vec::from_iter(digests.iter().map(|it| it.0)).into_flattened().into())
-    };
-    digests.chunks(DIGESTS_PER_PAGE).map(page).collect()
-}
-
-pub(super) fn page_holds(page: &[u8], digest: Digest) -> bool {
-    page.as_chunks().0.binary_search(&digest.0).is_ok()
+/// The files that list the `digests` of `slot`: its pages, and then their index.
+pub(super) fn list(slot: Slot, digests: Vec<Digest>) -> Vec<(Kind, Bytes)> {
+    let pages = Page::all_of(digests);
+    let index = (Kind::Index, Index::of(slot, &pages).encode());
+    pages.into_iter().map(|page| (Kind::Digests(page.first()), page.0)).chain([index]).collect()
 }
 
 fn decode_version<T: Serialize + DeserializeOwned>(known: u8, bytes: &[u8]) -> Result<T, Unreadable> {

@@ -1,15 +1,17 @@
-//! Whether a closed slot holds an upload, for a retry that comes late.
+//! Whether a closed slot holds an upload, for a retry that comes late, or a phone whose key is gone.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use digests::{Excerpt, Page, Query};
 use protocol::{Closing, GroupId, PublicKey, Slot};
 use segment::Digest;
+use tokio::task::spawn_blocking;
 
 use super::{
     agenda::root_at,
     checkpoints,
-    files::{Part, RootName, page_holds},
+    files::{Kind, Part, RootName},
     stores::Stores,
 };
 use crate::{Node, node::Setback};
@@ -46,6 +48,25 @@ pub(crate) async fn look_up(node: &Node, key: PublicKey, slot: Slot, digests: &[
     })
 }
 
+/// What shows a phone whether its closed slot lists its upload. `None` if no node has that list any more.
+pub(super) async fn excerpt(node: &Node, query: Query) -> Result<Option<Excerpt>, Setback> {
+    if !node.configuration.borrow().exists() {
+        return Err("it knows of no store to ask yet".into());
+    }
+    let name = {
+        let catalog = &node.log.borrow().catalog;
+        catalog.key(&query.key).and_then(|(key, _)| root_at(catalog, key, query.slot))
+    };
+    let (stores, name) = (Stores { node, timeout: TIMEOUT }, name.ok_or("its log lacks that close")?);
+    let Some(root) = checkpoints::root(stores, name).await? else { return Ok(None) };
+    let index = root.parts.last().filter(|part| part.kind == Kind::Index);
+    let Some((index, page)) = index.zip(root.page_of(query.digest)) else { return Ok(None) };
+    let (index, page) = (read(stores, name.shard, *index).await?, read(stores, name.shard, page).await?);
+    let Some((index, page)) = index.zip(page) else { return Ok(None) };
+    let leaf = spawn_blocking(move || Page(page).prove(query.digest)).await?;
+    Ok(leaf.map(|leaf| Excerpt { root: root.encode(), index, leaf }))
+}
+
 async fn search(
     stores: Stores<'_>,
     name: RootName,
@@ -60,13 +81,13 @@ async fn search(
     for place in places {
         // A slot with no uploads repeats an earlier slot's mark.
         let Some(part) = root.page_of(digests[place]).filter(|_| root.slot == slot) else { continue };
-        let Some(page) = page(stores, name.shard, part).await? else { return Ok(Lookup::NotYet) };
-        are_held[place] = page_holds(&page, digests[place]);
+        let Some(page) = read(stores, name.shard, part).await? else { return Ok(Lookup::NotYet) };
+        are_held[place] = Page(page).holds(digests[place]);
     }
     Ok(Lookup::Listed(are_held))
 }
 
-async fn page(stores: Stores<'_>, shard: GroupId, part: Part) -> Result<Option<Bytes>, Setback> {
+async fn read(stores: Stores<'_>, shard: GroupId, part: Part) -> Result<Option<Bytes>, Setback> {
     let cell = stores.node.counter.pages.cell(part.hash);
     let fetch = async || stores.get(shard, &part.file(shard)).await.map_err(Some)?.ok_or(None);
     cell.get_or_try_init(fetch).await.map(|page| Some(page.clone())).or_else(|why| why.map_or(Ok(None), Err))

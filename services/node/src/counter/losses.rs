@@ -2,7 +2,7 @@
 //!
 //! A silent node may have the only copy. Releases wait for it, or for `tally machine lost`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 use tokio::time::Instant;
@@ -92,11 +92,21 @@ pub(super) async fn strand(
 }
 
 /// Whether each file that is needed of it, and its secret, is on some node.
-async fn is_whole(turn: &Turn, name: RootName, needs: Needs, key: &PublicKey) -> Result<bool, Setback> {
+pub(super) async fn is_whole(
+    turn: &Turn,
+    name: RootName,
+    needs: Needs,
+    key: &PublicKey,
+) -> Result<bool, Setback> {
     let Some(root) = checkpoints::root(turn.stores(), name).await? else { return Ok(false) };
-    let (held, all_answered) = turn.stores().list().await;
-    if root.parts.iter().any(|part| needs.include(part.kind) && !held.contains(&part.file(name.shard))) {
-        return all_answered.map(|()| false);
+    let lacks_a_part = |held: BTreeSet<_>| {
+        root.parts.iter().any(|part| needs.include(part.kind) && !held.contains(&part.file(name.shard)))
+    };
+    if lacks_a_part(turn.node.store.list_files().into_iter().collect()) {
+        let (held, all_answered) = turn.stores().list().await;
+        if lacks_a_part(held) {
+            return all_answered.map(|()| false);
+        }
     }
     let build = build_of(&turn.node, key).await?;
     Ok(matches!(secure(&turn.node, &build, root.manifest.key).await?, Found::Held))

@@ -3,7 +3,10 @@
 use std::{
     io,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -40,6 +43,7 @@ pub(super) struct Errands<'a> {
     slots: Slots,
     /// The enclave forgets a state when nobody holds it.
     in_use: Mutex<Option<Arc<ShardState>>>,
+    scratch_bytes: AtomicU64,
 }
 
 /// Answers a coordinator that wants the partial `id`.
@@ -88,11 +92,17 @@ async fn chunk_of(stores: Stores<'_>, root: RootName, name: Hash) -> Result<Opti
 
 impl<'a> Errands<'a> {
     pub fn new(stores: Stores<'a>, build: Hash, secret: SealingKeyId, slots: Slots) -> Self {
-        Self { stores, build, secret, slots, in_use: Mutex::default() }
+        Self { stores, build, secret, slots, in_use: Mutex::default(), scratch_bytes: 0.into() }
     }
 
     fn is_of_a_shard(&self, key: &CheckedKey) -> bool {
         self.stores.node.configuration.borrow().document.is_shard(key.group)
+    }
+}
+
+impl Drop for Errands<'_> {
+    fn drop(&mut self) {
+        self.stores.node.counter.scratch_bytes.fetch_sub(*self.scratch_bytes.get_mut(), Relaxed);
     }
 }
 
@@ -127,8 +137,8 @@ impl Sources for Errands<'_> {
         lock(&self.stores.node.counter.preferred).insert(group, address.to_owned());
     }
 
-    fn pass(&self) -> Pass {
-        self.stores.node.keys.pass
+    fn pass(&self) -> &Pass {
+        &self.stores.node.keys.pass
     }
 
     fn sealing_key(&self) -> Result<SealingKeyId, Setback> {
@@ -137,6 +147,12 @@ impl Sources for Errands<'_> {
 
     fn scratch(&self) -> (&Path, u64) {
         (self.stores.node.folder.path(), self.stores.node.config.reserve_bytes)
+    }
+
+    /// A sort that does not fit beside the others fails, and is tried again.
+    fn claim_scratch(&self, bytes: u64) -> u64 {
+        self.scratch_bytes.fetch_add(bytes, Relaxed);
+        self.stores.node.counter.scratch_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes)
     }
 
     /// The draft fails with the same words, and the status shows every task that keeps failing.

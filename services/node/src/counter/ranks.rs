@@ -34,18 +34,22 @@ pub(super) fn members(document: &Document, triple: GroupId) -> Vec<NodeId> {
 }
 
 /// Every node, in the order in which they take up `task`. Those that keep its files come first.
+///
+/// Fronts fill a triple from its first node on. So its last counts, which also finds the last hour's state in its memory, and
+/// releases are shared among all but the first.
 pub(super) fn nodes_for(configuration: &Configuration, task: &Task) -> Vec<NodeId> {
-    let (shard, subject) = match task {
-        Task::Close(shard, _) => (*shard, Vec::new()),
-        Task::Count(count) => (count.shard, encode(&count.slot)),
-        Task::Check(Check { roots, .. }) => (roots[0].shard, encode(&roots[0])),
+    let (shard, release) = match task {
+        Task::Close(shard, _) => (*shard, None),
+        Task::Count(count) => (count.shard, None),
+        Task::Check(Check { roots, .. }) => (roots[0].shard, None),
         Task::Draft { shard, job, slots } | Task::Publish(shard, ReleaseEntry { job, slots, .. }) => {
-            (*shard, encode(&(job, slots)))
+            (*shard, Some((job, slots)))
         }
     };
     let mut triples = triples_for(configuration, shard);
     for nodes in &mut triples {
-        nodes.sort_by_cached_key(|node| Hash::of(&encode(&(&subject, node))));
+        nodes[1..].sort_by_cached_key(|node| release.map(|it| Hash::of(&encode(&(it, node)))));
+        nodes.reverse();
     }
     triples.concat()
 }
@@ -54,8 +58,7 @@ pub(super) fn nodes_for(configuration: &Configuration, task: &Task) -> Vec<NodeI
 mod tests {
     use super::*;
 
-    #[test]
-    fn no_file_rests_on_one_disk_while_some_triple_has_two() {
+    fn two_triples() -> Configuration {
         let node = |id| {
             (id, configuration::Node { machine: String::new(), host: String::new(), partials: String::new() })
         };
@@ -63,6 +66,22 @@ mod tests {
         configuration.document.triples = [(0, [1, 2, 3]), (1, [4, 5, 6])]
             .map(|(at, ids)| (GroupId(at), configuration::Triple { nodes: ids.map(node).into() }))
             .into();
+        configuration
+    }
+
+    #[test]
+    fn the_node_that_fronts_prefer_is_the_last_of_its_triple_to_take_a_task() {
+        let order = |task| Vec::from_iter(nodes_for(&two_triples(), &task)[..3].iter().map(|it| it.0));
+        assert_eq!(order(Task::Close(GroupId(0), Vec::new())), [3, 2, 1]);
+        let draft =
+            |job| Task::Draft { shard: GroupId(0), job: Hash([job; 32]), slots: protocol::Day(1).slots() };
+        let orders = std::collections::BTreeSet::from_iter((0..20).map(draft).map(order));
+        assert_eq!(Vec::from_iter(orders), [[2, 3, 1], [3, 2, 1]]);
+    }
+
+    #[test]
+    fn no_file_rests_on_one_disk_while_some_triple_has_two() {
+        let mut configuration = two_triples();
         configuration.document.lost_nodes = [1, 2, 4].into();
         assert_eq!(triples_to_store_on(&configuration, GroupId(0)), [[NodeId(5), NodeId(6)]]);
         configuration.document.lost_nodes.insert(5);

@@ -5,18 +5,18 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use segment::{Ballot, Batch, BatchName, Listing, NodeId, Purpose, SegmentId};
+use segment::{Ballot, Batch, BatchName, Listing, NodeId, Purpose, Segment, SegmentId};
 use store::FileName;
 use tokio::time::{sleep, timeout};
 
 use super::{
     checkpoints,
     files::{Label, numbers_in},
-    lock, ranks,
+    in_hand, lock, ranks,
     retention::{Retention, is_segment_spent},
     stores::Stores,
 };
-use crate::{AnyStore, Node, node::Setback};
+use crate::{AnyStore, Node, keys, node::Setback};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A call on a connection that died with its machine fails only by its timeout. So that is short at first, and doubles up to
@@ -25,6 +25,8 @@ const LONGEST_COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
 const BATCHES_AT_ONCE: usize = 16;
+/// Each waits for syncs of its own, and may take 65 MiB meanwhile.
+const FILES_AT_ONCE: usize = 4;
 /// Everything is read again after this many silences, which make a day, since damage is found only on reading.
 const SILENCES_PER_SCRUB: u32 = 24 * 60;
 
@@ -42,12 +44,19 @@ pub(super) async fn keep_sweeping(node: &Node) {
 }
 
 pub(super) async fn keep_refilling(node: &Node) {
-    let mut timeout = LIST_TIMEOUT;
+    let (counter, mut copy_timeout) = (&node.counter, LIST_TIMEOUT);
     loop {
-        let outcome = refill(node, &mut timeout).await;
-        let is_refilled = node.counter.is_refilled.fetch_or(outcome.is_ok(), Relaxed) || outcome.is_ok();
-        *lock(&node.counter.refill_failure) = outcome.err().map(|why| why.to_string());
-        sleep(if is_refilled && timeout == LIST_TIMEOUT { node.silence() / 2 } else { RETRY_PAUSE }).await;
+        let puts_ended =
+            if counter.is_refilled.load(Relaxed) { Ok(()) } else { await_mates_puts(node).await };
+        let outcome = refill(node, &mut copy_timeout).await.and(puts_ended);
+        let is_refilled = counter.is_refilled.fetch_or(outcome.is_ok(), Relaxed) || outcome.is_ok();
+        *lock(&counter.refill_failure) = outcome.err().map(|why| why.to_string());
+        sleep(RETRY_PAUSE).await;
+        match (copy_timeout == LIST_TIMEOUT, is_refilled) {
+            (true, true) => sleep(node.silence() / 2).await,
+            (true, false) => _ = timeout(node.silence() / 2, until_enough_mates_answer(node)).await,
+            (false, _) => {}
+        }
     }
 }
 
@@ -79,7 +88,7 @@ async fn sweep(node: &Node) -> Result<(), Setback> {
         node.store.delete_file(name).await?;
     }
     node.counter.free_bytes.store(node.store.free_bytes().await?, Relaxed);
-    let unstored = if numbers.is_empty() { Vec::new() } else { node.ledger.unstored_releases().await? };
+    let unstored = if numbers.is_empty() { Vec::new() } else { crate::log::unstored_releases(node).await? };
     for name in numbers {
         if numbers_in(&name).is_some_and(|hash| !unstored.contains(&hash)) {
             node.store.delete_file(name).await?;
@@ -97,19 +106,54 @@ async fn spent_among(node: &Node, files: Vec<FileName>) -> BTreeSet<FileName> {
     files.into_iter().filter(|file| retention.is_spent(&node.log.borrow().catalog, &held, file)).collect()
 }
 
-/// Succeeds once this store has all that a majority of its triple has. One that is down must not keep it from being ready.
-async fn refill(node: &Node, next_timeout: &mut Duration) -> Result<(), Setback> {
-    let timeout = std::mem::replace(next_timeout, LIST_TIMEOUT);
+/// The rest of this node's triple, but for those that are lost.
+fn mates(node: &Node) -> Result<impl Iterator<Item = NodeId> + use<>, Setback> {
     let (own, configuration) = (node.config.id, node.configuration.borrow().clone());
     let (triple, _) = configuration.document.triple_of(own.0).ok_or("it is in no triple")?;
-    let mut mates = ranks::members(&configuration.document, triple);
-    let (mut needed, mut failure) = (mates.len() / 2, None);
-    mates.retain(|id| *id != own);
+    Ok(ranks::members(&configuration.document, triple).into_iter().filter(move |id| *id != own))
+}
+
+async fn await_mates_puts(node: &Node) -> Result<(), Setback> {
     let stores = Stores { node, timeout: LIST_TIMEOUT };
-    let list = |mate: NodeId| async move { Ok::<_, Setback>(stores.store(mate)?.list_segments().await?) };
-    let lists = join_all(Vec::from_iter(mates.iter().copied().map(list))).await;
-    let all_answer = lists.iter().all(Result::is_ok);
-    for (mate, segments) in mates.into_iter().zip(lists) {
+    let wait = |mate| async move {
+        in_hand::wait_at(node, mate, LIST_TIMEOUT).await.map_err(|why| stores.blame(mate, why))
+    };
+    let waits = Vec::from_iter(mates(node)?.map(wait));
+    join_all(waits).await.into_iter().collect()
+}
+
+/// Each mate, with its segments.
+async fn list_mates(node: &Node) -> Result<Vec<(NodeId, Result<Vec<SegmentId>, Setback>)>, Setback> {
+    let mates = mates(node)?;
+    let stores = Stores { node, timeout: LIST_TIMEOUT };
+    let list = |mate| async move { (mate, async { Ok(stores.store(mate)?.list_segments().await?) }.await) };
+    Ok(join_all(Vec::from_iter(mates.map(list))).await)
+}
+
+/// How many of its `mates` a store must copy. When it starts it needs them all: its own disk may be an old copy, and in a five so
+/// may a mate's. After that, one that is down is no problem of ours.
+fn mates_needed(node: &Node, mates: usize) -> usize {
+    if node.counter.is_refilled.load(Relaxed) { mates.div_ceil(2) } else { mates }
+}
+
+async fn until_enough_mates_answer(node: &Node) {
+    loop {
+        if let Ok(mates) = list_mates(node).await
+            && mates.iter().filter(|(_, list)| list.is_ok()).count() >= mates_needed(node, mates.len())
+        {
+            return;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Copies from every mate that answers, and succeeds if those were enough.
+async fn refill(node: &Node, next_timeout: &mut Duration) -> Result<(), Setback> {
+    let timeout = std::mem::replace(next_timeout, LIST_TIMEOUT);
+    let (mates, stores) = (list_mates(node).await?, Stores { node, timeout: LIST_TIMEOUT });
+    let (mut needed, mut failure) = (mates_needed(node, mates.len()), None);
+    let all_answer = mates.iter().all(|(_, list)| list.is_ok());
+    for (mate, segments) in mates {
         let has_answered = segments.is_ok();
         let copy = async {
             let (segments, store) = (segments?, Stores { node, timeout }.store(mate)?);
@@ -117,7 +161,10 @@ async fn refill(node: &Node, next_timeout: &mut Duration) -> Result<(), Setback>
             // The reserve is for a batch that may have no other copy. Checkpoints need it more than third copies do.
             let purpose = if all_answer { Purpose::Write } else { Purpose::Copy };
             for segment in segments {
-                copy_batches(node, &store, segment, purpose).await?;
+                copy_batches(node, (mate, &store), segment, purpose).await?;
+            }
+            if !node.counter.is_refilled.load(Relaxed) {
+                tokio::time::timeout(timeout, keys::refill_from(node, mate)).await??;
             }
             Ok(())
         };
@@ -143,23 +190,28 @@ async fn copy_files(node: &Node, mate: &AnyStore) -> Result<(), Setback> {
     }
     let spent = spent_among(node, lacking.clone()).await;
     lacking.retain(|name| !spent.contains(name));
-    for name in lacking {
+    let copy = |name: FileName| async move {
         if let Some(bytes) = mate.get_file(name.clone()).await? {
             node.store.put_file(name, bytes).await?;
             node.counter.copies.fetch_add(1, Relaxed);
         }
-    }
-    Ok(())
+        Ok(())
+    };
+    stream::iter(lacking).map(copy).buffer_unordered(FILES_AT_ONCE).try_collect().await
 }
 
-async fn copy_batches(node: &Node, mate: &AnyStore, id: SegmentId, purpose: Purpose) -> Result<(), Setback> {
+async fn copy_batches(
+    node: &Node,
+    (from, mate): (NodeId, &AnyStore),
+    id: SegmentId,
+    purpose: Purpose,
+) -> Result<(), Setback> {
     let agenda = node.counter.agenda();
     let is_known = {
         let segments = &node.log.borrow().segments;
         // Until the seal, only named stores hold a segment. Another's short copy would hide that they had all forgotten it.
-        let is_others = segments
-            .get(id)
-            .is_some_and(|it| it.seal().is_none() && !it.open().stores.contains(&node.config.id));
+        let names_both = |it: &Segment| [from, node.config.id].iter().all(|id| it.open().stores.contains(id));
+        let is_others = segments.get(id).is_some_and(|it| it.seal().is_none() && !names_both(it));
         if is_others || is_segment_spent(&agenda, segments, id) {
             return Ok(());
         }
@@ -168,8 +220,13 @@ async fn copy_batches(node: &Node, mate: &AnyStore, id: SegmentId, purpose: Purp
     let theirs = mate.list_batches(id).await?;
     if !is_known {
         // Only a first batch is stored before its segment's `Open` is witnessed.
-        let is_behind = batches_in(id, &theirs).any(|name| name.index > 0);
-        return if is_behind { Err("its copy of the log is behind that store".into()) } else { Ok(()) };
+        if batches_in(id, &theirs).any(|name| name.index > 0) {
+            return Err("its copy of the log is behind that store".into());
+        }
+        // A starting store takes that too, since the `Open` may name it for what its last disk confirmed.
+        if node.counter.is_refilled.load(Relaxed) {
+            return Ok(());
+        }
     }
     let ours = node.store.list_batches(id).await?;
     let lacking =

@@ -5,14 +5,18 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, extract::State, routing::get};
+use axum::{
+    Router,
+    extract::{Path, State},
+    routing::get,
+};
 use protocol::{
-    encode,
+    Slot, encode,
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use transport::{Callers, Metrics, Party, Problem};
 
-use super::{Counter, files::numbers_in, lock, stores::Stores, turns::WORK_PATH};
+use super::{Counter, files::numbers_in, lock, lookup, stores::Stores, turns::WORK_PATH};
 use crate::Node;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,9 +25,18 @@ const MAX_TROUBLES_SHOWN: usize = 3;
 
 pub(crate) fn routes(callers: &Callers) -> Router<Arc<Node>> {
     let work = get(async |State(node): State<Arc<Node>>| encode(&node.counter.turns.at_work()));
+    let for_fronts = Router::new()
+        .route(UNPUBLISHED_PATH, get(unpublished))
+        .route(&format!("{}{{*query}}", digests::PATH), get(excerpt));
     callers
-        .guard(&[Party::Aggregator], Router::new().route(WORK_PATH, work))
-        .merge(callers.guard(&[Party::Front], Router::new().route(UNPUBLISHED_PATH, get(unpublished))))
+        .guard(&[Party::Aggregator], super::in_hand::routes().route(WORK_PATH, work))
+        .merge(callers.guard(&[Party::Front], for_fronts))
+}
+
+async fn excerpt(State(node): State<Arc<Node>>, Path(query): Path<String>) -> Result<Vec<u8>, Problem> {
+    let query = query.parse().map_err(|why| Problem::bad_request("malformed", why))?;
+    let excerpt = lookup::excerpt(&node, query).await;
+    Ok(encode(&excerpt.map_err(|why| Problem::unavailable("unavailable", why))?))
 }
 
 /// It speaks for all nodes, since a shard may be removed on its word. So every store must answer.
@@ -38,8 +51,15 @@ async fn unpublished(State(node): State<Arc<Node>>) -> Result<Vec<u8>, Problem> 
 impl Counter {
     /// What keeps the node from being ready, in words that follow "it waits for".
     pub fn lacks(&self) -> Option<String> {
-        let why = lock(&self.refill_failure).as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
+        let why = lock(&self.refill_failure)
+            .as_ref()
+            .map(|why| format!(" (at its last try: {why})"))
+            .unwrap_or_default();
         (!self.is_refilled.load(Relaxed)).then(|| format!("its store to be refilled from its triple{why}"))
+    }
+
+    pub fn is_full(&self, reserve_bytes: u64) -> bool {
+        self.free_bytes.load(Relaxed) < reserve_bytes
     }
 
     /// Work that has been failing for a `silence`, and a store that cannot be kept whole.
@@ -50,10 +70,15 @@ impl Counter {
         let failure = lock(&self.refill_failure).clone().filter(|_| self.is_refilled.load(Relaxed));
         problems.extend(failure.map(|why| format!("it cannot repair its store: {why}")));
         let free = self.free_bytes.load(Relaxed);
-        problems.extend((free < reserve_bytes).then(|| {
+        problems.extend(self.is_full(reserve_bytes).then(|| {
             format!("its store takes no new batches, with {} MiB free; give it a larger disk", free >> 20)
         }));
         problems
+    }
+
+    /// The latest slot that every shard has closed.
+    pub fn last_counted(&self) -> Slot {
+        Slot(self.agenda().all_counted_below().0.saturating_sub(1))
     }
 
     pub fn measure(&self, metrics: &mut Metrics, reserve_bytes: u64) {
@@ -64,7 +89,11 @@ impl Counter {
         metrics.gauge("failing_tasks", "Counts and releases whose last try on this node failed.", failing);
         let free = self.free_bytes.load(Relaxed);
         metrics.gauge("store_free_bytes", "Free space on the store's disk.", free);
-        metrics.gauge("disk_full", "1 while its store takes no new batches.", (free < reserve_bytes).into());
+        metrics.gauge(
+            "disk_full",
+            "1 while its store takes no new batches.",
+            self.is_full(reserve_bytes).into(),
+        );
         metrics.describe("repairs_total", "counter", "Batches and files that it copied from its triple.");
         metrics.sample("repairs_total", self.copies.load(Relaxed));
     }

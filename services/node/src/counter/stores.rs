@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::GroupId;
 use segment::{Batch, BatchError, BatchName, NodeId, Open};
 use store::FileName;
@@ -26,26 +26,38 @@ pub(super) struct Stores<'a> {
 impl Stores<'_> {
     /// Returns once a majority of one triple has synced the file. The rest of that triple is still sent it.
     pub async fn put(self, shard: GroupId, name: &FileName, bytes: &Bytes) -> Result<(), Setback> {
+        let _in_hand = self.node.counter.puts.begin();
         let triples = ranks::triples_to_store_on(&self.node.configuration.borrow(), shard);
-        let mut failure = "the configuration has no nodes".into();
+        let mut failure = "too few stores keep the file".into();
         for triple in triples {
             let put = |id: &NodeId| {
                 let (id, store, name, bytes) = (*id, self.store(*id), name.clone(), bytes.clone());
                 let put = async move { Ok(store?.put_file(name, bytes).await?) };
                 tokio::spawn(async move { (id, put.await) })
             };
-            let (mut puts, mut copies) = (FuturesUnordered::from_iter(triple.iter().map(put)), 0);
+            let (mut puts, mut holders) = (FuturesUnordered::from_iter(triple.iter().map(put)), Vec::new());
+            let is_awaited = triple.contains(&self.node.config.id) && !self.node.copies.is_copy();
             while let Some(joined) = puts.next().await {
                 match joined? {
-                    (_, Ok(())) => copies += 1,
+                    (id, Ok(())) => holders.push(id),
                     (id, Err(why)) => failure = self.blame(id, why),
                 }
-                if copies > triple.len() / 2 {
+                // A store that is refilled waits only for its mates' puts. So anyone else asks again.
+                if holders.len() > triple.len() / 2 && !is_awaited {
+                    holders = self.holders_among(holders, name).await;
+                }
+                if holders.len() > triple.len() / 2 {
                     return Ok(());
                 }
             }
         }
         Err(failure)
+    }
+
+    async fn holders_among(self, stores: Vec<NodeId>, name: &FileName) -> Vec<NodeId> {
+        let holder =
+            |id| async move { self.store(id).ok()?.list_files().await.ok()?.contains(name).then_some(id) };
+        join_all(stores.into_iter().map(holder)).await.into_iter().flatten().collect()
     }
 
     /// One of the files of `shard`, checked against its hash.

@@ -4,20 +4,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use protocol::{Close, Entry, GroupId, Hash, decode};
+use protocol::{Close, Entry, GroupId, Hash};
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
 };
-use transport::Method;
 
-use super::{agenda::Task, count, files::Label, lock, losses, ranks, release, stores::Stores};
+use super::{agenda::Task, count, files::Label, lock, losses, polls::Polls, ranks, release, stores::Stores};
 use crate::{Node, node::Setback};
 
 /// `GET` the ids of the tasks that a node is doing, and has had no trouble with.
@@ -32,6 +32,8 @@ const TURNS_BEFORE_CHECK: u32 = 3;
 const SILENCES_AT_WORK: u32 = 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A task fails for so long before that is logged.
+const QUIET_FOR: Duration = Duration::from_secs(2);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(90);
 /// A task that is done stays on the agenda until this node's log shows that.
@@ -39,7 +41,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(10);
 
 /// The tasks in hand, by id.
 #[derive(Default)]
-pub(super) struct Turns(Mutex<BTreeMap<Hash, Running>>);
+pub(super) struct Turns(Mutex<BTreeMap<Hash, Running>>, Arc<Polls>);
 
 struct Running {
     turn: Arc<Turn>,
@@ -50,13 +52,27 @@ struct Running {
 pub(super) struct Turn {
     pub node: Arc<Node>,
     task: Task,
+    polls: Arc<Polls>,
     progress: Mutex<Progress>,
 }
 
 enum Progress {
     Waiting,
     Working,
-    Failing { since: Instant, why: String },
+    Failing { since: Instant, why: String, is_logged: bool },
+}
+
+impl Progress {
+    /// Returns whether to warn, which is so once in each run of failures that outlasts [`QUIET_FOR`].
+    fn fail(&mut self, why: String, now: Instant) -> bool {
+        let (since, was_logged) = match *self {
+            Self::Failing { since, is_logged, .. } => (since, is_logged),
+            Self::Waiting | Self::Working => (now, false),
+        };
+        let is_logged = now - since >= QUIET_FOR;
+        *self = Self::Failing { since, why, is_logged };
+        is_logged && !was_logged
+    }
 }
 
 impl Turns {
@@ -66,7 +82,12 @@ impl Turns {
         running.retain(|id, _| tasks.contains_key(id));
         for (id, task) in tasks {
             running.entry(id).or_insert_with(|| {
-                let turn = Arc::new(Turn { node: node.clone(), task, progress: Progress::Waiting.into() });
+                let turn = Arc::new(Turn {
+                    node: node.clone(),
+                    task,
+                    polls: self.1.clone(),
+                    progress: Progress::Waiting.into(),
+                });
                 Running { handle: tokio::spawn(turn.clone().take()), turn }
             });
         }
@@ -81,7 +102,7 @@ impl Turns {
     /// A sentence for each task that has been failing for `long`.
     pub fn troubles(&self, long: Duration) -> Vec<String> {
         let trouble = |Running { turn, .. }: &Running| match &*lock(&turn.progress) {
-            Progress::Failing { since, why } if since.elapsed() >= long => Some(turn.complaint(why)),
+            Progress::Failing { since, why, .. } if since.elapsed() >= long => Some(turn.complaint(why)),
             _ => None,
         };
         lock(&self.0).values().filter_map(trouble).collect()
@@ -137,13 +158,12 @@ impl Turn {
 
     /// Notes a failure, so that the next in rank begins, and waits before the next try.
     pub async fn pause_after(&self, why: Setback) {
-        let (why, failing_for) = (why.to_string(), self.failing_for());
-        let pause = (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        match failing_for < 2 * LONGEST_PAUSE && failing_for + pause >= 2 * LONGEST_PAUSE {
+        let (why, pause) = (why.to_string(), (self.failing_for() / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE));
+        let is_news = lock(&self.progress).fail(why.clone(), Instant::now());
+        match is_news {
             true => tracing::warn!("{}", self.complaint(&why)),
             false => tracing::debug!("{}", self.complaint(&why)),
         }
-        *lock(&self.progress) = Progress::Failing { since: Instant::now() - failing_for, why };
         sleep(pause).await;
     }
 
@@ -197,20 +217,12 @@ impl Turn {
     async fn is_anyone_at_work(&self) -> bool {
         let (node, id) = (&self.node, self.task.id());
         let configuration = node.configuration.borrow().clone();
-        let mut calls = FuturesUnordered::new();
-        for (_, other) in configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0) {
-            let address = node.config.dialled(&other.host);
-            calls.push(
-                async move { node.client.call(Method::GET, address, WORK_PATH, Bytes::new(), TURN).await },
-            );
-        }
-        while let Some(answer) = calls.next().await {
-            let ids = answer.ok().and_then(|it| decode::<BTreeSet<Hash>>(&it.ok().ok()?.body).ok());
-            if ids.is_some_and(|ids| ids.contains(&id)) {
-                return true;
-            }
-        }
-        false
+        let others = configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0);
+        let ask = |(_, other): (_, &configuration::Node)| {
+            self.polls.ask(&node.client, node.config.dialled(&other.host), TURN)
+        };
+        let answers = FuturesUnordered::from_iter(others.map(ask));
+        answers.any(|ids| ready(ids.contains(&id))).await
     }
 
     fn failing_for(&self) -> Duration {
@@ -229,5 +241,19 @@ impl Turn {
             Task::Check(check) => format!("find a checkpoint of shard {}", check.roots[0].shard),
         };
         format!("it cannot {work} yet: {why}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_that_keeps_failing_warns_once_however_long_each_try_takes() {
+        for each in [25, 700, 3000].map(Duration::from_millis) {
+            let (mut progress, start) = (Progress::Working, Instant::now());
+            let warnings = (0..200).filter(|tries| progress.fail(String::new(), start + each * *tries));
+            assert_eq!(warnings.count(), 1, "{each:?}");
+        }
     }
 }

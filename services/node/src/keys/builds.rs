@@ -1,24 +1,34 @@
 //! Running an enclave for each build that the log or the configuration calls for.
 //!
 //! No build can unseal another's keys. So after an upgrade the old enclave runs beside the new one, on the same stores, until
-//! no release needs its counts. A node that lacks a build's binary takes it from the ledger, where it was published.
+//! no release needs its counts. A node that lacks a build's binary takes it from the ledger, or else from another node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::net::UnixStream,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context as _, Result};
+use axum::{
+    Router,
+    extract::{Path, State},
+    routing::get,
+};
 use configuration::Document;
 use protocol::{Catalog, Day, Hash, Slot, Subject};
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::sleep,
 };
+use transport::{Bytes, Method, StatusCode};
 
 use super::{Build, needs::is_finished, upkeep};
 use crate::Node;
+
+const PATH: &str = "/v1/builds";
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A machine's chip, and the binaries that it can run. Its calls may block.
 pub trait Launcher: Send + Sync {
@@ -27,6 +37,9 @@ pub trait Launcher: Send + Sync {
 
     /// Keeps another build's binary here, also through a restart.
     fn keep(&self, binary: &[u8]) -> Result<()>;
+
+    /// A binary that is here.
+    fn binary(&self, build: Hash) -> Option<Vec<u8>>;
 
     /// Starts an enclave, which ends when its host hangs up. Returns the host's end of its socket.
     fn launch(&self, build: Hash) -> Result<UnixStream>;
@@ -103,9 +116,7 @@ async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Resul
             day,
             node.log.borrow().catalog.endorsements().values(),
         )?;
-        let binary = node.ledger.build(&build).await?;
-        let binary =
-            binary.context("the ledger lacks its binary; publish it again with `tally build publish`")?;
+        let binary = fetch(node, document, build).await?;
         spawn_blocking(move || launcher.keep(&binary)).await??;
     }
     let (build, _) = Build::start(&node.config, &*keys.launcher, build).await?;
@@ -115,6 +126,29 @@ async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Resul
     Ok(build)
 }
 
+async fn fetch(node: &Node, document: &Document, build: Hash) -> Result<Bytes> {
+    let published = node.ledger.build(&build).await;
+    let client = node.client.clone().with_response_limit(store::MAX_BLOB_BYTES);
+    let others = document.nodes().filter(|_| !matches!(published, Ok(Some(_))));
+    for host in Vec::from_iter(others.map(|(_, other)| node.config.dialled(&other.host))) {
+        let answer =
+            client.call(Method::GET, host, &format!("{PATH}/{build}"), Bytes::new(), FETCH_TIMEOUT).await;
+        if let Some(answer) = answer.ok().filter(|answer| Hash::of(&answer.body) == build) {
+            return Ok(answer.body);
+        }
+    }
+    published?.context("the ledger lacks its binary; publish it again with `tally build publish`")
+}
+
+/// What other nodes may ask.
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    let binary = async |State(node): State<Arc<Node>>, Path(build): Path<Hash>| {
+        let binary = spawn_blocking(move || node.keys.launcher.binary(build)).await;
+        binary.ok().flatten().ok_or(StatusCode::NOT_FOUND)
+    };
+    Router::new().route(&format!("{PATH}/{{build}}"), get(binary))
+}
+
 /// Stops each enclave that is not `wanted`, once it has erased its last secret.
 async fn stop_idle(node: &Node, wanted: &BTreeMap<Hash, Day>) {
     for build in
@@ -122,6 +156,7 @@ async fn stop_idle(node: &Node, wanted: &BTreeMap<Hash, Day>) {
     {
         let (launcher, measurement) = (node.keys.launcher.clone(), build.measurement);
         let keyring = super::keyring_of(&node.config.folder, measurement);
+        withdraw(node, build);
         build.enclave.hang_up();
         _ = spawn_blocking(move || {
             (std::fs::remove_dir_all(keyring.with_file_name("")), launcher.forget(measurement))
@@ -131,14 +166,19 @@ async fn stop_idle(node: &Node, wanted: &BTreeMap<Hash, Day>) {
     }
 }
 
+/// Returns whether `build` was still among those that run.
+fn withdraw(node: &Node, build: &Arc<Build>) -> bool {
+    node.keys.builds.send_if_modified(|builds| builds.extract_if(.., |it| Arc::ptr_eq(it, build)).count() > 0)
+}
+
 /// Runs until the enclave ends. If it held no keys, that costs the node nothing, so a bad new build cannot bring nodes down.
 async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
     let ended = tokio::select! {
         ended = build.enclave.ended() => ended,
         () = upkeep::run(&node, &build) => unreachable!("it runs for ever"),
     };
-    node.keys.builds.send_modify(|builds| builds.retain(|other| !Arc::ptr_eq(other, &build)));
-    if !build.is_empty() {
+    // A peer may have given it a key just as it was stopped on purpose.
+    if withdraw(&node, &build) && !build.is_empty() {
         return Some(ended);
     }
     sleep(node.silence() / 6).await;

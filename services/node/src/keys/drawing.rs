@@ -11,7 +11,7 @@ use axum::{
 };
 use enclave_host::KeyName;
 use protocol::{
-    Catalog, Closing, Day, GroupId, Key, KeyTerms, PublicKey, decode, encode,
+    Catalog, Closing, Day, GroupId, Hash, Key, KeyTerms, PublicKey, decode, encode,
     service::{CHIP_PATH, GROUP_HEADER, KEYS_PATH, KeyRequest},
 };
 use transport::{HeaderMap, Problem, StatusCode, read_body};
@@ -31,6 +31,19 @@ pub(super) struct Drawn {
     quoted: BTreeMap<PublicKey, Key>,
     /// For the days of which it has no key.
     for_drafts: BTreeMap<Day, SealingKeyId>,
+}
+
+impl super::Keys {
+    /// The most keys that any enclave holds for one shard and day. One that is drawing a key just now is left out.
+    pub fn most_drawn(&self) -> u64 {
+        let mut counts = BTreeMap::new();
+        for build in self.running() {
+            for Key { terms, .. } in build.drawn.try_lock().iter().flat_map(|drawn| drawn.quoted.values()) {
+                *counts.entry((build.measurement, terms.group, terms.slots.start.day())).or_insert(0) += 1;
+            }
+        }
+        counts.into_values().max().unwrap_or(0)
+    }
 }
 
 /// What the ledger may ask.
@@ -83,7 +96,8 @@ async fn held_or_drawn(
     for public in Vec::from_iter(held.into_iter().filter(|public| !quoted.contains_key(public))) {
         quoted.insert(public, build.enclave.call(Request::QuoteKey(public)).await.map_err(no_key)?);
     }
-    let choice = choose(&node.log.borrow().catalog, quoted.values().map(|key| &key.terms), shard, &request);
+    let held = quoted.values().map(|key| &key.terms);
+    let choice = choose(&node.log.borrow().catalog, build.measurement, held, shard, &request);
     match choice {
         Choice::Held(public) => return Ok(quoted[&public].clone()),
         Choice::Logged(name) if !build.holdings.borrow().sought_in_vain.contains(&name) => {
@@ -119,6 +133,7 @@ pub(super) enum Choice {
 /// Nodes that hold the same keys choose the same: the last to be logged, or else the lowest.
 pub(super) fn choose<'a>(
     catalog: &Catalog,
+    build: Hash,
     held: impl Iterator<Item = &'a KeyTerms>,
     shard: GroupId,
     request: &KeyRequest,
@@ -130,7 +145,9 @@ pub(super) fn choose<'a>(
     };
     let place = |key: &KeyTerms| catalog.key(&key.public).and_then(|(_, id)| catalog.index_of(&id));
     let held = Vec::from_iter(held.filter(fits));
-    let logged = catalog.keys().map(|key| &***key).filter(fits).max_by_key(|key| place(key));
+    // Another build's key may have the same readers, and no peer can give us that.
+    let ours = catalog.keys().filter(|key| key.build() == build);
+    let logged = ours.map(|key| &***key).filter(fits).max_by_key(|key| place(key));
     let waiting = held.iter().filter(|key| place(key).is_none()).min_by_key(|key| key.public);
     match (logged, waiting) {
         (Some(key), _) if held.contains(&key) => Choice::Held(key.public),

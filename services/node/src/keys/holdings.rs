@@ -63,6 +63,13 @@ impl Holdings {
         self.is_stale() || self.held.upload_keys.iter().chain(&self.needs.current).any(is_held_up)
     }
 
+    /// Whether a key is on its way to our enclave, to our `own` disk, or to a majority. One that nobody has is not.
+    pub fn are_spreading(&self, own: NodeId) -> bool {
+        self.is_waiting()
+            || self.missing().any(|name| !self.sought_in_vain.contains(&name))
+            || !self.synced.get(&own).is_some_and(|disk| has_same_keys(disk, &self.held))
+    }
+
     /// In words that follow "it waits for". A key that no peer has, and that is no longer on offer, is not waited for.
     pub fn lacks(&self) -> Option<String> {
         if self.missing().any(|name| self.disks().any(|disk| name.is_settled_in(disk))) {

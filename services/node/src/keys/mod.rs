@@ -39,13 +39,14 @@ use tokio::{
 };
 
 pub use self::builds::Launcher;
+pub(crate) use self::{
+    builds::routes as routes_of_builds,
+    drawing::{draft_secret, routes},
+    peers::{Found, refill_from, secure},
+};
 use self::{
     drawing::Drawn,
     holdings::{Holdings, has_same_keys},
-};
-pub(crate) use self::{
-    drawing::{draft_secret, routes},
-    peers::{Found, secure},
 };
 use crate::{Node, NodeConfig};
 
@@ -100,7 +101,14 @@ impl Keys {
             chip.add(build.enclave.clone()).await?;
         }
         let (builds, (needed, failures)) = (watch::Sender::new(builds), Default::default());
-        Ok(Self { launcher, builds, needed, failures, chip, pass: Pass::of(&config.peer_seed) })
+        Ok(Self {
+            launcher,
+            builds,
+            needed,
+            failures,
+            chip,
+            pass: Pass::of(&config.peer_seed, config.token.plain_text()),
+        })
     }
 
     /// The enclave of the build with this measurement, if this node runs it.
@@ -111,6 +119,11 @@ impl Keys {
     /// The builds that it runs, and that have read the log.
     pub fn measurements(&self) -> Vec<Hash> {
         self.running().iter().filter(|it| *it.log_size.borrow() > 0).map(|it| it.measurement).collect()
+    }
+
+    /// How far each of those has read the log. An entry has its effect on uploads only then.
+    pub fn entries_read(&self) -> impl Iterator<Item = u64> {
+        self.running().into_iter().map(|it| *it.log_size.borrow()).filter(|read| *read > 0)
     }
 
     /// Opens each upload in the enclave that holds its key, if this triple may write under that.
@@ -146,6 +159,11 @@ impl Keys {
         is_unread
             .then(|| "the ledger, to read the log".into())
             .or_else(|| self.needed.borrow().iter().find_map(lacks))
+    }
+
+    /// Whether some key that the log needs is still on its way here, or to most of this triple's disks.
+    pub fn are_spreading(&self) -> bool {
+        self.running().iter().any(|build| build.holdings.borrow().are_spreading(build.node))
     }
 
     /// What a person should look at. Each is a sentence.
@@ -230,7 +248,7 @@ pub(crate) async fn run(node: Arc<Node>) -> anyhow::Result<()> {
     let (keys, listener) = (&node.keys, transport::listen(&node.config.listen_partials).await?);
     tokio::select! {
         ended = builds::run(&node) => Err(ended),
-        () = enclave_host::peers::serve(listener, keys.pass, node.clone()) => Ok(()),
+        () = enclave_host::peers::serve(listener, keys.pass.clone(), node.clone()) => Ok(()),
         () = keys.chip.keep_current(&node.ledger, &node.trust) => Ok(()),
     }
 }

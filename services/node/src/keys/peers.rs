@@ -89,13 +89,13 @@ impl<'a> Other<'a> {
 
     async fn dial(&self, errand: KeyErrand) -> io::Result<Peer> {
         let wanted = Wanted::OfNode { node: self.id.0, build: self.build.measurement, errand };
-        Peer::dial(&self.address, self.node.keys.pass, wanted).await
+        Peer::dial(&self.address, &self.node.keys.pass, wanted).await
     }
 }
 
 /// Returns once `names`, which our enclave holds, are on the disks of a majority of our triple.
 pub(super) async fn spread(node: &Node, build: &Build, names: &[KeyName]) -> Result<(), Setback> {
-    let peers = Other::in_triple(node, build);
+    let (_in_hand, peers) = (node.counter.puts.begin(), Other::in_triple(node, build));
     let places = peers.iter().map(Some).chain([None]);
     let mut syncing = FuturesUnordered::from_iter(places.map(|place| sync_at(build, place)));
     let mut why = "their chips are not endorsed for its day".to_owned();
@@ -113,6 +113,26 @@ async fn sync_at(build: &Build, peer: Option<&Other<'_>>) -> io::Result<()> {
         Some(peer) => peer.give().await,
         None => build.sync().await.map(drop),
     }
+}
+
+/// Returns once our disk has each key that `mate` can give. Even one that the log lacks may count as being on a majority.
+pub(crate) async fn refill_from(node: &Node, mate: NodeId) -> Result<(), Setback> {
+    let (size, needed) = (node.log.borrow().catalog.position().size(), node.keys.needed.borrow().clone());
+    if needed.iter().any(|build| node.keys.build(*build).is_none()) {
+        return Err("its own enclaves have not all started".into());
+    }
+    for build in node.keys.running() {
+        build.caught_up(size).await;
+        let other = Other::all(node, &build).into_iter().find(|other| other.id == mate);
+        let other = other.ok_or("it has left the configuration")?;
+        if !other.describe().await?.sealing_keys.is_subset(&build.describe().await?.sealing_keys) {
+            // A chip that is not endorsed gets nothing. The next call reports that, if it matters.
+            _ = other.take().await;
+        }
+        other.learn_from().await?;
+        build.sync().await?;
+    }
+    Ok(())
 }
 
 /// Gets the secret `id` into our enclave, from any node that has it. Fails if one that might have it does not give it.

@@ -35,10 +35,10 @@ pub(super) async fn run(node: &Node, build: &Build) {
 /// Shows the enclave the log, and works out what that needs of it.
 async fn follow(node: &Node, build: &Build) {
     let (mut log, mut configuration) = (node.log.subscribe(), node.configuration.subscribe());
-    let mut judged = None;
+    let (mut judged, mut forgotten) = (None, Slot(0));
     loop {
         let (configured, read) = (configuration.borrow_and_update().clone(), *build.log_size.borrow());
-        let (update, needs) = {
+        let (old, update, needs) = {
             let log = log.borrow_and_update();
             let position = log.catalog.position();
             let inputs = (position.size(), Slot::at(position.time()), configured.version);
@@ -48,15 +48,20 @@ async fn follow(node: &Node, build: &Build) {
                 needs.update(&log.catalog, build.measurement, is_shard, &holdings.held.sealing_keys);
                 needs
             });
-            (log.since(read), needs)
+            let (on_disk, horizon) = (log.entries().on_disk(), log.catalog.horizon());
+            let old =
+                (read < on_disk || forgotten < horizon).then(|| (log.entries().without_tail(), horizon));
+            (old, log.since(read.max(on_disk)), needs)
         };
-        let size = update.size;
+        let (size, horizon) =
+            (if update.checkpoint.is_empty() { read } else { update.size }, old.as_ref().map(|it| it.1));
         if !update.checkpoint.is_empty()
-            && let Err(why) = build.enclave.call::<()>(Request::FollowLog(update)).await
+            && let Err(why) = show(build, read, old, update).await
         {
             tracing::warn!("its enclave does not take the log: {why}");
             judged = None;
         } else {
+            forgotten = horizon.unwrap_or(forgotten);
             _ = build.describe().await;
             let triple = configured.document.triple_of(node.config.id.0);
             build.holdings.send_modify(|holdings| {
@@ -71,6 +76,33 @@ async fn follow(node: &Node, build: &Build) {
             _ = configuration.changed() => {}
         }
     }
+}
+
+/// Gives an enclave that has `read` so many entries the rest of the `old` ones, with what it may forget, and then `update`.
+async fn show(
+    build: &Build,
+    mut read: u64,
+    old: Option<(log_copy::Entries, Slot)>,
+    update: protocol::LogUpdate,
+) -> anyhow::Result<()> {
+    let Some((old, horizon)) = old else { return Ok(build.enclave.call(Request::FollowLog(update)).await?) };
+    let (old, mut page) = (std::sync::Arc::new(old), Vec::new());
+    loop {
+        let reader = old.clone();
+        let next = tokio::task::spawn_blocking(move || reader.unchecked(read));
+        build.enclave.call::<()>(Request::ReadLog(horizon.day(), page)).await?;
+        page = next.await?;
+        read += page.len() as u64;
+        if page.is_empty() {
+            break;
+        }
+    }
+    let outcome = build.enclave.call(Request::FollowLog(update)).await;
+    if outcome.is_err() {
+        // This finds any volume that is to blame.
+        tokio::task::spawn_blocking(move || old.range(0..u64::MAX).count()).await?;
+    }
+    Ok(outcome?)
 }
 
 /// Compares keyrings with each other node of the triple. Each has a loop of its own, so one that hangs holds nothing up.
@@ -176,7 +208,7 @@ async fn spend_days(node: &Node, build: &Build) {
     loop {
         until(build, |it| !due(it).is_empty()).await;
         let days = due(&build.holdings.borrow());
-        if let Ok(unstored) = node.ledger.unstored_releases().await {
+        if let Ok(unstored) = crate::log::unstored_releases(node).await {
             let log = node.log.borrow();
             build.holdings.send_modify(|it| it.needs.spend(&log.catalog, days, &unstored));
         }

@@ -1,4 +1,4 @@
-//! The disk's copy of the log: a line that names the format, and then each update with its hash.
+//! The disk's copy of the entries that are in no volume yet: a line that names the format, and then each update with its hash.
 //!
 //! It is only a cache. Whatever follows a torn or damaged update is fetched again.
 
@@ -38,6 +38,11 @@ impl LogFile {
         self.entries
     }
 
+    /// Has the next update replace all that the file holds. That one begins after so many `entries`.
+    pub fn begin_again(&mut self, entries: u64) {
+        (self.length, self.entries) = (0, entries);
+    }
+
     /// `update` must begin after the file's [`entries`](Self::entries). After an error the file holds what it held.
     pub fn append(&mut self, update: &LogUpdate) -> std::io::Result<()> {
         let (start, body) = (if self.length == 0 { header(VERSION) } else { Vec::new() }, encode(update));
@@ -63,11 +68,12 @@ fn parse(bytes: &[u8]) -> Result<Option<(usize, LogUpdate)>> {
         version <= VERSION,
         "it has version {version}, and this program knows only {VERSION}: run a newer release"
     );
-    let (mut entries, mut last) = (Vec::new(), None);
+    let (mut entries, mut last) = (Vec::new(), None::<LogUpdate>);
     while let Ok(((hash, body), after)) = postcard::take_from_bytes::<(Hash, &[u8])>(rest)
         && hash == Hash::of(body)
         && let Ok(mut update) = decode::<LogUpdate>(body)
-        && update.size == (entries.len() + update.entries.len()) as u64
+        && let Some(from) = update.size.checked_sub(update.entries.len() as u64)
+        && last.as_ref().is_none_or(|last| last.size == from)
     {
         entries.append(&mut update.entries);
         (rest, last) = (after, Some(update));

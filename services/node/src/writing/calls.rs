@@ -1,9 +1,14 @@
 //! Making a writer's calls to stores, keepers and the ledger.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use register::Outcome;
 use segment::{Call, NodeId, Record, Reply, Request};
+use store::RemoteError;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Node, node::Setback};
@@ -29,7 +34,11 @@ enum Callee {
 
 /// The callees whose last calls failed.
 #[derive(Default)]
-pub(super) struct Troubles(BTreeMap<Callee, Trouble>);
+pub(super) struct Troubles {
+    failing: BTreeMap<Callee, Trouble>,
+    /// The seats whose keepers answer, but may not vote yet.
+    starting: BTreeSet<usize>,
+}
 
 struct Trouble {
     since: Instant,
@@ -43,7 +52,7 @@ pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (C
     }
     let outcome = match &call.request {
         Request::Put(_, _, bytes, _) if bytes.len() <= MAX_REPEATED_BYTES => {
-            insist(node, &call.request).await
+            insist(|| ask(node, &call.request)).await
         }
         request => ask(node, request).await,
     };
@@ -51,14 +60,17 @@ pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (C
 }
 
 /// A put whose packets were lost looks like one that waits for a slow disk. So it is repeated, and not given up.
-async fn insist(node: &Node, request: &Request) -> Result<Reply, Setback> {
-    let mut attempts = FuturesUnordered::new();
-    loop {
-        attempts.push(ask(node, request));
-        if let Ok(Some(outcome)) = timeout(REPEAT_AFTER, attempts.next()).await {
-            return outcome;
+/// Each attempt takes a connection, so a repeat takes the place of the one before it.
+async fn insist<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+    let repeats = async {
+        sleep(REPEAT_AFTER).await;
+        loop {
+            if let Ok(outcome) = timeout(REPEAT_AFTER, Box::pin(attempt())).await {
+                return outcome;
+            }
         }
-    }
+    };
+    tokio::select! { biased; outcome = attempt() => outcome, outcome = repeats => outcome }
 }
 
 async fn ask(node: &Node, request: &Request) -> Result<Reply, Setback> {
@@ -71,6 +83,14 @@ async fn ask(node: &Node, request: &Request) -> Result<Reply, Setback> {
         }
         Request::Get(id, name) => Reply::Got(store(id, STORE_TIMEOUT)?.get_batch(*name).await?),
         Request::List(id, segment) => Reply::Listed(store(id, LIST_TIMEOUT)?.list_batches(*segment).await?),
+        Request::Ask(seat, request) if **request == register::Request::Hello => {
+            let named = node.writing.open().map(|open| open.keepers.get(*seat).copied().flatten());
+            let answer = match named {
+                Some(named) => node.keepers.probe(*seat, named).await?,
+                None => node.keepers.call(*seat, request).await?,
+            };
+            Reply::Keeper(answer.into())
+        }
         Request::Ask(seat, request) => Reply::Keeper(node.keepers.call(*seat, request).await?.into()),
         Request::Keeper(call) => Reply::Keeper(node.keepers.call(call.seat, &call.request).await?.into()),
         Request::Log(record) if has_taken_effect(node, record) => Reply::Done,
@@ -92,7 +112,15 @@ impl Troubles {
     /// Notes how a call ended, and gives its reply.
     pub fn note(&mut self, call: &Call, outcome: Result<Reply, Setback>) -> Option<Reply> {
         let callee = Callee::of(call);
-        let (since, was_logged) = self.0.remove(&callee).map(|it| (it.since, it.is_logged)).unzip();
+        if let Callee::Keeper(seat) = callee {
+            match &outcome {
+                Ok(Reply::Keeper(answer)) if answer.outcome == Outcome::Starting => {
+                    self.starting.insert(seat)
+                }
+                _ => self.starting.remove(&seat),
+            };
+        }
+        let (since, was_logged) = self.failing.remove(&callee).map(|it| (it.since, it.is_logged)).unzip();
         let was_logged = was_logged == Some(true);
         match outcome {
             Ok(reply) => {
@@ -107,7 +135,7 @@ impl Troubles {
                 if is_logged && !was_logged {
                     tracing::warn!("{callee} fails: {why}");
                 }
-                self.0.insert(callee, Trouble { since, why, is_logged });
+                self.failing.insert(callee, Trouble { since, why, is_logged });
                 None
             }
         }
@@ -115,17 +143,40 @@ impl Troubles {
 
     /// The longer a callee has failed, the less often it is called.
     pub fn pause_before(&self, call: &Call) -> Option<Duration> {
-        let failed_for = || self.0.get(&Callee::of(call)).map_or(Duration::ZERO, |it| it.since.elapsed());
+        let failed_for =
+            || self.failing.get(&Callee::of(call)).map_or(Duration::ZERO, |it| it.since.elapsed());
         call.is_retry.then(|| (failed_for() / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
     }
 
     pub fn has(&self, store: NodeId) -> bool {
-        self.0.contains_key(&Callee::Store(store))
+        self.failing.contains_key(&Callee::Store(store))
+    }
+
+    /// Why this node's own store fails. A full one is left out, since it can still be read, and is reported apart.
+    pub fn of_own_disk(&self, node: &Node) -> Option<String> {
+        let why = &self.failing.get(&Callee::Store(node.config.id))?.why;
+        let is_full = matches!(why.downcast_ref(), Some(RemoteError::Refused(it)) if it.code == "disk_full");
+        (!is_full).then(|| format!("its disk, which hangs or fails: {why}"))
+    }
+
+    /// Why each keeper fails, if the others make no quorum.
+    pub fn of_keepers(&self, node: &Node) -> Option<String> {
+        let in_words = |(seat, name): (usize, &String)| match self.failing.get(&Callee::Keeper(seat)) {
+            Some(Trouble { why, .. }) => Some(format!("; {name}: {why}")),
+            None => self
+                .starting
+                .contains(&seat)
+                .then(|| format!("; {name}: it has not caught up since it started")),
+        };
+        let (each, seats) =
+            (Vec::from_iter(node.keeper_names.iter().enumerate().filter_map(in_words)), node.keepers.seats());
+        (seats.count() - each.len() < seats.quorum())
+            .then(|| format!("the keepers, of which too many are away or answer too slowly{}", each.concat()))
     }
 
     /// Each after a semicolon.
     pub fn in_words(&self) -> String {
-        self.0.iter().map(|(callee, Trouble { why, .. })| format!("; {callee}: {why}")).collect()
+        self.failing.iter().map(|(callee, Trouble { why, .. })| format!("; {callee}: {why}")).collect()
     }
 }
 
@@ -147,5 +198,36 @@ impl fmt::Display for Callee {
             Self::Keeper(seat) => write!(f, "keeper {}", seat + 1),
             Self::Ledger => f.write_str("the ledger"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, rc::Rc};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_put_is_waited_for_and_holds_two_calls_at_most() {
+        let (calls, most) = (Rc::new(()), Cell::new(0));
+        insist(async || {
+            let call = calls.clone();
+            most.set(most.get().max(Rc::strong_count(&call) - 1));
+            sleep(3 * STORE_TIMEOUT).await;
+        })
+        .await;
+        assert_eq!(most.get(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_put_is_repeated_until_one_is_not_lost() {
+        let (began, lost) = (Instant::now(), Cell::new(4));
+        insist(async || {
+            if lost.replace(lost.get() - 1) > 0 {
+                std::future::pending().await
+            }
+        })
+        .await;
+        assert_eq!(began.elapsed(), 4 * REPEAT_AFTER);
     }
 }

@@ -1,6 +1,7 @@
 //! The keys and trees that the tests share.
 
-use tlog::{Checkpoint, Ed25519, Hash, Policy, Signed, Signer, Tree};
+use merkle_tree::Tree;
+use tlog::{Checkpoint, Ed25519, Hash, Policy, Signed, Signer};
 
 pub const ORIGIN: &str = "example.com/log";
 pub const LOG_SEED: [u8; 32] = [100; 32];

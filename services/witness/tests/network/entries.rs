@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tlog::{Hash, Tree};
+use merkle_tree::Tree;
+use tlog::Hash;
 use transport::Bytes;
 use witness_client::{AddEntries, Ballot, Error, PAGE_ENTRIES};
 

@@ -5,10 +5,10 @@ use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use axum::{Router, extract::Path, routing::get, routing::post};
 use platform::ClockPlan;
-use tlog::{AddCheckpoint, Checkpoint, Ed25519, Hash, Signer};
+use tlog::{Checkpoint, Ed25519, Hash, Signer};
 use transport::{Client, Method, StatusCode};
 use witness::Config;
-use witness_client::{Error, Witness};
+use witness_client::{AddCheckpoint, Error, Witness};
 
 use crate::{
     common::{Branch, ORIGIN, log, policy, signer},

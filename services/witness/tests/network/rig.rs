@@ -70,6 +70,9 @@ impl Rig {
     pub fn config(&self, index: usize) -> Config {
         Config {
             segments_key: None,
+            issuer: None,
+            // The switchboard reads and replays what passes, as a network can while a deployment is upgraded.
+            plain_text: transport::PlainText::Tolerated,
             name: format!("w{index}"),
             seed: [index as u8; 32].into(),
             listen: "127.0.0.1:0".into(),

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tlog::AddCheckpoint;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -10,6 +9,7 @@ use tokio::{
     time::timeout,
 };
 use transport::{Bytes, Client, Method, StatusCode};
+use witness_client::AddCheckpoint;
 
 use crate::{
     common::{Branch, signer},

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use merkle_tree::Tree;
 use protocol::{Catalog, Entry, Hash, LogUpdate, ProvenEntry, Trust, View, encode};
-use tlog::{Checkpoint, Tree};
+use tlog::Checkpoint;
 use transport::Bytes;
 
 #[derive(Clone)]

@@ -65,11 +65,13 @@ impl Fault {
             FrontCutOffFromLedger => ("TallyFrontCutOff", "front-1 cannot reach the ledger", false),
             IssuerDown => ("TallyNoIssuer", "the issuer is down", true),
             AccountServiceDown => ("TallyTokensRefused", "the account service gives no verdict", true),
-            GroupMajorityDown => ("TallyNoLeader", "no answer from aggregator-0-1, aggregator-0-2", true),
+            GroupMajorityDown => {
+                ("TallyNoLeader", "aggregator-0-1 does not answer, aggregator-0-2 does not answer", true)
+            }
             GroupDisksFull => ("TallyDiskFull", "the disk is full on aggregator-0-1, aggregator-0-2", true),
             AnotherBuild => ("TallyMixedBuilds", "group 0 runs different builds", true),
             GroupCutOffFromLedger => {
-                ("TallyReleaseOverdue", "group 0 has a leader, but it cannot reach the ledger", false)
+                ("TallyReleaseOverdue", "group 0 is serving, but it cannot reach the ledger", false)
             }
             LedgerMajorityDown => ("TallyNoLeader", "no answer from ledger-1, ledger-2", false),
             WitnessesDown => ("TallyTooFewWitnesses", "no answer from witness-1, witness-2", true),
@@ -147,11 +149,6 @@ impl Fault {
             }
             GroupDisksFull => {
                 TWO_AGGREGATORS.iter().for_each(|name| fill_disk(stage, name));
-                // Each exits when a write fails, and its service manager starts it again.
-                for node in TWO_AGGREGATORS.map(|name| stage.node(name)) {
-                    persist(async || node.check_alive().err().ok_or("it still runs")).await;
-                    node.start().unwrap();
-                }
             }
             WitnessDisksFull => {
                 TWO_WITNESSES.iter().for_each(|name| fill_disk(stage, name));

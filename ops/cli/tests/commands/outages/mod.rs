@@ -57,8 +57,14 @@ async fn faults_of_the_ledger_and_its_witnesses_page() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn faults_of_the_issuer_and_the_group_page() {
-    let faults = [IssuerDown, AccountServiceDown, GroupMajorityDown, AnotherBuild, ExpiredEndorsements];
+    let faults = [IssuerDown, AccountServiceDown, GroupMajorityDown, ExpiredEndorsements];
     play(&Stage::start(false).await, &faults).await;
+}
+
+/// A node would fetch the right build, and go on.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_raft_replica_of_another_build_pages() {
+    play(&Stage::on(deployment::Core::Raft, false).await, &[AnotherBuild]).await;
 }
 
 /// The disks are small file systems in memory. To mount them, the test runs itself again in a namespace of its own.

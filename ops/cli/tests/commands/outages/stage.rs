@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use deployment::{Binaries, Cluster, Link, Options, Process, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Core, Link, Options, Process, Role, Shape, Topology, init};
 use fleet::Links;
 use platform::{ClockPlan, real_ms};
 use tokio::{
@@ -53,18 +53,24 @@ pub struct Phones {
 impl Stage {
     /// With `small_disks`, each witness and each aggregator has a file system of its own.
     pub async fn start(small_disks: bool) -> Self {
+        Self::on(Core::Segments, small_disks).await
+    }
+
+    pub async fn on(core: Core, small_disks: bool) -> Self {
         let (site, mut links) = (Site::empty(), Links::default());
         let clocks = ["clock.json", WITNESSES_CLOCK].map(|name| site.path(name));
         clocks.iter().for_each(|clock| ClockPlan::default().write(clock).unwrap());
-        let mut dial = |Link { from, to, service }: Link<'_>| match from.role == to.role {
+        let mut dial = |Link { from, to, service, .. }: Link<'_>| match from.role == to.role {
             true => to.address(service),
             false => {
                 let cut_by = vec![link_name(from.role, to.role)];
                 links.proxy(to.address(service), cut_by, Duration::ZERO).unwrap().to_string()
             }
         };
-        let topology =
-            Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
+        let topology = Topology::local(
+            Shape { core, tokens: true, relays: 1, ..Shape::default() },
+            &site.loopback.address(),
+        );
         let options =
             Options { clock_plan: Some(clocks[0].clone()), dial: Some(&mut dial), ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();

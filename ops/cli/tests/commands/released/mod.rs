@@ -2,6 +2,7 @@
 #![cfg(target_arch = "x86_64")]
 
 pub mod fixture;
+mod issuer;
 mod settings;
 
 use std::fs;
@@ -184,6 +185,47 @@ fn phones_finish_their_day_and_the_week_counts_each_upload_once() {
         assert!(error.abs() < 6.0 * number("/columns/0/standard_deviation"), "{week}");
         assert_eq!(uploads_closed(old), uploads);
         old.assert_nothing_is_set_aside();
+    });
+}
+
+#[test]
+fn a_days_uploads_are_measured_against_the_fleets_size() {
+    with_fixture(|old| {
+        let (_up, deployment) = (old.site.up(), old.site.deployment());
+        old.site.configure(|settings| _ = settings.insert("phones".into(), (2 * (CROWD + 4) as i64).into()));
+        let ledger = deployment.topology().unwrap().nodes().into_iter().find(|it| it.role == Role::Ledger);
+        let address = ledger.unwrap().address(deployment::Service::Main);
+        let client = transport::Client::holding(deployment.operator_token().unwrap().for_metrics());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        eventually(|| {
+            let call = client.call(
+                transport::Method::GET,
+                &address,
+                "/metrics",
+                Default::default(),
+                crate::site::PATIENCE,
+            );
+            let metrics =
+                String::from_utf8(runtime.block_on(call).map_err(|why| why.to_string())?.body.into())
+                    .unwrap();
+            if metrics.contains("tally_fleet_fullness_percent 50\n") { Ok(()) } else { Err(metrics) }
+        });
+    });
+}
+
+#[test]
+fn its_build_is_refused_for_nodes() {
+    with_fixture(|old| {
+        let _up = old.site.up();
+        let upgrade =
+            "upgrade tally-local/machines/aggregator-0-1/tally-aggregator --commit old --core segments";
+        for line in ["group add --core segments", upgrade] {
+            eventually(|| match old.site.run(line).unwrap_err() {
+                said if said.contains("cannot run on nodes") => Ok(()),
+                said => Err(said),
+            });
+        }
+        assert_eq!(old.json("group list").as_array().unwrap().len(), 3);
     });
 }
 

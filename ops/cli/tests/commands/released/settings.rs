@@ -98,6 +98,27 @@ fn a_front_whose_old_settings_are_refused_says_so_and_still_finds_the_later_grou
     });
 }
 
+/// Without them, a release that a node coordinates would wait for good.
+#[test]
+fn the_first_groups_addresses_for_partials_are_logged_with_the_first_nodes() {
+    with_fixture(|old| {
+        let (_up, deployment) = (old.site.up(), old.site.deployment());
+        let binary = fs::read(deployment::Binaries::beside(crate::site::TALLY).aggregator).unwrap();
+        let (publisher, runtime) =
+            (deployment.api(front::api::Role::Publisher).unwrap(), tokio::runtime::Runtime::new().unwrap());
+        let upgrade = async || {
+            let mut survey = deployment::Survey::of(&deployment).await?;
+            survey
+                .begin_upgrade_as(&publisher, binary.clone().into(), "new", deployment::Core::Segments)
+                .await
+        };
+        eventually(|| runtime.block_on(upgrade()).map_err(|why| why.to_string()));
+        let first = [1, 2, 3]
+            .map(|it| old.site.node(&format!("aggregator-0-{it}")).address(deployment::Service::Partials));
+        assert_eq!(current(old).document.partials_of(GroupId(0)), first);
+    });
+}
+
 fn current(old: &Fixture) -> Configuration {
     serde_json::from_value(old.json("config show")).unwrap()
 }

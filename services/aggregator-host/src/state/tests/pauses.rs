@@ -223,7 +223,7 @@ fn the_longest_pause() {
     let (header, mut watch) = (world.header(&filled, 0), Stopwatch::default());
     let record = world.record(&header, &[]);
     let largest = round(&world, &filled, [(header, LARGEST_ROUND)], &record);
-    while (filled.state.remembered_ids() as u64) < protocol::FLEET_UPLOADS_PER_DAY {
+    while (filled.state.remembered_ids() as u64) < protocol::REFERENCE_FLEET {
         let commands = with_new_ids(&filled.chip, &largest, &record);
         watch.apply("count", &mut filled, commands);
     }

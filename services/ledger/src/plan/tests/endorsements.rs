@@ -94,11 +94,10 @@ fn a_view_includes_an_endorsement_for_just_the_phones_that_may_lack_it() {
     let mut world = World { is_trial: true, ..World::new(&[OLD]) };
     // For each day: the log's size and the endorsements that a phone had after checking in.
     let mut phones: Vec<(u64, Vec<Hash>)> = Vec::new();
-    let mut days_with_any = 0;
+    let (mut days_with_any, mut log) = (0, log_copy::LogCopy::new(world.catalog.trust().clone()));
     for day in 0..100 {
         world.go_to_day(day);
-        let tree = world.catalog.entries().iter().map(|entry| Hash::leaf(entry)).collect();
-        let log = log_copy::LogCopy { catalog: world.catalog.clone(), tree, note: String::new() };
+        world.catalog.entries()[log.tree.size() as usize..].iter().for_each(|entry| log.push(entry.clone()));
         let views = log_copy::Views::of(&log, world.catalog.current_offer(world.now).unwrap()).unwrap();
         let named = &world.offer(world.now).endorsements;
         for (days_away, (size, held)) in (1..).zip(phones.iter().rev().take(30)) {

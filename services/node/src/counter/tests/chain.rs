@@ -19,7 +19,11 @@ fn chain(batches: impl IntoIterator<Item = (u64, u32)>) -> Vec<Batch> {
 
 /// What is read for `slot`, in the order written, or `None` if a batch is missing.
 async fn read(stored: &[Batch], seal: &Batch, slot: u32) -> Result<Option<Vec<Batch>>, String> {
-    let (mut chain, mut read) = (Chain::new(SEGMENT, seal.tip(), Slot(slot)), Vec::new());
+    read_on(&mut Chain::new(SEGMENT, seal.tip(), Slot(slot)), stored).await
+}
+
+async fn read_on(chain: &mut Chain, stored: &[Batch]) -> Result<Option<Vec<Batch>>, String> {
+    let mut read = Vec::new();
     let fetch = |name: BatchName| async move { Ok(stored.iter().find(|it| it.name() == name).cloned()) };
     loop {
         match chain.next(fetch).await.map_err(|why| why.to_string())? {
@@ -52,4 +56,24 @@ async fn another_batch_under_the_same_name_is_refused() {
     let (sealed, other) = (chain([(0, 5), (0, 5)]), chain([(0, 6)]));
     let refusal = read(&[other, sealed.clone()].concat(), &sealed[2], 5).await.unwrap_err();
     assert!(refusal.contains("not the one that its chain names"));
+}
+
+#[tokio::test]
+async fn an_outline_spares_later_slots_all_but_their_own_batches_and_hides_none() {
+    let whole = chain((0..400).map(|index| (index / 150, 5 + index as u32 % 3)));
+    let begin = |slot| Chain::new(SEGMENT, whole[400].tip(), Slot(slot));
+    let (mut first, mut cut_short) = (begin(6), begin(6));
+    assert_eq!(read_on(&mut cut_short, &whole[9..]).await, Ok(None));
+    assert!(cut_short.into_outline().is_none());
+    read_on(&mut first, &whole).await.unwrap();
+    let outline = first.into_outline().unwrap();
+    let own = Vec::from_iter(whole.iter().step_by(3).skip(1).cloned());
+    for (slot, stored, expected) in
+        [(7, &own[..], Some(&own[..])), (7, &own[1..], None), (5, &whole, Some(&whole[1..]))]
+    {
+        let mut chain = begin(slot);
+        chain.follow(&outline);
+        assert!(read_on(&mut chain, stored).await.unwrap().as_deref() == expected);
+        assert_eq!(chain.into_outline().is_some(), slot == 5);
+    }
 }

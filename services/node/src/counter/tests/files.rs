@@ -12,16 +12,17 @@ pub fn root_with(parts: Vec<Part>) -> Root {
 #[test]
 fn each_digest_is_found_on_the_one_page_that_the_root_points_to() {
     let digest = |number: u32| Digest::of(&number.to_le_bytes());
-    let pages = pages((0..140_000).chain(0..99).map(digest).collect());
-    assert_eq!(Vec::from_iter(pages.iter().map(|it| it.1.len() / 16)), [65_536, 65_536, 8_928]);
+    let pages = list(Slot(5), (0..140_000).chain(0..99).map(digest).collect());
+    assert_eq!(Vec::from_iter(pages[..3].iter().map(|it| it.1.len() / 16)), [65_536, 65_536, 8_928]);
     let part = |kind| Part { slot: Slot(5), kind, hash: Hash::default() };
     let root = root_with([Kind::Mutable].into_iter().chain(pages.iter().map(|it| it.0)).map(part).collect());
     let holds = |digest| {
         let page = root.page_of(digest).and_then(|part| pages.iter().find(|it| it.0 == part.kind));
-        page.is_some_and(|(_, page)| page_holds(page, digest))
+        page.is_some_and(|(_, page)| digests::Page(page.clone()).holds(digest))
     };
     assert!((0..150_000).all(|number| holds(digest(number)) == (number < 140_000)));
     assert!(!holds(Digest([0; 16])) && !holds(Digest([255; 16])));
+    assert!(matches!(pages[3..], [(Kind::Index, _)]));
 }
 
 #[test]

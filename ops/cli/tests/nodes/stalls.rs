@@ -1,0 +1,57 @@
+//! A batch that was saved, and that no enclave can count.
+
+use anyhow::{Context, ensure};
+use deployment::Role;
+use protocol::Header;
+use segment::{Ballot, Batch, Digest, NodeId, Open, ProcessId, Purpose, Record, Section, SegmentId};
+
+use crate::{
+    stage::{Stage, eventually, hours, slot},
+    waits::store_of,
+};
+
+/// Does what a faulty host might: it logs a whole segment, whose one section is not what an enclave sealed.
+async fn save_nonsense(stage: &Stage, header: Header) {
+    let (segment, writer) = (SegmentId { first_slot: header.slot, nonce: [7; 16] }, ProcessId(7));
+    let first = Batch::first(segment, Ballot::first(writer));
+    let section = Section { header, digests: vec![Digest::default()], sealed: "nonsense".into() };
+    let second = Batch::new(segment, Ballot::first(writer), Some(first.tip()), vec![section]).unwrap();
+    let (deployment, mut stores) = (stage.cluster.deployment(), Vec::<NodeId>::new());
+    for (id, store) in stage.all(Role::Aggregator).iter().map(|node| store_of(stage, node)) {
+        for batch in [&first, &second] {
+            store.put_batch(batch.name(), batch.bytes().clone(), Purpose::Write).await.unwrap();
+        }
+        stores.push(id);
+    }
+    let open = Open { segment, node: NodeId(999), writer, stores, copies: 2, keepers: vec![Some(writer); 4] };
+    for record in [Record::Open(open), Record::Seal(segment, Some(second.tip()))] {
+        eventually("a record", async || anyhow::Ok(deployment.ledger()?.record(&record).await?)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_gives_it_up() {
+    let stage = Stage::on_nodes().await;
+    let give_up = |hour| format!("group give-up 0 {}", slot(hour).0);
+    let mut saved = Vec::new();
+    for hour in 1..4 {
+        stage.go_to(hour).await;
+        saved.push(stage.save_some().await.remove(0));
+    }
+    save_nonsense(&stage, saved[1].header).await;
+    assert!(stage.tally(&give_up(3)).unwrap_err().contains("has not finished"));
+    stage.go_to(5).await;
+    eventually("the advice", async || {
+        let complaint = stage.tally("status").err().context("the status is good")?;
+        ensure!(complaint.contains(&give_up(2)), "{complaint}");
+        Ok(())
+    })
+    .await;
+    assert!(stage.tally(&give_up(1)).unwrap_err().contains("is closed already"));
+    assert!(stage.tally(&give_up(3)).is_err(), "it only waits for the slot before it");
+    eventually("giving up", async || stage.tally(&give_up(2))).await;
+    assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
+    assert_eq!(stage.deliver(&saved[1]).await, phone::Verdict::Closed);
+    stage.assert_whole(1).await;
+    stage.assert_whole(3).await;
+}

@@ -1,0 +1,54 @@
+// The last week's outbreaks, for each job that is watched.
+
+import { get } from "../api.js";
+import { aside, badge, card, h, heading, notice, page, table } from "../dom.js";
+import { HOUR, label, number, time } from "../words.js";
+
+/**
+ * @typedef {object} Alert
+ * @property {string} job
+ * @property {"rise" | "new_domain"} kind
+ * @property {string[]} dimensions
+ * @property {any[]} labels
+ * @property {{ start: number, end: number }} slots
+ * @property {?number} ended
+ * @property {number} observed
+ * @property {number} expected
+ */
+/** @typedef {{ job: string, until: ?number, has_baseline: boolean, alerts: Alert[] }} Watched */
+
+export async function alerts() {
+  /** @type {Watched[]} */
+  const watched = await get("alerts");
+  const create = h("a", { class: "button primary", href: "#/new" }, "New job");
+  return page(
+    heading("Alerts", "The last week’s outbreaks. Fake accounts can raise one, so have a person look before acting."),
+    watched.length === 0 && notice("h2", "No job is watched", "Give one the option `alert = TRUE`.", create),
+    watched.map(ofJob),
+  );
+}
+
+/** @param {Watched} watched */
+function ofJob({ job, until, has_baseline: hasBaseline, alerts }) {
+  const state = hasBaseline
+    ? `Watched until ${time((until ?? 0) * HOUR)} UTC.`
+    : "It cannot raise an alert until it has four days of releases to compare with.";
+  return card(
+    job,
+    aside(state),
+    alerts.length > 0 ? table(["Cohort", "State", "Found by (UTC)", "Check-ins", "Usual"], alerts.map(row)) : h("p", {}, "No alerts."),
+  );
+}
+
+/** @param {Alert} alert */
+function row({ job, kind, dimensions, labels, slots, ended, observed, expected }) {
+  const choices = labels.map((value, at) => [dimensions[at] === "model_version" ? "model" : `where.${dimensions[at]}`, label(value)]);
+  const href = `#/results/${encodeURIComponent(job)}?${new URLSearchParams([...choices, ["at", String(slots.start)]])}`;
+  return [
+    h("a", { href }, labels.map(label).join(" · ") || "All phones"),
+    ended === null ? badge("bad", "firing") : [badge("plain", "over"), aside(time(ended * HOUR))],
+    time(slots.end * HOUR),
+    `about ${number(observed)}`,
+    `${kind === "rise" ? "about" : "under"} ${number(expected)}`,
+  ];
+}

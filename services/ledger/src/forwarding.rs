@@ -1,0 +1,103 @@
+//! Passing calls on to nodes' stores. A copy of a triple has no other way to them, and finds out by this way that it is one.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    http::Uri,
+    routing::get,
+};
+use segment::MAX_BATCH_BYTES;
+use tokio::sync::Semaphore;
+use transport::{Bytes, Client, Method, Problem, read_body};
+
+use crate::node::Node;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Each holds two connections, and a store that is cut off must not use up those that the log needs.
+const MAX_CALLS_TO_A_STORE: usize = 64;
+
+struct Stores {
+    client: Client,
+    /// By node, so that a silent one holds up no other.
+    room: Mutex<BTreeMap<u32, Arc<Semaphore>>>,
+}
+
+/// It deletes nothing.
+pub(crate) fn router(node: Arc<Node>) -> Router {
+    let client = node.config.aggregator_client().with_response_limit(MAX_BATCH_BYTES);
+    let stores = Arc::new(Stores { client, room: Mutex::default() });
+    Router::new().route("/store/v1/{node}/{*rest}", get(forward).put(forward)).with_state((node, stores))
+}
+
+async fn forward(
+    State((node, stores)): State<(Arc<Node>, Arc<Stores>)>,
+    Path((id, _)): Path<(u32, String)>,
+    method: Method,
+    uri: Uri,
+    body: Body,
+) -> Result<Bytes, Problem> {
+    let host = node.read(|state| {
+        Some(state.configuration().ok()?.document.nodes().find(|it| it.0 == id)?.1.host.clone())
+    });
+    let host = host
+        .ok()
+        .flatten()
+        .ok_or_else(|| Problem::unavailable("unavailable", format!("this replica knows no node {id}")))?;
+    let body = read_body(body, MAX_BATCH_BYTES, TIMEOUT).await?;
+    stores.call(id, method, node.config.dial.get(&host).unwrap_or(&host), uri.path(), body).await
+}
+
+impl Stores {
+    async fn call(
+        &self,
+        id: u32,
+        method: Method,
+        host: &str,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Bytes, Problem> {
+        let room = self
+            .room
+            .lock()
+            .expect("no holder panics")
+            .entry(id)
+            .or_insert_with(|| Semaphore::new(MAX_CALLS_TO_A_STORE).into())
+            .clone();
+        let _place = room.try_acquire().map_err(|_| {
+            Problem::unavailable("busy", format!("too many calls are waiting for the store of node {id}"))
+        })?;
+        let answer = self.client.call(method, host, path, body, TIMEOUT).await;
+        Ok(answer.map_err(|why| Problem::unavailable("unavailable", why))?.ok()?.body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_so_many_calls_wait_for_a_silent_store_and_they_hold_up_no_other() {
+        let silent = transport::listen("127.0.0.1:0").await.unwrap();
+        let (host, stores) = (
+            silent.local_addr().unwrap().to_string(),
+            Stores { client: Client::plain(), room: Mutex::default() },
+        );
+        let call = |id| Box::pin(stores.call(id, Method::GET, &host, "/", Bytes::new()));
+        let mut calls = Vec::from_iter((0..3 * MAX_CALLS_TO_A_STORE).map(|_| call(1)));
+        calls.retain_mut(|call| call.now_or_never().is_none());
+        assert_eq!(calls.len(), MAX_CALLS_TO_A_STORE);
+        assert_eq!(call(1).await.unwrap_err().code, "busy");
+        assert!(call(2).now_or_never().is_none());
+        calls.pop();
+        assert!(call(1).now_or_never().is_none());
+    }
+}

@@ -1,0 +1,145 @@
+//! Finding out whether this process is a **copy**, as when a triple's backups are started while its machines still run.
+//!
+//! The stores that the ledger reaches are the deployment's. A node that finds other processes in their places may never reach
+//! them, nor they it. So it writes to them through the ledger, hands over what it had stored, and leaves all counting to them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use axum::{Router, extract::State, routing::get};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use protocol::encode;
+use segment::{BatchName, NodeId, ProcessId, Purpose};
+use store::Remote;
+use tokio::{sync::watch, time::sleep};
+use transport::{Method, Replicas};
+
+use crate::{Node, node::Setback};
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const BATCHES_AT_ONCE: usize = 16;
+
+pub(crate) struct Copies {
+    process: ProcessId,
+    /// The proposers. A store that is down must not move the node's other calls to another of them.
+    pub ledger: Replicas,
+    /// `None` until both it and the ledger have reached a node of its triple.
+    pub is_copy: watch::Sender<Option<bool>>,
+}
+
+impl Copies {
+    pub fn new(ledger: &Replicas) -> Self {
+        let ledger = Replicas::new(ledger.client().clone(), ledger.addresses().to_vec());
+        Self { process: ProcessId::generate(), ledger, is_copy: Default::default() }
+    }
+
+    pub fn is_copy(&self) -> bool {
+        *self.is_copy.borrow() == Some(true)
+    }
+
+    /// Whether what its peers say of their stores and keys is the deployment's word.
+    pub fn is_original(&self) -> bool {
+        *self.is_copy.borrow() == Some(false)
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.is_copy().then(|| {
+            "it counts nothing, since the ledger reaches another copy of its triple; stop one of the two, or give every machine \
+             the same moves.txt"
+                .to_owned()
+        })
+    }
+}
+
+pub(crate) fn routes(id: NodeId) -> Router<Arc<Node>> {
+    Router::new().route(&path(id), get(async |State(node): State<Arc<Node>>| encode(&node.copies.process)))
+}
+
+/// Runs for as long as the node does.
+pub(crate) async fn run(node: Arc<Node>) {
+    let mut configuration = node.configuration.subscribe();
+    loop {
+        let current = configuration.borrow_and_update().clone();
+        let triple =
+            current.document.triple_of(node.config.id.0).into_iter().flat_map(|(_, it)| it.nodes.keys());
+        let differing = watch::Sender::default();
+        let comparing =
+            join_all(Vec::from_iter(triple.map(|id| keep_comparing(&node, NodeId(*id), &differing))));
+        tokio::select! {
+            _ = async { tokio::join!(comparing, keep_handing_over(&node)) } => {}
+            _ = configuration.changed() => {}
+        }
+    }
+}
+
+/// Each node has a loop of its own, so one that hangs holds nothing up. While none can be compared, the last finding stands.
+async fn keep_comparing(node: &Node, id: NodeId, differing: &watch::Sender<BTreeMap<NodeId, Option<bool>>>) {
+    loop {
+        let differs = differs(node, id).await;
+        differing.send_modify(|all| _ = all.insert(id, differs));
+        let finding = differing.borrow().values().copied().max().flatten();
+        if finding.is_some()
+            && node.copies.is_copy.send_if_modified(|held| std::mem::replace(held, finding) != finding)
+        {
+            node.copies.problem().inspect(|problem| tracing::warn!("{problem}"));
+        }
+        let is_known = node.copies.is_copy.borrow().is_some();
+        sleep(if is_known { node.silence() / 2 } else { RETRY_PAUSE }).await;
+    }
+}
+
+/// Whether we and the ledger reach different processes as the node `id`.
+async fn differs(node: &Node, id: NodeId) -> Option<bool> {
+    let path = &path(id);
+    let ours = || async move {
+        if id == node.config.id {
+            return Some(encode(&node.copies.process).into());
+        }
+        let answer = node.client.call(Method::GET, &node.host_of(id)?, path, Bytes::new(), TIMEOUT).await;
+        Some(answer.ok()?.ok().ok()?.body)
+    };
+    let first = ours().await?;
+    if node.copies.ledger.call(Method::GET, path, Bytes::new(), TIMEOUT).await.ok()?.ok().ok()?.body == first
+    {
+        return Some(false);
+    }
+    // It may only have restarted in between.
+    (ours().await? == first).then_some(true)
+}
+
+async fn keep_handing_over(node: &Node) {
+    let mut is_copy = node.copies.is_copy.subscribe();
+    while is_copy.wait_for(|it| *it == Some(true)).await.is_ok() {
+        let outcome =
+            hand_over(node).await.inspect_err(|why| tracing::debug!("it has batches to hand over: {why}"));
+        sleep(if outcome.is_ok() { node.silence() / 2 } else { RETRY_PAUSE }).await;
+    }
+}
+
+/// Gives this disk's batches to the store whose copy it is. So each is on as many of the deployment's stores as it was on copies.
+async fn hand_over(node: &Node) -> Result<(), Setback> {
+    let original = &Remote::through(node.copies.ledger.clone(), node.config.id, HAND_OVER_TIMEOUT);
+    for segment in node.store.list_segments() {
+        if node.log.borrow().segments.get(segment).is_none() {
+            continue;
+        }
+        let (ours, theirs) = (node.store.list_batches(segment).await?, original.list_batches(segment).await?);
+        let names =
+            ours.runs().flat_map(|(ballot, run)| run.map(move |index| BatchName { segment, ballot, index }));
+        let lacking = Vec::from_iter(names.filter(|name| !theirs.contains(name.ballot, name.index)));
+        let give = |name| async move {
+            if let Some(bytes) = node.store.get_batch(name).await? {
+                original.put_batch(name, bytes, Purpose::Copy).await?;
+            }
+            Ok::<_, Setback>(())
+        };
+        stream::iter(lacking).map(give).buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
+    }
+    Ok(())
+}
+
+fn path(id: NodeId) -> String {
+    format!("/store/v1/{}/process", id.0)
+}
