@@ -172,6 +172,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Earlier fault runs](earlier-fault-runs.md)
 
 ## Mending `0a02a54c`
+- [What the fixes cost a check-in](what-the-fixes-cost-a-check-in.md)
 - [A secret for each token, and a vault for several folders](a-secret-for-each-token.md)
 - [A timetable that guesses nothing](a-timetable-that-guesses-nothing.md)
 - [Intervals that hold for each cohort](intervals-for-each-cohort.md)
@@ -722,3 +723,11 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)
+- [RC8: on nodes, receipts do await witnesses, once two keepers have restarted](bug-rc8-receipts-await-witnesses-after-keepers-restart.md)
+- [RC10: late retries for a far triple get no verdict while over 64 pages are in use](bug-rc10-no-verdict-from-a-far-triple.md)
+- [RC11: one proposer's fast clock makes a lost seal take hours that have not begun](bug-rc11-a-fast-clock-dates-a-lost-seal.md)
+- [AP16. An older model that is still offered keeps the room that the newest needs](bug-ap16-an-older-model-keeps-the-room.md)
+- [PV8. With typical noise and 20-day releases, busy phones hold back whole answers, with no caveat](bug-pv8-long-releases-hold-answers-back.md)
+- [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
+- [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
+- [KD1: links between servers are plain HTTP](bug-kd1-links-are-plain-http.md)
