@@ -108,7 +108,7 @@ impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
     pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
         Self(Replicas::new(
-            Client::plain().with_response_limit(MAX_BLOB_BYTES).with_token(token.shown_to(Party::Ledger)),
+            Client::holding(token.shown_to(Party::Ledger)).with_response_limit(MAX_BLOB_BYTES),
             addresses,
         ))
     }

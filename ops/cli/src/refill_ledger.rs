@@ -35,8 +35,14 @@ pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     let (source, scratch) =
         (Source::new(&url, tls_trusting(Some(&deployment.ca_path()))?)?, tempfile::tempdir()?);
     let memory = Memory(scratch.path().join("checkpoint"));
-    let mut copy =
-        Auditor::new(deployment.trust()?, deployment.endorsers()?, source, &BTreeMap::new(), memory)?;
+    let mut copy = Auditor::new(
+        deployment.trust()?,
+        deployment.endorsers()?,
+        source,
+        &BTreeMap::new(),
+        transport::PlainText::Refused,
+        memory,
+    )?;
     let head = copy.catch_up().await.with_context(|| format!("cannot read the log at {url}"))?;
 
     let nodes = deployment.topology()?.nodes();

@@ -90,8 +90,7 @@ impl Survey {
     /// Fails if the triple of `group` keeps another shard's counts, as it does after that shard's own triple was down.
     pub(crate) async fn require_no_others_counts(&self, group: GroupId) -> Result<()> {
         let document = &self.config.document;
-        let client =
-            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
+        let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let (mut asked, mut answered) = (0, 0);
         for node in self.writers_of(group)? {
             let Ok((_, id)) = find(&document.triples, &node.machine) else { continue };

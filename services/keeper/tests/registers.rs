@@ -5,7 +5,7 @@ use std::time::Duration;
 use register::{Keepers, Name, Owner};
 use tlog::Signer;
 use tokio::{task::JoinSet, time::timeout};
-use transport::Client;
+use transport::PlainText;
 use witness_client::Seat;
 
 #[tokio::test]
@@ -33,6 +33,7 @@ async fn commit_twice(filled: usize) {
     for (seat, listener) in (0..).zip(listeners) {
         let name = format!("keeper-{seat}");
         let config = keeper::Config {
+            plain_text: PlainText::Refused,
             segments_key: None,
             format: keeper::Config::FORMAT,
             folder: root.path().join(&name),
@@ -47,7 +48,7 @@ async fn commit_twice(filled: usize) {
     let seats = Vec::from_iter(
         seats.into_iter().map(|it| register::Seat { key: (&it.key).into(), address: it.address }),
     );
-    let keepers = Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, &log).unwrap();
+    let keepers = Keepers::of_owner(PlainText::Refused, &seats, Owner::Ledger, &log).unwrap();
     for length in 1..=2 {
         let commit = async {
             let mut taking = keepers.take_over(keepers.caller(Name::Log));

@@ -24,6 +24,7 @@ mod issuing;
 mod lab;
 mod lacks;
 mod lasting;
+mod links;
 mod measuring;
 mod metering;
 mod mishaps;

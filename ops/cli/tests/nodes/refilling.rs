@@ -76,7 +76,7 @@ async fn sg1_a_refill_takes_the_first_batch_of_a_segment_that_has_yet_to_open() 
     let (segment, writer) = (SegmentId { first_slot: slot(1), nonce: [1; 16] }, ProcessId(1));
     let (batch, token) = (Batch::first(segment, Ballot::first(writer)), &named[0].token);
     for node in &named {
-        let client = Client::plain().with_token(token.shown_to(Party::Aggregator));
+        let client = Client::holding(token.shown_to(Party::Aggregator));
         let store = store::Remote::new(client, node.id, &node.listen_host, PATIENCE);
         store.put_batch(batch.name(), batch.bytes().clone(), Purpose::Write).await.unwrap();
     }

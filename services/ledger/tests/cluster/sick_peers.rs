@@ -28,7 +28,11 @@ async fn lost_entries_come_from_any_aggregator_though_the_first_has_an_empty_dis
         let page = async move |Path(from): Path<u32>| {
             encode(&Vec::from_iter(entries(from..held).iter().map(encode)))
         };
-        Process::serve(port, Router::new().route(&format!("{LOG_PATH}/{{from}}"), get(page)))
+        Process::serve(
+            port,
+            cluster.identity(transport::Party::Aggregator),
+            Router::new().route(&format!("{LOG_PATH}/{{from}}"), get(page)),
+        )
     });
     let mut cluster = cluster.started();
     cluster.append(&entries(0..3)).await;
