@@ -81,6 +81,9 @@ def under_load(site: LocalDeployment, options: str, player: Path, steps: Callabl
     address = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
     site.tally(f"init --address {address} --test-clock clock.json {options}")
     site.start()
+    if player != site.program:
+        # Or the fleet would log its own build, which no group runs.
+        site.insist("build publish --commit old")
     command = [
         str(player),
         *f"{fleet} --deployment tally-local --report report.json --history history.jsonl".split(),

@@ -52,8 +52,10 @@ mod meter;
 mod metering;
 mod migration;
 mod model;
+mod outline;
 mod pace;
 mod padding;
+mod parity;
 mod phone;
 mod price;
 mod reading;
@@ -104,4 +106,11 @@ fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
     let mut bytes = zeroize::Zeroizing::new([0; N]);
     aws_lc_rs::rand::fill(&mut *bytes).expect("the system has randomness");
     bytes
+}
+
+/// As `collect`, which would add a sort of 4 KB to every app for each place that calls it.
+fn map_of<K: Ord, V>(entries: impl Iterator<Item = (K, V)>) -> std::collections::BTreeMap<K, V> {
+    let mut map = std::collections::BTreeMap::new();
+    map.extend(entries);
+    map
 }

@@ -4,18 +4,20 @@
 use std::mem;
 
 use bytes::Bytes;
-use protocol::{Day, Slot, Verdict};
+use protocol::{Day, Receipt, Slot, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
     Change, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
-    change_log::FreeBlocks,
+    change_log::{BLOCK_BYTES, FreeBlocks, LOG_BYTES},
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
     migration::{Pending1, State1, State2},
+    outline::Outline,
     pace::STATE_TIME,
     padding::{pad, unpad},
+    parity,
     recovery::Recovery,
     rows::Rows,
     tokens::Tokens,
@@ -24,6 +26,11 @@ use crate::{
 
 /// The room in a real phone's file for all but the pending upload, whose size is public.
 const ROOM: usize = 2 * MAX_WARNINGS_BYTES;
+
+/// What follows the change log: a block for the frame's parity, and one for a receipt.
+const TAIL_BYTES: usize = 2 * BLOCK_BYTES;
+/// The rows of a week come from no more schemas than this.
+const MAX_OUTLINES: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -36,6 +43,12 @@ pub(crate) struct State {
     /// The operator chooses its size, so it is encoded apart from the rest, outside the fixed time.
     #[serde(skip)]
     pub pending: Option<Pending>,
+    /// What may be that upload's receipt, if it came while the disk was full.
+    #[serde(skip)]
+    pub receipt: Option<Receipt>,
+    /// Whether the file has a place for that. Earlier formats end with the change log.
+    #[serde(skip)]
+    pub has_tail: bool,
     pub columns: Columns,
     pub rows: Rows,
     /// Whether the app has turned on the naming of domains.
@@ -55,6 +68,8 @@ pub(crate) struct State {
     pub may_send_domains: bool,
     /// How many uploads were given up, though not known to have counted, since the app was last told.
     pub lost_uploads: u32,
+    /// Of the app's last few schemas, the smallest first. The last is its present one.
+    pub outlines: Vec<Outline>,
 }
 
 impl State {
@@ -69,17 +84,23 @@ impl State {
 
     /// The state with the file's change log replayed, and the blocks of that log which are still free.
     pub fn from_file(file: &[u8], config: &Config) -> Result<(Self, FreeBlocks), StorageError> {
-        let damaged = || StorageError::Damaged(File::State);
-        let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
-        let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
+        let mut file = Zeroizing::new(file.to_vec());
+        if open_frame(&file).is_err()
+            && let Some(length) = file.len().checked_sub(LOG_BYTES + TAIL_BYTES)
+        {
+            let (start, rest) = file.split_at_mut(length);
+            parity::repair(start, &rest[LOG_BYTES..], |start| open_frame(start).is_ok());
+        }
+        let (body, used) = open_frame(&file)?;
         let log = |state: &mut Self| {
-            let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
+            let (changes, free) = FreeBlocks::read(&file, used);
             state.apply(changes, config);
             // They were counted when they were first dropped.
             state.rows.dropped = 0;
+            state.receipt = file.get(free.end() + BLOCK_BYTES..).and_then(<[u8]>::first_chunk).copied();
+            state.has_tail = state.receipt.is_some();
             free
         };
-        let body = File::State.open_frame(frame)?;
         Self::decode::<Self, Pending>(body, config, log)
             .or_else(|_| Self::decode::<State2, Pending>(body, config, log))
             .or_else(|_| Self::decode::<State1, Pending1>(body, config, log))
@@ -109,17 +130,34 @@ impl State {
         pad(self, config.clock().map_or(0, |_| ROOM))
     }
 
-    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log. `padded` is what
+    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log and a tail.
+    /// `padded` is what
     /// [`padded`](Self::padded) gave, so nothing here depends on the events.
     pub fn to_file(&self, padded: Bytes, config: &Config) -> (Bytes, FreeBlocks) {
         let frame = File::State.frame(&(padded, &self.pending));
         let length = (frame.len() as u32).to_le_bytes();
         let used = length.len() + frame.len();
         let free = config.clock().map_or_else(FreeBlocks::default, |_| FreeBlocks::after(used));
-        let mut file = Zeroizing::new(vec![0; free.end().max(used)]);
+        let mut file = Zeroizing::new(vec![0; if free.end() > 0 { free.end() + TAIL_BYTES } else { used }]);
         file[..length.len()].copy_from_slice(&length);
         file[length.len()..used].copy_from_slice(&frame);
+        if free.end() > 0 {
+            let parity = parity::of(&file[..used]);
+            let tail = Zeroizing::new([&parity[..], &self.receipt.unwrap_or_default()].concat());
+            file[free.end()..][..tail.len()].copy_from_slice(&tail);
+        }
         (Bytes::from_owner(file), free)
+    }
+
+    /// Notes the app's schema. Returns whether it had another before.
+    pub fn adopt_schema(&mut self, config: &Config) -> bool {
+        let Some(outline) = config.schema().map(Outline::of) else { return false };
+        let is_update = self.outlines.last().is_some_and(|last| last.size != outline.size);
+        self.rows.set_schema(outline.size);
+        self.outlines.retain(|earlier| earlier.size < outline.size);
+        self.outlines.push(outline);
+        self.outlines.drain(..self.outlines.len().saturating_sub(MAX_OUTLINES));
+        is_update
     }
 
     /// Takes in what the app recorded, in order.
@@ -152,7 +190,7 @@ impl State {
 
     /// Destroys the pending upload, and erases its rows or keeps them for the next.
     pub fn end_upload(&mut self, fate: Fate) {
-        self.pending = None;
+        (self.pending, self.receipt) = (None, None);
         // An upload of format 1 is not listed, since it has no rows to carry.
         let held = self.rows.uploads().len().max(1);
         if fate.carries() {
@@ -175,4 +213,12 @@ impl State {
 
 pub(crate) fn last_slot_of(day: Day) -> Slot {
     Slot(day.slots().end.0 - 1)
+}
+
+/// The body of the frame with which `file` begins, and where that frame ends.
+fn open_frame(file: &[u8]) -> Result<(&[u8], usize), StorageError> {
+    let damaged = || StorageError::Damaged(File::State);
+    let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
+    let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
+    Ok((File::State.open_frame(frame)?, length.len() + frame.len()))
 }

@@ -242,8 +242,11 @@ pub fn decide(size: usize, reports: &BTreeMap<MachineId, Report>) -> Decision {
     if !withdrawn.is_empty() && keepers(reports).count() < majority(size) {
         return Decision::Wait(withdrawn);
     }
-    // A disk that hangs cannot be set aside, and `keepers` has relied on its memberships.
-    let fuller = behind_idle_copies(size, reports).filter(|_| withdrawn.is_empty());
+    let fuller = behind_idle_copies(size, reports);
+    // A disk that hangs cannot be set aside, and `keepers` has relied on its memberships. To go on would let the copy win.
+    if fuller.is_some() && !withdrawn.is_empty() {
+        return Decision::Wait(withdrawn);
+    }
     let (winner, best) = fuller.unwrap_or((winner, best));
 
     let lineage = best.history();
@@ -673,7 +676,9 @@ mod tests {
         assert_eq!(outcome([&log(end(1, 30), end(1, 9)), &idle, &behind]), (1, None));
         assert_eq!(outcome([&good, &idle, &Report::default()]), (1, loss_of([1])));
         assert_eq!(outcome([&good, &idle, &idle]), (2, loss_of([1])));
-        assert_eq!(outcome([&good, &idle, &Report { withdrawn: true, ..behind.clone() }]), (1, loss_of([1])));
+        // A disk that hangs is waited for.
+        let hung = Report { withdrawn: true, ..behind.clone() };
+        assert_eq!(decide(3, &[(0, good), (1, idle.clone()), (2, hung)].into()), Decision::Wait([2].into()));
 
         // Nor does its word alone excuse the good disk.
         let without_good = Report { settled: Some(roll(end(7, 15), &[1, 2])), ..idle };

@@ -165,7 +165,7 @@ impl Config {
     }
 
     pub(crate) fn aggregator_client(&self) -> Client {
-        Client::holding(self.token.shown_to(Party::Aggregator))
+        Client::holding(self.token.shown_to(Party::Aggregator)).allowing_for_narrow_lines()
     }
 
     pub(crate) fn signer(&self) -> Signer {

@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Entry, Hash, Slot};
 use register::Horizon;
 use segment::{
-    AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId, Timing,
-    Writer,
+    AppendError, BatchName, Fate, Machine, NodeId, Placement, ProcessId, Record, Section, SegmentId,
+    Segments, Timing, Writer,
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -44,6 +44,7 @@ struct Standing {
     can_commit: bool,
     is_resting: bool,
     awaits_publishing: bool,
+    awaits_keepers: bool,
     awaited_stores: Vec<(SegmentId, NodeId)>,
     /// Why calls fail, if that keeps it from committing.
     troubles: String,
@@ -63,6 +64,11 @@ impl Writing {
     /// Whether a batch would be saved now, as far as is known.
     pub fn can_commit(&self) -> bool {
         self.standing.borrow().can_commit
+    }
+
+    /// Whether too few keepers answer for a batch to be saved.
+    pub fn awaits_keepers(&self) -> bool {
+        self.standing.borrow().awaits_keepers
     }
 
     /// Adds a batch to this node's segment, and waits for its fate.
@@ -156,8 +162,6 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 }
                 configuration.document.lost_nodes.iter().for_each(|lost| writer.excuse(NodeId(*lost)));
                 triple(node, &configuration).into_iter().for_each(|stores| writer.use_stores(stores));
-                is_resting = rests(node, &configuration);
-                writer.set_resting(is_resting);
                 true
             }
             _ = log.changed() => true,
@@ -170,6 +174,8 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 marked_at = log.catalog.position().time();
                 writer.mark_soon();
             }
+            is_resting = rests(node, &configuration.borrow(), &log.segments);
+            writer.set_resting(is_resting);
             let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);
             writer.tick(started.elapsed(), &log.segments, is_publishing);
             tick.as_mut().reset(Instant::now() + TICK);
@@ -191,6 +197,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
             can_commit,
             is_resting,
             awaits_publishing: writer.awaits_publishing(),
+            awaits_keepers: !can_commit && !is_resting && troubles.leave_no_quorum_of(node.keepers.seats()),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },
         };
@@ -203,11 +210,11 @@ fn triple(node: &Node, configuration: &Configuration) -> Option<Vec<NodeId>> {
     Some(triple.nodes.keys().copied().map(NodeId).collect())
 }
 
-/// A drained triple leaves all uploads to the others, if there are any.
-fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration) -> bool {
-    let is_drained =
-        document.triple_of(node.config.id.0).is_some_and(|(triple, _)| drained.contains(&triple));
-    is_drained && document.triples.keys().any(|other| !drained.contains(other))
+/// A drained triple leaves all uploads to the others, while any of those has a segment open.
+fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration, segments: &Segments) -> bool {
+    let is_drained = |id: NodeId| document.triple_of(id.0).map(|(triple, _)| drained.contains(&triple));
+    is_drained(node.config.id) == Some(true)
+        && segments.unsealed().any(|segment| is_drained(segment.open().node) == Some(false))
 }
 
 /// Has the keepers delete the registers of finished slots. One that misses this is told with the next slot.

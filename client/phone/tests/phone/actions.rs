@@ -13,6 +13,13 @@ fn with_action(action: &str) -> Job {
     counting(action, Expr::column("action").is_one_of(&[action]))
 }
 
+fn by_action() -> Job {
+    let domain = protocol::Domain::Names(vec!["none".into(), "reported".into()]);
+    job_with("by action", |job| {
+        job.dimensions = vec![protocol::Dimension { column: "action".into(), domain }]
+    })
+}
+
 /// How many warnings each job was told of.
 fn counts(world: &mut World, phone: &mut Phone<MemoryStorage>) -> Vec<u64> {
     world.collect(phone).iter().map(|cells| cells.iter().map(|(_, counts)| counts[0]).sum()).collect()
@@ -135,4 +142,72 @@ fn an_action_is_not_credited_to_equal_warnings_whose_names_have_made_way() {
     let untouched = phone.events().filter(|event| event.columns.get("action") != reported).count();
     assert_eq!(phone.events().count(), 40_000);
     assert!((4_999..20_000).contains(&untouched), "{untouched}");
+}
+
+#[test]
+fn kd3_a_late_action_counts_once_and_its_warning_is_not_counted_again() {
+    let is_reported = Expr::column("action").is_one_of(&["reported"]);
+    let count_if =
+        job_with("if", |job| job.question = Question::of(WARNINGS).selecting(WARNINGS, is_reported).text());
+    let any = counting("any", Expr::column("action").is_one_of(&["none", "reported"]));
+    for (days, loses_receipt) in [(0, false), (0, true), (1, false), (6, false)] {
+        let mut world =
+            World::new([job("all"), any.clone(), by_action(), with_action("reported"), count_if.clone()]);
+        let mut phone = world.phone();
+        let warning = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+        if loses_receipt {
+            world.check_in_via(&mut phone, crate::world::drop_receipts).unwrap_err();
+            phone.record_action(warning, Action::Reported).unwrap();
+        }
+        assert_eq!(counts(&mut world, &mut phone), [1, 1, 1, 0, 0]);
+        for day in 0..days + 3 {
+            if day >= days {
+                phone.record_action(warning, Action::Reported).unwrap();
+            }
+            world.pass(24);
+            phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+            let reports = u64::from(day == days);
+            assert_eq!(counts(&mut world, &mut phone), [0, 0, 0, reports, reports], "{day} of {days}");
+        }
+    }
+}
+
+#[test]
+fn jn18_a_weekly_phone_that_runs_just_after_midnight_sends_every_day_once() {
+    let blocked = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["blocked"]));
+    let days = [1, 2, 7].map(|days_ago| {
+        let question = Question::of(phone::CHECK_INS)
+            .filtered(Expr::column(&phone::coverage::day_column(days_ago, true)));
+        job_with("covered", |job| job.question = question.text())
+    });
+    let by_day = job_with("by day", |job| {
+        (job.question, job.counters[0].cap) = (Question { whole_days: true, ..blocked }.text(), 9)
+    });
+    let mut world = World::new([by_day].into_iter().chain(days));
+    let mut phone = world.phone();
+    phone.describe(Columns::default().integer("n", 1)).unwrap();
+    world.pass(15);
+    world.collect(&mut phone);
+    for _week in 0..2 {
+        for _day in 0..7 {
+            let warning = phone.record(Event::from(warning(1)).at(world.time + 9 * HOUR)).unwrap();
+            phone.record_action(warning, Action::Blocked).unwrap();
+            world.pass(24);
+        }
+        assert_eq!(counts(&mut world, &mut phone), [7, 1, 1, 1]);
+    }
+    world.pass(24);
+    assert_eq!(counts(&mut world, &mut phone), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "the report is in no cohort")]
+fn known_issue_kd3_a_job_that_groups_by_the_action_hears_of_a_late_one() {
+    let mut world = World::new([by_action()]);
+    let mut phone = world.phone();
+    let warning = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+    world.collect(&mut phone);
+    phone.record_action(warning, Action::Reported).unwrap();
+    world.pass(24);
+    assert_eq!(world.collect(&mut phone), [[(1, vec![1])]], "the report is in no cohort");
 }

@@ -240,9 +240,7 @@ async fn rates_and_days_are_right_however_phones_upload() {
         ];
         println!("{fleet:?}: by upload, per phone-day, first rate, total, total of actions: {found:+.1?}");
         let expected = match fleet {
-            // Two weekly phones check in before 03:00. Their Saturday waits for actions, and is then eight days old.
-            Fleet::ThroughOnlyOnSundays => [0.0, 0.0, 0.0, -2.0],
-            Fleet::AlsoWarnedThrice => [45.0, -11.0, 0.0, -6.0 / 1.12],
+            Fleet::AlsoWarnedThrice => [45.0, -11.0, 0.0, 0.0],
             Fleet::TenthLost => [0.0, 0.0, -10.0, -10.0],
             _ => [0.0; 4],
         };
@@ -296,5 +294,7 @@ async fn rates_and_days_are_right_however_phones_upload() {
     let audited: serde_json::Value =
         serde_json::from_str(&stage.site.ok("audit release uploaded --coverage coverage --json")).unwrap();
     assert_eq!(*healthy, serde_json::from_value(audited["release"].clone()).unwrap());
-    assert!(stage.site.ok("audit release uploaded").contains("give --coverage"));
+    let alone = stage.site.ok("audit release uploaded");
+    assert!(alone.contains("give --coverage") && alone.contains("Coverage pending"), "{alone}");
+    assert!(!alone.contains("per 1,000 check-ins"), "{alone}");
 }

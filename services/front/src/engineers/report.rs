@@ -2,12 +2,12 @@
 
 use protocol::{CheckedJob, CohortKey, Day, Domain, Hash, Job, Release, Row, Scheduled};
 use query::{
-    Caveat, Estimator, Interval, Total, coverage,
+    Caveat, Estimated, Estimator, Interval, Total, coverage,
     days::{self, ByDay},
 };
 use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
 
-use crate::api::{Column, Context, Estimate, LabelledRow, Lack, ReleaseReport};
+use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
@@ -23,7 +23,7 @@ pub(crate) struct Columns {
     /// For each of the release's columns, whether it is only a lower bound.
     is_bounded: Vec<bool>,
     notes: Notes,
-    rollup: bool,
+    pub rollup: bool,
 }
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
@@ -81,7 +81,8 @@ pub fn label_rows(
         let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
         let (level, totals) = level_and_totals(row);
         let cohort = row.cohort.number().filter(|_| !job.is_opaque());
-        let mut row = LabelledRow { cohort, ..columns.row(&estimator, level, &totals, labels, &report) };
+        let mut row =
+            LabelledRow { cohort, ..columns.row(&estimator.row(level, &totals), &totals, labels, &report) };
         let region = columns.region.and_then(|at| row.labels.get(at).cloned());
         let mut base = report.base(region.as_ref());
         if let Some(by_day) = columns.by_day {
@@ -89,7 +90,7 @@ pub fn label_rows(
             row.labels[by_day.dimension] =
                 days::label(Day(release.slots.start.day().0.saturating_sub(days_ago as u32)));
             base = base
-                .and(report.coverage.of_instalment(by_day, region.as_ref(), days_ago as u32))
+                .and(report.coverage.of_instalment(region.as_ref(), days_ago as u32))
                 .map(Total::interval);
         }
         report.finish(
@@ -152,16 +153,14 @@ impl Columns {
         !self.is_part(at) || self.notes.terms().flat_map(Term::nodes).any(|it| *it == Term::Count(at))
     }
 
-    /// The numbers for these `totals`, in a row of `report` that rolls up `level` dimensions.
+    /// The numbers of a row of `report`, which are `estimated` from these `totals`.
     pub(super) fn row(
         &self,
-        estimator: &Estimator,
-        level: usize,
+        estimated: &Estimated,
         totals: &[Total],
         labels: Vec<Value>,
         report: &ReleaseReport,
     ) -> LabelledRow {
-        let estimated = estimator.row(level, totals);
         let wide_totals = self.sources[totals.len()..].iter().map(|at| totals[*at].interval());
         let estimate = |(at, Interval { value, low, high })| Estimate {
             value: value.round() as i64,
@@ -173,7 +172,9 @@ impl Columns {
         let phones = query::phones_behind(report.coverage.check_ins, report.slots);
         let measure = |Measure { formula, .. }: &Measure| {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
-            Some(estimated.measure(formula, report.slots, &labels)?.scaled(scale))
+            let is_known =
+                !(report.coverage.is_after_outage && query::rests_on_backlog(formula, report.slots, &labels));
+            Some(estimated.measure(formula, report.slots, &labels).filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
             cohort: None,
@@ -188,6 +189,7 @@ impl Columns {
             measures: self.notes.measures.iter().map(measure).collect(),
             measures_at_least: Vec::new(),
             lacks: Default::default(),
+            cohorts_withheld: None,
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
             base: None,
@@ -260,6 +262,14 @@ impl ReleaseReport {
         }
         if self.caveats.contains(&Caveat::DomainsOff) {
             self.can_answer = None;
+        }
+        let is_hourly = |it: &Measure| matches!(it.formula, Formula::Hourly { .. });
+        if self.coverage.is_after_outage
+            && Caveat::depends_on_backlog(job)
+            && (self.coverage.denominator == Denominator::CheckIns
+                || Notes::of(job).measures.iter().any(is_hourly))
+        {
+            self.caveats.push(Caveat::AfterOutage);
         }
         if self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
