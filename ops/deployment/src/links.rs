@@ -66,13 +66,9 @@ impl Deployment {
     }
 
     /// Has the issuer call its keepers over TLS alone, with tokens that have never travelled without.
-    pub(crate) fn give_keeper_credentials(&self, topology: &Topology) -> Result<()> {
-        let files = |role| {
-            let nodes = topology.nodes().into_iter().filter(move |node| node.role == role);
-            nodes.map(|node| self.machine(&node.machine).config(node.role))
-        };
-        let ledger: ledger::Config = read_toml(&files(Role::Ledger).next().context("there is no ledger")?)?;
-        files(Role::Issuer).try_for_each(|path| {
+    pub(crate) fn give_keeper_credentials(&self, topology: &Topology, ledger: &ledger::Config) -> Result<()> {
+        topology.nodes().iter().filter(|node| node.role == Role::Issuer).try_for_each(|node| {
+            let path = self.machine(&node.machine).config(node.role);
             let keeper_credentials =
                 keeper_credentials(&ledger.log_seed, &ledger.trust.ledger, &ledger.keepers);
             edit(&path, |old| Ok(issuer::Config { keeper_credentials, ..old }))

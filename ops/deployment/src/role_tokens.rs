@@ -68,7 +68,12 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
 
     let new = new?;
     let operator = Operator::with_token(deployment, new.clone());
-    let nodes = editing.topology.nodes();
+    let mut nodes = editing.topology.nodes();
+    let ledger = nodes.iter().find(|node| node.role == Role::Ledger).context("there is no ledger")?;
+    let ledger: ledger::Config = crate::read_toml(&deployment.machine(&ledger.machine).config(ledger.role))?;
+    nodes.retain(|node| {
+        node.role != Role::Witness || ledger.stock_witnesses.iter().all(|it| it.key.name() != node.machine)
+    });
     for (node, status) in nodes.iter().zip(operator.patient_statuses(&nodes).await) {
         let Err(error) = status else { continue };
         let fault = match error.downcast_ref() {
@@ -81,7 +86,7 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
             error.context(format!("{} {fault} `tally machine update` there, and restart it", node.name))
         );
     }
-    deployment.give_keeper_credentials(&editing.topology)?;
+    deployment.give_keeper_credentials(&editing.topology, &ledger)?;
     edit_all(deployment, &editing, |party, tokens| {
         tokens.token = new.for_role(party);
         tokens.callers.extend(new.callers_of(party));

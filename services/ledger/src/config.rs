@@ -194,7 +194,11 @@ impl Config {
         let mut clients = Vec::new();
         for key in &policy.witnesses {
             if let Some(stock) = self.stock_witnesses.iter().find(|stock| stock.key == *key) {
-                ensure!(!self.keepers.is_empty(), "stock witnesses keep nothing, so add `keepers`");
+                let has_enough_of_ours = self.stock_witnesses.len() + policy.quorum <= policy.witnesses.len();
+                ensure!(
+                    !self.keepers.is_empty() || has_enough_of_ours,
+                    "stock witnesses keep nothing, so add `keepers`"
+                );
                 clients.push(Witness::stock(stock, policy.log.clone())?);
                 continue;
             }

@@ -146,6 +146,13 @@ async fn a_foreign_witness_cosigns_the_ledger() {
         let mut config: witness::Config = read_toml(&path).unwrap();
         config.peers.insert(fourth.name.clone(), "none".into());
         fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+
+        // Nor can it prove its key in TLS.
+        let path = deployment.machine(&format!("ledger-{number}")).config(Role::Ledger);
+        let mut config: ledger::Config = read_toml(&path).unwrap();
+        let stock = format!("key = {:?}\nurl = 'http://{}'\npause_ms = 0", key.trim(), fourth.listen);
+        config.stock_witnesses.push(toml::from_str(&stock).unwrap());
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
     }
 
     let cluster = Cluster::new(deployment, Binaries::beside(TALLY)).unwrap();

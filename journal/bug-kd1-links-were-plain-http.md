@@ -1,0 +1,34 @@
+# KD1, JO1, JN3: links between servers were plain HTTP
+
+**Found by** an independent review of `0a02a54c`, from its code and its threat model.
+
+**How it showed.** Role tokens, the log's and the issuer's tokens, and released numbers crossed the network in the clear, even to other parties' witnesses.
+So did phones' credentials, to an account service with no `ca_pem`. **The cause** was the design: the manual asked for a private network.
+
+## The fix
+Each server proves, in TLS 1.3, a key that its caller can work out from what it holds already (`lib/transport/src/tls.rs`). Only then is it sent a token. A private authority was the
+alternative, but every command that adds a machine would have to issue a certificate, and an upgrade would have to carry files round before any restart.
+
+| Server | Proves | The caller shows |
+|---|---|---|
+| Ledger, aggregator, status ports of front and issuer | A key derived from the hash of the caller's token | That token |
+| Witness, keeper | Its own Ed25519 key | The log's, the issuer's or a register's token |
+| A host's port for keys and partials | A key derived from the hosts' secret | A pass |
+| A relay's status port | `status_seed` | Nothing |
+| An account service that is not on loopback | A certificate under `ca_pem` or the machine's authorities | A phone's credential |
+
+A server tells TLS by the first byte, so no port changes. New role tokens begin with `tls-`, and their holders neither send nor take plain text, but for reads that need no token.
+Older tokens fall back where the other end has no TLS, and `tally status` says so. They have been seen on the network and must be rotated anyway, so the rotation ends the fall back:
+`add` lists keepers' and relays' keys, `switch` gives the issuer its `keeper_credentials`, and `retire` writes `plain_text = "refused"` for witnesses and keepers.
+
+An earlier implementation took only `a628eab1` for released. This one differs:
+- Calls about registers keep their HMACs and fall back like any other, as do keepers that run alone, since `0a02a54c` has both.
+- The log's and the issuer's tokens at keepers are signatures that no rotation changed, so an old capture could still delete the issuer's lines. Each has a second version, which
+  never travels without TLS, and a keeper that refuses plain text refuses the first. The hosts' pass has two versions likewise.
+- The ledger's `/status` gave fronts the hash of the operator's token, from which a key in TLS follows. It gives a hash of that hash.
+- A fourth witness that is not Tally's own cannot prove its key in TLS. The ledger is told of it in `stock_witnesses`.
+
+## Cost
+Three more rounds of restarts for an older deployment. Auditors need this release to read a `witnesses.toml` that has `plain_text`. A handshake or a call whose caller has given up runs on
+for up to 5 s, so that a slow link keeps its connections (`lingering.rs`). Speed was not measured.
+
