@@ -32,3 +32,24 @@ An earlier implementation took only `a628eab1` for released. This one differs:
 Three more rounds of restarts for an older deployment. Auditors need this release to read a `witnesses.toml` that has `plain_text`. A handshake or a call whose caller has given up runs on
 for up to 5 s, so that a slow link keeps its connections (`lingering.rs`). Speed was not measured.
 
+## Tests
+These passed, the first two before and after the other fixes of the time were merged:
+- `commands` `links::` captures every link of a new deployment through a check-in and a release, on each core. It finds only TLS records, no token and no release. **It was not run without the fix.**
+- `commands` `released::to_tls::` rotates the stored deployments of both releases. Plain text and the old tokens are taken before, and refused after.
+- `tools/upgrade/rehearse.py 0a02a54c-segments` (old and new programs side by side, before those merges) and `0a02a54c-raft-tls` (the upgrade and then the rotation), both under load.
+  Each counted all 9,660 uploads once.
+- `lib/transport`'s `tls`, the register's `routes::`, the keeper's `registers`, and `ops/deployment`'s `init`.
+- In `commands`: `revoking`, `roles`, `outsiders`, `true_status`, `monitoring`, and those of `mishaps` that name an update or a token. In `attacks`: `ledger`, `leaks`, `watermarks` and six of `clones`.
+  Two of `accidents` `rollbacks`. Clippy.
+
+Two existing tests failed at first, and the product was mended: the foreign witness, and `tally machine update` for a folder with no `witness.toml`. No test is known to fail.
+
+Changed tests: each proxy or impostor that reads a link has the key of the server that it stands for. A seat with another keeper's address gives `Stranger`, where it gave `wrong_token`.
+
+## Left
+- **All other tests have not been run**: the rest of `commands`, `attacks` and `accidents`, `nodes`, `fleet`, the ledger's and the witness's own, the simulator, unit tests (that of the account service among them),
+  `outside`, `promises`, `fuzz` and `tools/lint/run`. A test that calls a server with `Client::plain` and a token needs `Client::holding`. One that stands for a server needs `serve_as` and `Deployment::identity`.
+- The rehearsals `0.1`, `0.1-tls`, `0a02a54c-raft` and `0a02a54c-segments-tls` have not been run. No test rotates an older deployment whose keepers run alone.
+- `tally status` does not say whether another party's witness still tolerates plain text.
+- The key of the issuer's tags follows from its first tokens, and cannot change. A lying witness that captured all four before the rotation can forge tags.
+- The earlier implementation saw handshakes collapse with 100 writers and 32 votes in flight to each keeper, and lowered that to 8. That was neither taken nor measured again.

@@ -35,7 +35,9 @@ pub fn update_machine(
     let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
     let stays = |own: &Node| offered.iter().any(|node| node.machine == own.machine && node.role == own.role);
     let keeps_a_role = nodes.iter().any(stays);
-    nodes.retain(|node| !node.role.is_outside() || stays(node));
+    // Another party may run a witness or a relay, from a folder of its own.
+    let is_in_both = |node: &Node| [installed, source].iter().all(|it| it.config(node.role).exists());
+    nodes.retain(|node| !node.role.is_outside() || stays(node) && is_in_both(node));
     let mut files = Vec::new();
     for own @ Node { role, name, .. } in &nodes {
         // The operator has removed its group.
