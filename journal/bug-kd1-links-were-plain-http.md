@@ -40,14 +40,15 @@ These passed, the first two before and after the other fixes of the time were me
   Each counted all 9,660 uploads once.
 - `lib/transport`'s `tls`, the register's `routes::`, the keeper's `registers`, and `ops/deployment`'s `init`.
 - In `commands`: `revoking`, `roles`, `outsiders`, `true_status`, `monitoring`, and those of `mishaps` that name an update or a token. In `attacks`: `ledger`, `leaks`, `watermarks` and six of `clones`.
-  Two of `accidents` `rollbacks`. Clippy.
+  Two of `accidents` `rollbacks`, two of `stock_witnesses`, the ledger's `liars` and `sick_peers`, and the issuer's `accounts`.
+- Clippy. It and most of these ran before the last merge. After that, only the build, `to_tls` on Raft, the two updates and the two of `stock_witnesses` did. That merge also changed `rehearse.py`.
 
 Two existing tests failed at first, and the product was mended: the foreign witness, and `tally machine update` for a folder with no `witness.toml`. No test is known to fail.
 
 Changed tests: each proxy or impostor that reads a link has the key of the server that it stands for. A seat with another keeper's address gives `Stranger`, where it gave `wrong_token`.
 
 ## Left
-- **All other tests have not been run**: the rest of `commands`, `attacks` and `accidents`, `nodes`, `fleet`, the ledger's and the witness's own, the simulator, unit tests (that of the account service among them),
+- **All other tests have not been run**: the rest of `commands`, `attacks` and `accidents`, `nodes`, `fleet`, the ledger's others, the witness's, the simulator, other unit tests,
   `outside`, `promises`, `fuzz` and `tools/lint/run`. A test that calls a server with `Client::plain` and a token needs `Client::holding`. One that stands for a server needs `serve_as` and `Deployment::identity`.
 - The rehearsals `0.1`, `0.1-tls`, `0a02a54c-raft` and `0a02a54c-segments-tls` have not been run. No test rotates an older deployment whose keepers run alone.
 - `tally status` does not say whether another party's witness still tolerates plain text.
