@@ -5,6 +5,7 @@ privileges. A cut holds bytes back and closes nothing, so what was in flight arr
 """
 
 import asyncio
+import ssl
 import threading
 import time
 from collections import Counter, deque
@@ -56,11 +57,17 @@ class Network:
         asyncio.run_coroutine_threadsafe(asyncio.sleep(0), self.loop).result()
         return time.monotonic() - began
 
+    def tls(self, caller: object, callee: object) -> tuple[ssl.SSLContext | None, ssl.SSLContext | None]:
+        """The two ends of a proxy that sees inside this link. With neither, it passes on the encrypted bytes."""
+        return None, None
+
     def proxy(self, caller, callee, port):
         link = caller.name, callee.name, port
         if link not in self.proxies:
-            accept = partial(End, self, caller.name, callee.name, dial=(callee.address, port))
-            starting = self.loop.create_server(accept, callee.address, 0)
+            as_server, as_client = self.tls(caller, callee)
+            dial = dict(host=callee.address, port=port, ssl=as_client)
+            accept = partial(End, self, caller.name, callee.name, dial=dial)
+            starting = self.loop.create_server(accept, callee.address, 0, ssl=as_server)
             self.proxies[link] = asyncio.run_coroutine_threadsafe(starting, self.loop).result()
         return "{}:{}".format(*self.proxies[link].sockets[0].getsockname())
 
@@ -120,6 +127,6 @@ class End(asyncio.Protocol):
     async def put_through(self, address):
         try:
             other = partial(End, self.network, self.target, self.source, other=self)
-            await self.network.loop.create_connection(other, *address)
+            await self.network.loop.create_connection(other, **address)
         except OSError:
             self.transport.close()

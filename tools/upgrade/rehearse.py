@@ -1,7 +1,8 @@
-"""Usage: rehearse.py [START...]
+"""Usage: rehearse.py [START | START-tls ...]
 
 Upgrades earlier releases to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
 The phones, the analysts and the judge of each run are the earlier release's own. The folder stays if a check fails.
+They cannot speak TLS to the ledger, so a second run, START-tls, rotates the tokens under today's fleet.
 """
 
 import json
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -72,15 +74,29 @@ def demand_no_fault_but_probes(site: LocalDeployment) -> None:
             raise
 
 
-def upgrade_under_load(site: LocalDeployment, options: str) -> None:
+def end_plain_text(site: LocalDeployment) -> None:
+    """The steps for TLS in CHANGELOG.md, which follow the upgrade."""
+    upgrade(site)
+    demand(b"without TLS" in site.insist("status"), "`tally status` does not ask for a rotation")
+    for step in ("add", "switch", "retire"):
+        site.tally(f"role-tokens {step}")
+        site.restart(*site.machines())
+    demand(b"without TLS" not in site.insist("status"), "links may still do without TLS")
+    print("Every server refuses plain text.")
+
+
+def under_load(site: LocalDeployment, options: str, player: Path, steps: Callable[[LocalDeployment], None]) -> None:
     start_s = int(time.time()) + SET_UP_S
     fleet = f"fleet --workload {WORKLOAD} --start-at {start_s}"
     site.tally(f"{fleet} --write-clock clock.json")
     address = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
     site.tally(f"init --address {address} --test-clock clock.json {options}")
     site.start()
+    if player != site.program:
+        # Or the fleet would log its own build, which no group runs.
+        site.insist("build publish --commit old")
     command = [
-        str(site.program),
+        str(player),
         *f"{fleet} --deployment tally-local --report report.json --history history.jsonl".split(),
     ]
     with (site.folder / "fleet.log").open("wb") as log:
@@ -89,7 +105,8 @@ def upgrade_under_load(site: LocalDeployment, options: str) -> None:
         # Until the old release has closed some slots and made a release.
         time.sleep(max(0, start_s + 20 - time.time()))
         demand(load.poll() is None, "the fleet has ended early; see fleet.log")
-        upgrade(site)
+        steps(site)
+        demand(load.poll() is None, "the load ended before the steps did")
         demand(load.wait() == 0, "the fleet's judge has found a broken promise; see fleet.log")
     finally:
         load.kill()
@@ -136,11 +153,14 @@ def check_in_with_the_old_sdk(site: LocalDeployment) -> None:
 
 
 def rehearse(start: str) -> None:
-    program, sdk, options = STARTS[start]
+    program, sdk, options = STARTS[start.removesuffix("-tls")]
     folder = Path(tempfile.mkdtemp(prefix="tally-upgrade-"))
     print(f"Upgrading {start} in {folder}, which takes about six minutes.")
     with LocalDeployment(folder, program, sdk) as site:
-        upgrade_under_load(site, options)
+        if start.endswith("-tls"):
+            under_load(site, options, NEW / "tally", end_plain_text)
+        else:
+            under_load(site, options, program, upgrade)
         check_the_run(folder)
         check_in_with_the_old_sdk(site)
         site.insist("audit entries")
@@ -150,5 +170,5 @@ def rehearse(start: str) -> None:
 
 
 if __name__ == "__main__":
-    for name in sys.argv[1:] or STARTS:
+    for name in sys.argv[1:] or [start + suffix for start in STARTS for suffix in ("", "-tls")]:
         rehearse(name)

@@ -85,7 +85,7 @@ impl Filling<'_> {
         let senders = cores.iter().zip(0..batches).map(|(core, first)| {
             addresses.rotate_left(1);
             let group = Replicas::new(
-                Client::plain().with_header(GROUP_HEADER, 0).with_token(token.shown_to(Party::Aggregator)),
+                Client::holding(token.shown_to(Party::Aggregator)).with_header(GROUP_HEADER, 0),
                 addresses.clone(),
             );
             let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());

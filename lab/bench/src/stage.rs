@@ -119,7 +119,7 @@ impl Stage {
 
     /// The value of `process`'s metric `name`.
     pub async fn metric(&self, process: &Process, name: &str) -> Result<u64> {
-        let client = Client::plain().with_token(self.deployment.operator_token()?.for_metrics());
+        let client = Client::holding(self.deployment.operator_token()?.for_metrics());
         let address = process.node().address(Service::Status);
         let page = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await?.ok()?.body;
         let value =

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
+use deployment::Deployment;
 use ledger_client::Ledger;
 use protocol::{Catalog, CheckedOffer, Hash, ProvenEntry, Slot, Slots, Trust};
 use tlog::{Tree, Witnessed};
@@ -30,8 +31,16 @@ impl Mirror {
     }
 
     /// Keeps `mirror` up to date, and its checkpoints for `memory`.
-    pub async fn follow(mirror: watch::Sender<Self>, ledger: Ledger, memory: Duration) -> Infallible {
+    pub async fn follow(
+        mirror: watch::Sender<Self>,
+        deployment: Deployment,
+        mut ledger: Ledger,
+        memory: Duration,
+    ) -> Infallible {
         let policy = mirror.borrow().catalog.trust().ledger.clone();
+        // It may be rotated during a run.
+        let token = || deployment.operator_token().ok().map(|it| it.reveal().to_owned());
+        let mut in_use = token();
         loop {
             let position = mirror.borrow().catalog.position().clone();
             if let Ok((advance, witnessed)) = ledger.follow(position, &policy).await {
@@ -43,6 +52,11 @@ impl Mirror {
                         mirror.notes.pop_front();
                     }
                 });
+            } else if let current = token()
+                && current != in_use
+                && let Ok(anew) = deployment.ledger()
+            {
+                (ledger, in_use) = (anew, current);
             }
             sleep(PAUSE).await;
         }

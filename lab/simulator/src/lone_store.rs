@@ -32,7 +32,7 @@ pub fn play(random: &mut Random) -> Result<String> {
     kernel().restore(machine, Path::new(FOLDER), &Image::empty());
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let remote = || {
-        let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
+        let client = Client::holding(operator.shown_to(Party::Aggregator));
         Remote::new(client, NodeId(0), ADDRESS, Duration::from_secs(5))
     };
     let (mut owed, mut indexes) = (BTreeSet::new(), (0..).step_by(PUTS_AT_ONCE as usize));
@@ -71,8 +71,9 @@ fn start(machine: MachineId, operator: &RoleToken) {
     kernel().start(machine, move || {
         let store = Store::open(DataFolder::claim(FOLDER, "simulated")?, 0)?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let identity = callers.identity(transport::PlainText::Refused);
             let routes = store::routes(store, NodeId(0), &callers, &[]);
-            match transport::serve(transport::listen(ADDRESS).await?, routes).await {}
+            match transport::serve_as(transport::listen(ADDRESS).await?, identity, routes).await {}
         })
     });
     sleep(Duration::from_secs(5));

@@ -51,12 +51,13 @@ impl Auditor {
         endorsers: Endorsers,
         source: Source,
         witnesses: &BTreeMap<String, String>,
+        plain_text: transport::PlainText,
         memory: Memory,
     ) -> Result<Self, Error> {
         Ok(Self {
             endorsers,
             former: Vec::new(),
-            witnesses: Witnesses::new(&trust.ledger, witnesses),
+            witnesses: Witnesses::new(&trust.ledger, witnesses, plain_text),
             head: memory.recall(&trust.ledger)?,
             tree: Tree::default(),
             catalog: Catalog::new(Arc::new(trust)),

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 use serde::Serialize;
 use tlog::{Ed25519, Policy, Signed, Tree, VerifierKey};
-use transport::Client;
+use transport::{Client, PlainText};
 use witness_client::{StockWitness, Witness};
 
 use crate::Error;
@@ -36,10 +36,11 @@ pub struct WitnessAnswer {
 
 impl Witnesses {
     /// Those of `policy` that have an address in `addresses`, which are by name.
-    pub fn new(policy: &Policy, addresses: &BTreeMap<String, String>) -> Self {
+    pub fn new(policy: &Policy, addresses: &BTreeMap<String, String>, plain_text: PlainText) -> Self {
         let reachable = policy.witnesses.iter().filter_map(|key| Some((key, addresses.get(key.name())?)));
-        let client = |(key, address): (&_, &String)| {
-            Witness::new(Client::plain().heeding_proxy(), address, Clone::clone(key), policy.log.clone())
+        let client = |(key, address): (&tlog::VerifierKey, &String)| {
+            let client = Client::to(key.public_key(), plain_text).heeding_proxy();
+            Witness::new(client, address, key.clone(), policy.log.clone())
         };
         Self(reachable.map(client).collect())
     }

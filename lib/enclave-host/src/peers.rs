@@ -16,11 +16,12 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use transport::ACCEPT_PAUSE;
+use transport::{ACCEPT_PAUSE, Dialer, Identity, PlainText, Stream};
 
 use crate::{Call, KeyName, Step, out_of_turn};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// For two round trips: TCP's and TLS's.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest that a peer may be silent.
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// A chunk has 4 MiB, and may have to be read from a busy disk.
@@ -65,25 +66,50 @@ pub enum KeyErrand {
     Give,
 }
 
-/// Shows that a caller is the host of an aggregator. It keeps strangers from wasting our time, and protects no secret.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Pass(Hash);
+/// How the hosts of a deployment's aggregators know each other. It keeps strangers from wasting their time, and from seeing
+/// what they ask for. No secret of an enclave's rests on it.
+#[derive(Clone)]
+pub struct Pass {
+    /// What the caller shows, once the other has proved its identity.
+    word: Hash,
+    /// What it shows without TLS. The network may have seen it, so it is good nowhere else.
+    plain_word: Hash,
+    identity: Identity,
+    dialer: Dialer,
+}
 
 /// One connection.
-pub struct Peer(TcpStream);
+pub struct Peer(Stream);
 
 impl Pass {
     /// The pass that goes with the hosts' shared secret.
-    pub fn of(peer_seed: &Seed) -> Self {
-        Self(Hash::of_parts(&[b"tally aggregator hosts' pass v1\n", peer_seed.bytes()]))
+    pub fn of(peer_seed: &Seed, plain_text: PlainText) -> Self {
+        let derive = |purpose: &[u8]| Hash::of_parts(&[purpose, peer_seed.bytes()]);
+        let identity = Identity::of(&derive(b"tally aggregator hosts' key v1\n").0, plain_text);
+        Self {
+            word: derive(b"tally aggregator hosts' pass v2\n"),
+            plain_word: derive(b"tally aggregator hosts' pass v1\n"),
+            dialer: identity.dialer(),
+            identity,
+        }
+    }
+
+    /// What a host proves to those that dial it.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    fn word(&self, has_tls: bool) -> Hash {
+        if has_tls { self.word } else { self.plain_word }
     }
 }
 
 impl Peer {
     /// Connects to a host that has what is `wanted`.
-    pub async fn dial(address: &str, pass: Pass, wanted: Wanted) -> io::Result<Self> {
-        let mut peer = Self::new(within(CONNECT_TIMEOUT, transport::connect(address)).await?)?;
-        peer.write_message(&encode(&(pass, wanted))).await?;
+    pub async fn dial(address: &str, pass: &Pass, wanted: Wanted) -> io::Result<Self> {
+        let (stream, has_tls) = within(CONNECT_TIMEOUT, pass.dialer.dial(address)).await?;
+        let mut peer = Self(stream);
+        peer.write_message(&encode(&(pass.word(has_tls), wanted))).await?;
         let patience = if matches!(wanted, Wanted::Chunk(_)) { CHUNK_TIMEOUT } else { TIMEOUT };
         match within(patience, peer.0.read_u8()).await? {
             1 => Ok(peer),
@@ -92,7 +118,7 @@ impl Peer {
     }
 
     /// The connection itself, for a test that speaks for an enclave.
-    pub fn into_stream(self) -> TcpStream {
+    pub fn into_stream(self) -> Stream {
         self.0
     }
 
@@ -103,7 +129,7 @@ impl Peer {
 
     /// Tells the host that dialled whether we have what it wants.
     pub async fn say(&mut self, has_it: bool) -> io::Result<()> {
-        self.0.write_u8(has_it.into()).await
+        self.write(&[has_it.into()]).await
     }
 
     /// Gives it the bytes that it wants, if we have them.
@@ -133,14 +159,17 @@ impl Peer {
 
     /// Waits until the other host hangs up, which it does once its enclave has finished.
     pub async fn finish(mut self) -> io::Result<()> {
-        within(TIMEOUT, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await.map(drop)
+        match within(TIMEOUT, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Does what the enclave asks. If the connection fails, the enclave finds that out as it does the end of any stream.
     pub(crate) async fn answer(&mut self, call: &Call, ask: Ask) -> io::Result<()> {
         match ask {
             Ask::Send(records) => {
-                _ = within(TIMEOUT, self.0.write_all(&records)).await;
+                _ = within(TIMEOUT, self.write(&records)).await;
                 call.answer(&())
             }
             Ask::Receive => {
@@ -152,13 +181,13 @@ impl Peer {
         }
     }
 
-    fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        Ok(Self(socket))
+    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(bytes).await?;
+        self.0.flush().await
     }
 
     async fn write_message(&mut self, message: &[u8]) -> io::Result<()> {
-        self.0.write_all(&[&(message.len() as u32).to_be_bytes(), message].concat()).await
+        self.write(&[&(message.len() as u32).to_be_bytes(), message].concat()).await
     }
 
     async fn read_message(&mut self, limit: usize) -> io::Result<Bytes> {
@@ -184,7 +213,7 @@ pub async fn serve(listener: TcpListener, pass: Pass, holder: Arc<impl Holder>) 
     loop {
         tokio::select! {
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(greet(socket, pass, holder.clone()))),
+                Ok((socket, _)) => drop(connections.spawn(greet(socket, pass.clone(), holder.clone()))),
                 Err(_) => sleep(ACCEPT_PAUSE).await,
             },
             Some(ended) = connections.join_next() => if let Ok(Err(why)) = ended {
@@ -195,11 +224,13 @@ pub async fn serve(listener: TcpListener, pass: Pass, holder: Arc<impl Holder>) 
 }
 
 async fn greet(socket: TcpStream, ours: Pass, holder: Arc<impl Holder>) -> io::Result<()> {
-    let mut peer = Peer::new(socket)?;
+    socket.set_nodelay(true)?;
+    let (stream, has_tls) = within(TIMEOUT, ours.identity.accept(socket)).await?;
+    let mut peer = Peer(stream);
     let hello = within(TIMEOUT, peer.read_message(MAX_HELLO_BYTES)).await?;
-    let (pass, wanted): (Pass, Wanted) = decode(&hello).map_err(io::Error::other)?;
+    let (word, wanted): (Hash, Wanted) = decode(&hello).map_err(io::Error::other)?;
     // Hashes are compared, so the time taken says nothing of use about the pass.
-    if Hash::of(&pass.0.0) != Hash::of(&ours.0.0) {
+    if Hash::of(&word.0) != Hash::of(&ours.word(has_tls).0) {
         return Err(io::Error::other("it is not an aggregator of this deployment"));
     }
     holder.answer(wanted, peer).await

@@ -55,7 +55,7 @@ pub trait Sources: Sync {
     fn prefer(&self, group: GroupId, address: &str);
 
     /// What to show those hosts.
-    fn pass(&self) -> Pass;
+    fn pass(&self) -> &Pass;
 
     /// The key under which to seal the draft.
     fn sealing_key(&self) -> Result<SealingKeyId, Setback>;

@@ -108,10 +108,9 @@ impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
     pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
         Self(Replicas::new(
-            Client::plain()
+            Client::holding(token.shown_to(Party::Ledger))
                 .allowing_for_narrow_lines()
-                .with_response_limit(MAX_BLOB_BYTES)
-                .with_token(token.shown_to(Party::Ledger)),
+                .with_response_limit(MAX_BLOB_BYTES),
             addresses,
         ))
     }

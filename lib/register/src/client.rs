@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::http;
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
-use transport::{Bytes, CallError, Client, Problem};
+use transport::{Bytes, CallError, Client, PlainText, Problem};
 
 use crate::{
     Answer, Call, Caller, DecodeError, End, Found, Keys, Leader, MAX_SEATS, Machine, Message, Name, Outcome,
@@ -83,23 +83,19 @@ pub struct Driver<M> {
 }
 
 impl Keepers {
-    /// For the `owner` whose secret is `seed`. Messages are authenticated, and are secret only if `client` uses TLS.
+    /// For the `owner` whose secret is `seed`. Messages are authenticated even in plain text.
     pub fn of_owner(
-        client: &Client,
+        plain_text: PlainText,
         seats: &[Seat],
         owner: Owner,
         seed: &[u8; 32],
     ) -> Result<Self, BadSeats> {
-        Self::new(
-            &client.clone().with_response_limit(MAX_MESSAGE_BYTES),
-            seats,
-            Keys::of_owner(owner, seed),
-            seed,
-        )
+        Self::new(plain_text, MAX_MESSAGE_BYTES, seats, Keys::of_owner(owner, seed), seed)
     }
 
     pub(crate) fn new(
-        client: &Client,
+        plain_text: PlainText,
+        answer_limit: usize,
         seats: &[Seat],
         keys: Keys,
         seed: &[u8; 32],
@@ -109,8 +105,9 @@ impl Keepers {
         let link = |Seat { key, address }: &Seat| {
             let (host, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
             let path = [prefix.trim_end_matches('/'), PATH].concat();
+            let client = Client::to(key.bytes(), plain_text).with_response_limit(answer_limit);
             let key = LinkKey::to_keeper(seed, *key).ok_or(BadSeats)?;
-            Ok(Link { client: client.clone().with_token(key.token()), key, host: host.to_owned(), path })
+            Ok(Link { client: client.with_token(key.token()), key, host: host.to_owned(), path })
         };
         Ok(Self { seats: count, keys, links: seats.iter().map(link).collect::<Result<_, _>>()? })
     }

@@ -2,7 +2,7 @@
 //!
 //! Both derive one secret from their long-term keys, by X25519, with no handshake. So a keeper can pose as nobody at other
 //! keepers. A request carries a token, which is checked before its body is read, and a nonce and an HMAC of its body. An answer
-//! carries an HMAC that covers the request's. Nothing is encrypted, and a request can be replayed, which any network may do.
+//! carries an HMAC that covers the request's. Secrecy is left to TLS.
 
 use aws_lc_rs::{digest, hmac};
 use axum::http::HeaderValue;

@@ -16,7 +16,7 @@ use tokio::{
     sync::{Notify, watch},
     task::{JoinHandle, spawn_blocking},
 };
-use transport::{Client, Problem, StatusCode, read_body};
+use transport::{PlainText, Problem, StatusCode, read_body};
 
 use crate::{
     Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine, Message, Name,
@@ -44,8 +44,8 @@ pub struct Setup {
     pub seats: Vec<Seat>,
     /// Whose registers it keeps. All keepers must list the same, since one cannot copy what it cannot check.
     pub owners: BTreeMap<Owner, PublicKey>,
-    /// For calling its peers.
-    pub client: Client,
+    /// Whether it may call its peers without TLS.
+    pub plain_text: PlainText,
 }
 
 /// A keeper's process. Clones are the same one.
@@ -72,14 +72,13 @@ impl Server {
     /// Opens the file, which blocks. The future writes it, and catches up from the peers. Nothing is answered unless it runs.
     /// A disk that cannot be written, now or later, only makes answers wait.
     pub fn open(setup: Setup) -> Result<(Self, impl Future<Output = Infallible> + Send)> {
-        let Setup { folder, seed, seats, owners, client } = setup;
+        let Setup { folder, seed, seats, owners, plain_text } = setup;
         let (own, keys) = (PublicKey::of(seed.bytes()), Keys::public(owners.clone()));
         let seat = seats
             .iter()
             .position(|seat| seat.key == own)
             .context("this keeper's key is in none of the seats")?;
-        let peers =
-            Keepers::new(&client.with_response_limit(MAX_SUMMARY_BYTES), &seats, keys.clone(), seed.bytes())?;
+        let peers = Keepers::new(plain_text, MAX_SUMMARY_BYTES, &seats, keys.clone(), seed.bytes())?;
         let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
         let disk = Disk::create(&folder, &stored.snapshot());
         if condition == Condition::Damaged {

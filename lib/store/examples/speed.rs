@@ -29,10 +29,11 @@ async fn main() -> Result<()> {
     let open = || Store::open(DataFolder::claim(folder.path(), "speed")?, 0);
     let (store, operator, listener) =
         (open()?, RoleToken::generate(), transport::listen("127.0.0.1:0").await?);
-    let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
+    let client = Client::holding(operator.shown_to(Party::Aggregator));
     let remote = Remote::new(client, NodeId(0), listener.local_addr()?.to_string(), Duration::from_secs(60));
     let routes = store::routes(store.clone(), NodeId(0), &operator.callers_of(Party::Aggregator), &[]);
-    tokio::spawn(transport::serve(listener, routes));
+    let identity = operator.callers_of(Party::Aggregator).identity(operator.plain_text());
+    tokio::spawn(transport::serve_as(listener, identity, routes));
 
     let mut results = CASES.map(|_| (Vec::new(), Vec::new()));
     for round in 0..ROUNDS {

@@ -395,8 +395,12 @@ async fn over_http_only_the_named_store_answers_and_only_to_its_roles() {
     let listener = transport::listen("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let (store, callers) = (open(folder.path(), u64::MAX).unwrap(), operator.callers_of(Party::Aggregator));
-    tokio::spawn(transport::serve(listener, store::routes(store, NodeId(1), &callers, &[Party::Aggregator])));
-    let client = |role| Client::plain().with_token(operator.for_role(role).shown_to(Party::Aggregator));
+    let (identity, routes) = (
+        callers.identity(operator.plain_text()),
+        store::routes(store, NodeId(1), &callers, &[Party::Aggregator]),
+    );
+    tokio::spawn(transport::serve_as(listener, identity.clone(), routes));
+    let client = |role| Client::holding(operator.for_role(role).shown_to(Party::Aggregator));
     let remote = |client, node| Remote::new(client, NodeId(node), &address, PATIENCE);
     let code = |error| match error {
         RemoteError::Refused(problem) => problem.code,
@@ -408,7 +412,7 @@ async fn over_http_only_the_named_store_answers_and_only_to_its_roles() {
     ours.put_batch(batch, bytes(batch), Purpose::Copy).await.unwrap();
     let hash = ours.put_blob("blob".into()).await.unwrap();
 
-    let strangers = [(client(Party::Front), 1, "wrong_role"), (Client::plain(), 1, "no_token")];
+    let strangers = [(client(Party::Front), 1, "wrong_role"), (identity.client(), 1, "no_token")];
     for (client, node, why) in strangers.into_iter().chain([(client(Party::Aggregator), 2, "other")]) {
         let theirs = remote(client, node);
         assert_eq!(code(theirs.get_batch(batch).await.unwrap_err()), why);

@@ -33,6 +33,10 @@ impl BearerToken {
         Self(Zeroizing::new(hex::encode(hmac::sign(&key, purpose.as_bytes()))))
     }
 
+    pub(crate) fn prefixed(&self, prefix: &str) -> Self {
+        Self(Zeroizing::new([prefix, &self.0].concat()))
+    }
+
     /// The secret itself, to hand to whoever should have it.
     pub fn reveal(&self) -> &str {
         &self.0

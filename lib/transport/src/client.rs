@@ -16,11 +16,13 @@ use http::{
     header::{AUTHORIZATION, CONTENT_TYPE, HOST},
 };
 use rustls::ClientConfig;
-use tokio_rustls::TlsConnector;
+use tokio::sync::Semaphore;
 
 use crate::{
-    BearerToken, PeerCertificate, Problem,
+    BearerToken, Dialer, PeerCertificate, PlainText, Problem, ServerKey,
+    lingering::{Lingering, MAX_LINGERING},
     link::{Failure, Link},
+    tls::Stranger,
 };
 
 const DEFAULT_RESPONSE_LIMIT: usize = 64 << 20;
@@ -34,13 +36,13 @@ const NARROWEST_LINE: u32 = 32 << 10;
 /// Makes calls. Clones share their connections, as do the clients made by the `with_` methods.
 #[derive(Clone)]
 pub struct Client {
-    tls: Option<TlsConnector>,
+    dialer: Dialer,
     /// Sent with every call.
     headers: HeaderMap,
     response_limit: usize,
-    heeds_proxy: bool,
     allows_for_narrow_lines: bool,
     pool: Arc<Mutex<Pool>>,
+    lingering: Arc<Semaphore>,
 }
 
 /// For each address, its idle links and when each was last used, oldest first.
@@ -65,6 +67,8 @@ pub struct Response {
 pub enum CallError {
     #[error("cannot connect to {address}: {cause}")]
     Unreachable { address: String, cause: String },
+    #[error("{address} is not the server that was meant: {cause}")]
+    Stranger { address: String, cause: String },
     #[error("the connection to {address} broke before it had answered: {cause}")]
     Broken { address: String, cause: String },
     #[error("{address} did not answer within {timeout:?}")]
@@ -76,21 +80,35 @@ pub enum CallError {
 }
 
 impl Client {
-    /// A client for plain HTTP.
-    pub fn plain() -> Self {
-        Self {
-            tls: None,
-            headers: HeaderMap::new(),
-            response_limit: DEFAULT_RESPONSE_LIMIT,
-            heeds_proxy: false,
-            allows_for_narrow_lines: false,
-            pool: Arc::default(),
-        }
+    /// A client that shows a role's `token`, and only to a server that proves that it knows that token's hash.
+    pub fn holding(token: BearerToken) -> Self {
+        Self::to(token.server_key(), token.plain_text()).with_token(token)
+    }
+
+    /// A client for the server that has `key`, such as a witness.
+    pub fn to(key: impl Into<ServerKey>, plain_text: PlainText) -> Self {
+        Self::new(Dialer::to(key.into(), plain_text))
     }
 
     /// A client for HTTPS. The server's name is the host in each call's address.
     pub fn tls(config: Arc<ClientConfig>) -> Self {
-        Self { tls: Some(config.into()), ..Self::plain() }
+        Self::new(Dialer::new(Some(config)))
+    }
+
+    /// A client for plain HTTP, where a user has asked for that.
+    pub fn plain() -> Self {
+        Self::new(Dialer::new(None))
+    }
+
+    fn new(dialer: Dialer) -> Self {
+        Self {
+            dialer,
+            headers: HeaderMap::new(),
+            response_limit: DEFAULT_RESPONSE_LIMIT,
+            allows_for_narrow_lines: false,
+            pool: Arc::default(),
+            lingering: Semaphore::new(MAX_LINGERING).into(),
+        }
     }
 
     /// Sends `token` with every call.
@@ -112,8 +130,9 @@ impl Client {
 
     /// Goes through the proxy that `HTTPS_PROXY` or its like names, if any, and never round it. This is for calls to or
     /// by other parties: a deployment's servers dial one another directly.
-    pub fn heeding_proxy(self) -> Self {
-        Self { heeds_proxy: true, pool: Arc::default(), ..self }
+    pub fn heeding_proxy(mut self) -> Self {
+        self.dialer.heeds_proxy = true;
+        Self { pool: Arc::default(), ..self }
     }
 
     /// Lengthens a call's timeout for each byte of the answer that has come, so that a long answer gets through a narrow line
@@ -150,7 +169,7 @@ impl Client {
         for (name, value) in &self.headers {
             request.headers_mut().insert(name, value.clone());
         }
-        let (received, mut left) = (AtomicUsize::new(0), timeout);
+        let (received, mut left) = (Arc::new(AtomicUsize::new(0)), timeout);
         let mut delivery = std::pin::pin!(self.deliver(address, request, &received));
         loop {
             if let Ok(outcome) = tokio::time::timeout(left, &mut delivery).await {
@@ -167,7 +186,7 @@ impl Client {
         &self,
         address: &str,
         request: Request<Bytes>,
-        received: &AtomicUsize,
+        received: &Arc<AtomicUsize>,
     ) -> Result<Response, CallError> {
         if let Some(link) = self.take(address) {
             match self.exchange(address, link, request.clone(), received).await {
@@ -176,32 +195,45 @@ impl Client {
                 outcome => return outcome.map_err(|failure| self.explain(address, failure)),
             }
         }
-        // Boxed, so that the many calls that make no handshake do not carry room for one.
-        let link = Box::pin(Link::open(address, self.tls.as_ref(), self.heeds_proxy)).await;
-        let link = link
-            .map_err(|error| CallError::Unreachable { address: address.to_owned(), cause: root(&error) })?;
+        let (dialer, to, put_back) = (self.dialer.clone(), address.to_owned(), self.put_back(address));
+        let open = async move { Link::open(&dialer, &to).await };
+        let link = Lingering::new(&self.lingering, open, |opened| _ = opened.map(put_back)).await.map_err(
+            |error| {
+                let (address, cause) = (address.to_owned(), root(&error));
+                match error.downcast::<Stranger>() {
+                    Ok(_) => CallError::Stranger { address, cause },
+                    Err(_) => CallError::Unreachable { address, cause },
+                }
+            },
+        )?;
         self.exchange(address, link, request, received)
             .await
             .map_err(|failure| self.explain(address, failure))
     }
 
-    /// Only here does a link enter the pool, and only after a whole answer.
+    /// The link returns to the pool only after a whole answer.
     async fn exchange(
         &self,
         address: &str,
         mut link: Link,
         request: Request<Bytes>,
-        received: &AtomicUsize,
+        received: &Arc<AtomicUsize>,
     ) -> Result<Response, Failure> {
-        let response = link.exchange(request, self.response_limit, received).await?;
-        if link.is_open() {
-            let mut pool = self.pool();
-            let idle = pool.entry(address.to_owned()).or_default();
-            if idle.len() < MAX_IDLE_LINKS {
+        let (limit, received, put_back) = (self.response_limit, received.clone(), self.put_back(address));
+        let exchange =
+            async move { link.exchange(request, limit, &received).await.inspect(|_| put_back(link)) };
+        Lingering::new(&self.lingering, exchange, drop).await
+    }
+
+    fn put_back(&self, address: &str) -> impl FnOnce(Link) + Send + Unpin + use<> {
+        let (pool, address) = (self.pool.clone(), address.to_owned());
+        move |link| {
+            let mut pool = pool.lock().unwrap_or_else(PoisonError::into_inner);
+            let idle = pool.entry(address).or_default();
+            if link.is_open() && idle.len() < MAX_IDLE_LINKS {
                 idle.push((Instant::now(), link));
             }
         }
-        Ok(response)
     }
 
     fn take(&self, address: &str) -> Option<Link> {

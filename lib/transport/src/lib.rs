@@ -1,6 +1,6 @@
-//! HTTP/1.1 between all of Tally's parts, plain or over TLS, with a bound and a timeout on everything.
+//! HTTP/1.1 between all of Tally's parts, with a bound and a timeout on everything.
 //!
-//! A server is [`listen`] and then [`serve`] or [`serve_tls`], and refuses with a [`Problem`]. A caller
+//! A server is [`listen`] and then [`serve_as`] its [`Identity`], and refuses with a [`Problem`]. A caller
 //! uses a [`Client`], or [`Replicas`] when any of several addresses will do.
 //!
 //! Both callers may deliver a request more than once, so every request must be safe to repeat. A
@@ -12,6 +12,7 @@ mod body;
 mod client;
 mod connections;
 mod health;
+mod lingering;
 mod link;
 mod listen;
 mod memory;
@@ -21,6 +22,7 @@ mod proxy;
 mod replicas;
 mod roles;
 mod server;
+mod tls;
 
 pub use activity::{Activity, Turn, Watched};
 pub use bearer::{BearerToken, NotABearerToken, shown_bearer};
@@ -37,8 +39,9 @@ pub use problem::Problem;
 pub use replicas::Replicas;
 pub use roles::{Callers, Party, RoleToken};
 pub use server::{
-    Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service, serve_within,
+    Handler, accept, converse, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,
 };
+pub use tls::{Dialer, Duplex, Identity, PlainText, ServerKey, Stream};
 
 /// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.
 #[derive(Clone, Debug, PartialEq, Eq)]

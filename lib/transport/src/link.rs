@@ -1,7 +1,6 @@
 //! One outgoing connection.
 //!
-//! A link has no task of its own: the call that holds it drives it. So an exchange wakes no other task,
-//! and a call that times out or is dropped takes its link with it, half-read answer and all.
+//! A link has no task of its own: the call that holds it drives it. So an exchange wakes no other task.
 
 use std::{
     io,
@@ -17,14 +16,8 @@ use hyper::{
     client::conn::http1::{SendRequest, handshake},
 };
 use hyper_util::rt::TokioIo;
-use rustls::pki_types::ServerName;
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-};
-use tokio_rustls::TlsConnector;
 
-use crate::{PeerCertificate, Response, body::collect, proxy, whereabouts};
+use crate::{Dialer, PeerCertificate, Response, body::collect};
 
 pub(crate) struct Link {
     sender: SendRequest<Full<Bytes>>,
@@ -43,37 +36,8 @@ pub(crate) enum Failure {
 }
 
 impl Link {
-    pub async fn open(address: &str, tls: Option<&TlsConnector>, heeds_proxy: bool) -> io::Result<Self> {
-        // A machine that has moved has a certificate for its new host.
-        let address = &whereabouts(address);
-        if heeds_proxy && let Some(proxy) = proxy::for_address(address, tls.is_some())? {
-            return Self::secured(proxy::tunnel(&proxy, address).await?, address, tls).await;
-        }
-        let socket = TcpStream::connect(address).await?;
-        // Dialling a closed local port can, rarely, pick that very port to dial from. Keeping such a
-        // socket would stop the port's server from starting.
-        if socket.local_addr()? == socket.peer_addr()? {
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
-        socket.set_nodelay(true)?;
-        Self::secured(socket, address, tls).await
-    }
-
-    async fn secured(
-        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        address: &str,
-        tls: Option<&TlsConnector>,
-    ) -> io::Result<Self> {
-        let Some(tls) = tls else { return Self::over(socket, None).await };
-        let stream = tls.connect(server_name(address)?, socket).await?;
-        let peer = PeerCertificate::of(stream.get_ref().1);
-        Self::over(stream, peer).await
-    }
-
-    async fn over(
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        peer: Option<PeerCertificate>,
-    ) -> io::Result<Self> {
+    pub async fn open(dialer: &Dialer, address: &str) -> io::Result<Self> {
+        let (stream, peer) = dialer.open(address).await?;
         let (sender, driver) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         Ok(Self { sender, driver: Some(Box::pin(driver)), peer })
     }
@@ -118,9 +82,4 @@ impl Link {
             (outcome, _) => outcome,
         }
     }
-}
-
-fn server_name(address: &str) -> io::Result<ServerName<'static>> {
-    let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
-    ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }

@@ -3,6 +3,9 @@
 //! A role never sends its token. It sends one derived from it for the kind of server that it calls, and a server keeps
 //! only the hashes of what it expects. So neither a machine's folder nor what others send it lets it act as another
 //! role towards a different kind of server. Every role's token is derived from the operator's, which no machine holds.
+//!
+//! A server shows that it knows a token's hash before it is sent the token, since its key in TLS follows from that hash. So the
+//! tokens authenticate both ends, and to rotate them rotates those keys too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,9 +29,12 @@ use http::{
     header::{AUTHORIZATION, WWW_AUTHENTICATE},
 };
 use hyper::body::{Frame, SizeHint};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use crate::{BearerToken, NotABearerToken, Problem, shown_bearer};
+use crate::{BearerToken, Identity, NotABearerToken, PlainText, Problem, ServerKey, shown_bearer};
+
+/// Begins every token that is never to be sent in plain text, which is all but those made by a release without TLS.
+const TLS_ONLY: &str = "tls-";
 
 /// Whoever holds a token. All the machines of one role are one party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,10 +59,12 @@ pub enum Party {
 #[serde(transparent)]
 pub struct RoleToken(BearerToken);
 
-/// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. It is no secret.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. With it, one can pose as that
+/// kind of server, but as no caller.
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Callers {
+    #[serde(deserialize_with = "not_empty")]
     known: BTreeMap<String, Party>,
     /// Those that the log has revoked. Clones share it.
     #[serde(skip)]
@@ -72,7 +80,7 @@ struct Revocable {
 impl RoleToken {
     /// A fresh token for an operator.
     pub fn generate() -> Self {
-        Self(BearerToken::generate())
+        Self(BearerToken::generate().prefixed(TLS_ONLY))
     }
 
     /// The secret itself, to put in a file.
@@ -80,16 +88,21 @@ impl RoleToken {
         self.0.reveal()
     }
 
+    /// What its holder's links put up with, in both directions.
+    pub fn plain_text(&self) -> PlainText {
+        self.0.plain_text()
+    }
+
     /// What its holder sends to `server`. It is of no use at any other kind of server.
     pub fn shown_to(&self, server: Party) -> BearerToken {
-        self.0.derive(&format!("tally token shown to {server} v1\n"))
+        self.derive(&format!("tally token shown to {server} v1\n"))
     }
 
     /// From the operator's token: that of `role`.
     pub fn for_role(&self, role: Party) -> Self {
         match role {
             Party::Operator => self.clone(),
-            _ => Self(self.0.derive(&format!("tally token of {role} v1\n"))),
+            _ => Self(self.derive(&format!("tally token of {role} v1\n"))),
         }
     }
 
@@ -107,9 +120,29 @@ impl RoleToken {
         let known = shown.map(|(party, token)| (fingerprint(token.reveal().as_bytes()), party)).collect();
         Callers { known, revoked: Arc::default() }
     }
+
+    fn derive(&self, purpose: &str) -> BearerToken {
+        self.0.derive(purpose).prefixed(if self.plain_text().is_tolerated() { "" } else { TLS_ONLY })
+    }
+}
+
+impl BearerToken {
+    /// The key of the servers whose [`Callers`] know this token.
+    pub fn server_key(&self) -> ServerKey {
+        ServerKey::of(&server_seed(&fingerprint(self.reveal().as_bytes())))
+    }
+
+    pub(crate) fn plain_text(&self) -> PlainText {
+        if self.reveal().starts_with(TLS_ONLY) { PlainText::Refused } else { PlainText::Tolerated }
+    }
 }
 
 impl Callers {
+    /// Their server's keys: one for each of them.
+    pub fn identity(&self, plain_text: PlainText) -> Identity {
+        Identity::with_keys(&Vec::from_iter(self.known.keys().map(|hash| server_seed(hash))), plain_text)
+    }
+
     /// Recognises `others` too, as a server must while tokens are being rotated.
     pub fn extend(&mut self, others: Self) {
         self.known.extend(others.known);
@@ -235,6 +268,20 @@ impl FromStr for RoleToken {
     fn from_str(text: &str) -> Result<Self, NotABearerToken> {
         text.parse().map(Self)
     }
+}
+
+fn not_empty<'de, D: Deserializer<'de>>(input: D) -> Result<BTreeMap<String, Party>, D::Error> {
+    let known = BTreeMap::deserialize(input)?;
+    if known.is_empty() {
+        Err(D::Error::custom("`callers` is empty, so nobody could call"))
+    } else {
+        Ok(known)
+    }
+}
+
+fn server_seed(hash: &str) -> [u8; 32] {
+    let seed = digest(&SHA256, format!("tally server key v1\n{hash}").as_bytes());
+    seed.as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
 fn fingerprint(token: &[u8]) -> String {

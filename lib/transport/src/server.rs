@@ -2,8 +2,12 @@
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use axum::{BoxError, Router};
-use http::Request;
+use axum::{
+    BoxError, Router,
+    middleware::{Next, from_fn},
+    response::Response,
+};
+use http::{Request, StatusCode, header::AUTHORIZATION};
 use hyper::{
     body::{Body, Incoming},
     server::conn::http1,
@@ -20,7 +24,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Limits, PeerCertificate, RequestBody,
+    Identity, Limits, PeerCertificate, PlainText, Problem, RequestBody,
     activity::{Activity, Turn, Watched},
     connections::{ACCEPT_PAUSE, Connections, SWEEP_EVERY},
 };
@@ -56,14 +60,50 @@ where
     type Answer = B;
 }
 
-/// Serves plain HTTP to the deployment's own nodes. Dropping the future closes every connection.
-pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
-    serve_within(listener, router, Limits::for_peers()).await
+/// Serves the deployment's own nodes, over TLS. Dropping the future closes every connection.
+///
+/// In plain text it answers only what anyone may read, such as a load balancer's probe, unless `identity` tolerates more.
+pub async fn serve_as(listener: TcpListener, identity: Identity, router: Router) -> Infallible {
+    serve_within(listener, identity, router, Limits::for_peers()).await
 }
 
-/// As [`serve`], within other `limits`.
-pub async fn serve_within(listener: TcpListener, router: Router, limits: Limits) -> Infallible {
-    serve_service(listener, handler(router), limits).await
+/// As [`serve_as`], within other `limits`.
+pub async fn serve_within(
+    listener: TcpListener,
+    identity: Identity,
+    router: Router,
+    limits: Limits,
+) -> Infallible {
+    let plain = match identity.plain_text {
+        PlainText::Tolerated => router.clone(),
+        PlainText::Refused => router.clone().layer(from_fn(only_public_reads)),
+    };
+    let (secure, plain) = (handler(router), handler(plain));
+    accept(listener, limits, move |socket, activity| {
+        let (identity, secure, plain) = (identity.clone(), secure.clone(), plain.clone());
+        tokio::spawn(async move {
+            if let Ok((stream, has_tls)) = identity.greet(socket).await {
+                converse(stream, activity, None, if has_tls { secure } else { plain }).await;
+            }
+        })
+    })
+    .await
+}
+
+async fn only_public_reads(request: axum::extract::Request, next: Next) -> Result<Response, Problem> {
+    if request.method().is_safe() && !request.headers().contains_key(AUTHORIZATION) {
+        let answer = next.run(request).await;
+        if answer.status() != StatusCode::UNAUTHORIZED {
+            return Ok(answer);
+        }
+    }
+    let detail = "this needs TLS; `tally monitoring` writes settings for Prometheus and curl";
+    Err(Problem::new(StatusCode::FORBIDDEN, "tls_required", detail))
+}
+
+/// Serves plain HTTP, for callers on the same machine.
+pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
+    serve_service(listener, handler(router), Limits::for_peers()).await
 }
 
 /// As [`serve`], over TLS. A client's certificate, if it showed one, is in each request's extensions

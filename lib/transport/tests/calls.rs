@@ -120,6 +120,31 @@ async fn a_call_that_timed_out_does_not_hold_up_the_next() {
 }
 
 #[tokio::test]
+async fn a_late_answer_is_dropped_and_its_connection_is_used_again() {
+    let (client, (listener, address)) = (Client::plain(), port().await);
+    let hasty = client.call(Method::GET, &address, "/", Bytes::new(), Duration::from_secs(1));
+    let (outcome, accepted) = tokio::join!(hasty, listener.accept());
+    assert!(matches!(outcome, Err(CallError::TimedOut { .. })));
+    drop(listener);
+    let mut socket = accepted.unwrap().0;
+    hear(&mut socket).await;
+    socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\nlate").await.unwrap();
+    let next = async {
+        loop {
+            match fetch(&client, &address).await {
+                Ok(answer) => break answer,
+                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let (answer, ()) = tokio::join!(next, async {
+        hear(&mut socket).await;
+        socket.write_all(OK).await.unwrap();
+    });
+    assert_eq!(answer.body, "ok");
+}
+
+#[tokio::test]
 async fn an_answer_is_whole_and_within_bounds_or_an_error() {
     let (client, (listener, address)) = (Client::plain().with_response_limit(4), port().await);
     let given = async |rest: &str| {

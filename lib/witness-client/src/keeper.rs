@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tlog::{Policy, VerifierKey};
-use transport::{Bytes, Client, Method, StatusCode};
+use transport::{Bytes, Client, Method, PlainText, StatusCode};
 
 use crate::{
     AcceptorState, AddEntries, Error, Held, MAX_PAGE_BYTES, Proposal, Watermark, WatermarkWriter, bad_answer,
@@ -36,6 +36,11 @@ pub struct Keeper {
 }
 
 impl Seat {
+    /// Calls only a server that proves this seat's key.
+    pub fn client(&self, plain_text: PlainText) -> Client {
+        Client::to(self.key.public_key(), plain_text)
+    }
+
     /// The seats that a configuration names as its `keepers`. If it names none they are those of the `witnesses`, whose
     /// addresses are by name. Either way there are as many as `policy` has witnesses, and they have its quorum.
     pub fn all(

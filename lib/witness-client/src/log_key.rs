@@ -5,7 +5,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use platform::Seed;
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Ed25519, Hash, SignatureCheck, VerifierKey};
-use transport::{BearerToken, HeaderMap};
+use transport::{BearerToken, HeaderMap, PlainText};
 
 /// The log's secret key, for its dealings with witnesses and keepers.
 pub struct LogKey(Ed25519KeyPair);
@@ -43,14 +43,19 @@ impl LogKey {
     }
 
     /// The token by which a witness or a keeper with the key `witness` tells the log from strangers. It is a signature,
-    /// so it takes no secret to check, and is of no use anywhere else.
-    pub fn token_for(&self, witness: &VerifierKey) -> BearerToken {
-        hex::encode(self.0.sign(token_message(witness).as_bytes())).parse().expect("hex is printable")
+    /// so it takes no secret to check, and is of no use anywhere else. One that may travel in plain text differs from one
+    /// that never does.
+    pub fn token_for(&self, witness: &VerifierKey, plain_text: PlainText) -> BearerToken {
+        hex::encode(self.0.sign(token_message(witness, plain_text).as_bytes()))
+            .parse()
+            .expect("hex is printable")
     }
 
     /// The same for the issuer. It opens only the routes for the issuer's register.
-    pub fn issuer_token_for(&self, witness: &VerifierKey) -> BearerToken {
-        hex::encode(self.0.sign(issuer_token_message(witness).as_bytes())).parse().expect("hex is printable")
+    pub fn issuer_token_for(&self, witness: &VerifierKey, plain_text: PlainText) -> BearerToken {
+        hex::encode(self.0.sign(issuer_token_message(witness, plain_text).as_bytes()))
+            .parse()
+            .expect("hex is printable")
     }
 
     /// Asks for a promise. Its root is no tree's, so it never passes for a whole proposal, even of an empty log.
@@ -96,27 +101,47 @@ impl Proposal {
     }
 }
 
-/// Whether a request to `witness` carries the token of `log`.
-pub fn is_from_the_log(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
-    carries_signature(headers, log, &token_message(witness))
+/// Whether a request to `witness` carries the token of `log`. One that may have travelled in plain text counts only while that is
+/// tolerated.
+pub fn is_from_the_log(
+    headers: &HeaderMap,
+    log: &VerifierKey,
+    witness: &VerifierKey,
+    plain_text: PlainText,
+) -> bool {
+    carries_signature(headers, log, plain_text, |kind| token_message(witness, kind))
 }
 
-/// Whether it carries the token that `log` gave its issuer.
-pub fn is_from_the_issuer(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
-    carries_signature(headers, log, &issuer_token_message(witness))
+/// The same for the token that `log` gave its issuer.
+pub fn is_from_the_issuer(
+    headers: &HeaderMap,
+    log: &VerifierKey,
+    witness: &VerifierKey,
+    plain_text: PlainText,
+) -> bool {
+    carries_signature(headers, log, plain_text, |kind| issuer_token_message(witness, kind))
 }
 
-fn carries_signature(headers: &HeaderMap, log: &VerifierKey, message: &str) -> bool {
+fn carries_signature(
+    headers: &HeaderMap,
+    log: &VerifierKey,
+    plain_text: PlainText,
+    message: impl Fn(PlainText) -> String,
+) -> bool {
     let token = headers.get("authorization").and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    token
-        .and_then(|token| hex::decode(token).ok())
-        .is_some_and(|signature| Ed25519.is_valid(log.public_key(), message.as_bytes(), &signature))
+    let Some(signature) = token.and_then(|token| hex::decode(token).ok()) else { return false };
+    let is = |kind| Ed25519.is_valid(log.public_key(), message(kind).as_bytes(), &signature);
+    is(PlainText::Refused) || plain_text.is_tolerated() && is(PlainText::Tolerated)
 }
 
-fn issuer_token_message(witness: &VerifierKey) -> String {
-    format!("tally/issuer-token/v1\nwitness {witness}\n")
+fn issuer_token_message(witness: &VerifierKey, plain_text: PlainText) -> String {
+    format!("tally/issuer-token/{}\nwitness {witness}\n", token_version(plain_text))
 }
 
-fn token_message(witness: &VerifierKey) -> String {
-    format!("tally/witness-token/v1\nwitness {witness}\n")
+fn token_message(witness: &VerifierKey, plain_text: PlainText) -> String {
+    format!("tally/witness-token/{}\nwitness {witness}\n", token_version(plain_text))
+}
+
+fn token_version(plain_text: PlainText) -> &'static str {
+    if plain_text.is_tolerated() { "v1" } else { "v2" }
 }

@@ -11,6 +11,7 @@ use axum::Router;
 use platform::Seed;
 use tlog::{Checkpoint, VerifierKey};
 use tokio::sync::watch;
+use transport::PlainText;
 
 use crate::Seat;
 
@@ -31,6 +32,8 @@ pub struct KeeperSetup {
     pub segments_key: Option<tlog::Hash>,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
+    /// Whether it does without TLS, and takes the tokens that have travelled so.
+    pub plain_text: PlainText,
     /// The process has claimed it.
     pub folder: PathBuf,
     /// What a witness in the same process has last cosigned. The keeper never gives up those entries.

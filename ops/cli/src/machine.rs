@@ -114,7 +114,7 @@ async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node
         match answer {
             Ok(_) => bail!("{} still answers, so its machine is not lost", node.name),
             Err(error) => ensure!(
-                error.is::<CallError>(),
+                error.downcast_ref().is_some_and(|error| !matches!(error, CallError::Stranger { .. })),
                 "{} still answers, so its machine is not lost. It says: {error:#}",
                 node.name
             ),

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     os::unix::fs::OpenOptionsExt,
-    path::PathBuf,
+    path::{PathBuf, absolute},
 };
 
 use anyhow::{Context, Result};
@@ -32,24 +32,44 @@ pub fn run(args: &Args) -> Result<()> {
     let deployment = args.folder.open()?;
     let (others, ours): (Vec<_>, Vec<_>) =
         deployment.topology()?.nodes().into_iter().partition(|node| node.role.is_outside());
+    let token = deployment.operator_token()?.for_metrics();
+    let (name, mut roots) = (token.server_key().name(), token.server_key().root_pem());
     let mut config = format!(
         "# Made by `tally monitoring`. Make it again when machines are added or removed.
 global: {{ scrape_interval: 15s, evaluation_interval: 15s }}
 rule_files: [alerts.yml{}]
 scrape_configs:
   - job_name: tally
+    scheme: https
+    tls_config: {{ ca_file: servers.pem, server_name: {name} }}
     authorization: {{ credentials_file: metrics.token }}
     static_configs:
-{}  # Witnesses and relays belong to other parties, who are not to see a token.
-  - job_name: tally-witnesses
-    static_configs:
-{}",
+{}  # These may belong to other parties, who are not to see a token. Each proves a key of its own.
+",
         if args.results_token.is_some() { ", result-alerts.yml" } else { "" },
         targets(&ours),
-        targets(&others)
     );
-    let mut files = vec![("alerts.yml", ALERTS.to_owned()), ("dashboard.json", DASHBOARD.to_owned())];
-    let mut secrets = vec![("metrics.token", deployment.operator_token()?.for_metrics().reveal().to_owned())];
+    for node in others {
+        config += &format!("  - job_name: {:?}\n", format!("tally-{}", node.name));
+        if let Some(key) = deployment.server_key(&node)? {
+            roots += &key.root_pem();
+            config += "    scheme: https\n";
+            config += &format!("    tls_config: {{ ca_file: servers.pem, server_name: {} }}\n", key.name());
+        }
+        config += "    relabel_configs: [{ target_label: job, replacement: tally-witnesses }]\n";
+        config += &format!("    static_configs:\n{}", targets(&[node]));
+    }
+    let curl = format!(
+        "url = https://{name}/metrics\nnoproxy = {name}\ncacert = {:?}\noauth2-bearer = {}\n",
+        absolute(args.output.join("servers.pem"))?,
+        token.reveal()
+    );
+    let mut files = vec![
+        ("alerts.yml", ALERTS.to_owned()),
+        ("dashboard.json", DASHBOARD.to_owned()),
+        ("servers.pem", roots),
+    ];
+    let mut secrets = vec![("metrics.token", token.reveal().to_owned()), ("metrics.curlrc", curl)];
     if let Some(token) = &args.results_token {
         config += &results_job(&ours);
         files.extend([

@@ -36,6 +36,7 @@ pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args)
         trust: deployment.trust()?,
         clock_plan: None,
         token: None,
+        status_seed: None,
         certificates: vec![Certificate { chain: certificate, key, for_addresses: false }],
     };
     platform::init_logging();

@@ -38,7 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
     match args.role {
         Role::Witness => {
             let config: witness::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen).await?;
+            wait_for_room(&config.folder, &config.listen, || config.identity()).await?;
             tokio::select! {
                 outcome = witness::run(config, keeper::routes) => outcome,
                 // A write that is under way runs to its end, and the ledger asks again for what it did not get.
@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Role::Keeper => {
             let config: keeper::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen).await?;
+            wait_for_room(&config.folder, &config.listen, || config.identity()).await?;
             tokio::select! {
                 outcome = keeper::run(config) => outcome,
                 () = platform::shutdown_signal() => Ok(()),
@@ -55,12 +55,18 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Role::Ledger => {
             let config: ledger::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen).await?;
+            wait_for_room(&config.folder, &config.listen, || {
+                config.callers.identity(config.token.plain_text())
+            })
+            .await?;
             ledger::run(config, platform::shutdown_signal()).await
         }
         Role::Issuer => {
             let config: issuer::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen_status).await?;
+            wait_for_room(&config.folder, &config.listen_status, || {
+                config.callers.identity(config.token.plain_text())
+            })
+            .await?;
             issuer::run(config).await
         }
         // These two serve phones without writing to a disk.
@@ -75,7 +81,8 @@ pub async fn run(args: Args) -> Result<()> {
                 return run_node(tee_emulator::Config { binary, ..config }).await;
             }
             let host: aggregator_host::HostConfig = read_host(&config)?;
-            wait_for_room(&host.folder, &host.listen_host).await?;
+            wait_for_room(&host.folder, &host.listen_host, || host.callers.identity(host.token.plain_text()))
+                .await?;
             let config = tee_emulator::Config { binary: build_for(&host.folder, binary)?, ..config };
             on_one_thread(async move || {
                 let (trust, (_enclave, socket)) = (read_trust(&config)?, tee_emulator::launch(&config)?);
@@ -88,7 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn run_node(config: tee_emulator::Config) -> Result<()> {
     let host: node::NodeConfig = read_host(&config)?;
-    wait_for_room(&host.folder, &host.listen_host).await?;
+    wait_for_room(&host.folder, &host.listen_host, || host.callers.identity(host.token.plain_text())).await?;
     let launcher = std::sync::Arc::new(launcher::KeptBuilds::new(config.clone(), &host.folder)?);
     on_one_thread(async move || node::run(host, read_trust(&config)?, launcher).await).await
 }

@@ -115,6 +115,11 @@ pub async fn run(args: Args) -> Result<()> {
                 build.short()
             );
         }
+        if deployment.operator_token()?.plain_text().is_tolerated() {
+            say!(
+                "\nThe roles' tokens are from an earlier release, so links may do without TLS: rotate them with `tally role-tokens`."
+            );
+        }
         for machine in back {
             say!(
                 "\n{machine} votes, but still counts as lost, so a cold start would wait for every machine: run `tally machine replace {machine}`."

@@ -8,13 +8,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Access, Document, Gateway, TokenGrant};
+use enclave_host::peers::Pass;
 use front::api;
 use platform::Seed;
 use protocol::{Endorsers, GroupId, RunLength, Trust};
 use serde_json::json;
 use tee_emulator::Vendor;
 use tlog::{Policy, Signer};
-use transport::{BearerToken, Party, RoleToken};
+use transport::{BearerToken, Identity, Party, PlainText, RoleToken};
 use witness_client::{Seat, StockWitness};
 
 use crate::{
@@ -26,6 +27,7 @@ use crate::{
     files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     host::Common,
+    links::{SERVER_KEYS, keeper_credentials, server_key_entry},
     outside_witness::Witnesses,
     segments_key::{SEGMENTS_KEY, segments_key},
     topology::WITNESS_QUORUM,
@@ -65,6 +67,8 @@ pub struct Link<'a> {
     pub to: &'a Node,
     /// Where it listens is `to.address(service)`.
     pub service: Service,
+    /// What the callee proves, for a proxy that is to read the link. Public ports and [`Service::Peers`] prove other keys.
+    pub identity: &'a Identity,
 }
 
 impl Default for Options<'_> {
@@ -121,6 +125,8 @@ struct Secrets {
     witnesses: BTreeMap<String, Seed>,
     /// By machine.
     keepers: BTreeMap<String, Seed>,
+    /// For their status ports, by machine.
+    relays: BTreeMap<String, Seed>,
     authority: Authority,
     operator: RoleToken,
     tokens: [(api::Role, BearerToken); 3],
@@ -139,10 +145,11 @@ impl Secrets {
     fn generate(topology: &Topology, options: &Options<'_>) -> Result<Self> {
         // Data folders remember this name, so no two deployments may share it.
         let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
-        let [witnesses, keepers]: [BTreeMap<_, _>; 2] = [Role::Witness, Role::Keeper].map(|role| {
-            let nodes = topology.own_nodes().into_iter().filter(|node| node.role == role);
-            nodes.map(|node| (node.machine, Seed::generate())).collect()
-        });
+        let [witnesses, keepers, relays]: [BTreeMap<_, _>; 3] = [Role::Witness, Role::Keeper, Role::Relay]
+            .map(|role| {
+                let nodes = topology.own_nodes().into_iter().filter(|node| node.role == role);
+                nodes.map(|node| (node.machine, Seed::generate())).collect()
+            });
         let (vendor_seed, log) = (Seed::generate(), Seed::generate());
         let vendor = Vendor::from_seed(vendor_seed.bytes());
         let own_keys = witnesses.iter().map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey());
@@ -183,9 +190,21 @@ impl Secrets {
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
             keepers,
+            relays,
             operator: RoleToken::generate(),
             tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
         })
+    }
+
+    fn identity(&self, node: &Node, service: Service) -> Identity {
+        let refused = PlainText::Refused;
+        match (node.role, node.role.party()) {
+            _ if service == Service::Partials => Pass::of(&self.aggregator_peers, refused).identity().clone(),
+            (_, Some(party)) => self.operator.callers_of(party).identity(refused),
+            (Role::Witness, _) => Identity::of(self.witnesses[&node.machine].bytes(), refused),
+            (Role::Keeper, _) => Identity::of(self.keepers[&node.machine].bytes(), refused),
+            _ => Identity::of(self.relays[&node.machine].bytes(), refused),
+        }
     }
 
     fn write_admin(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
@@ -201,13 +220,19 @@ impl Secrets {
         if let Some(seed) = &self.accounts {
             write_toml(&path(ACCOUNTS), &BTreeMap::from([("seed", seed)]))?;
         }
+        let keys = topology.own_nodes().into_iter().filter_map(|node| match node.role {
+            Role::Keeper => Some(server_key_entry(&node, &self.keepers[&node.machine])),
+            Role::Relay => Some(server_key_entry(&node, &self.relays[&node.machine])),
+            _ => None,
+        });
+        write_toml(&path(SERVER_KEYS), &BTreeMap::from_iter(keys))?;
         write(&path(CA_KEY), SECRET, self.authority.key_pem())?;
         write_toml(&path(TOPOLOGY), topology)
     }
 
     fn write_public(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
         let path = |name| deployment.path().join(name);
-        for (name, text) in public_addresses(topology)? {
+        for (name, text) in public_addresses(topology, PlainText::Refused)? {
             write(&path(name), PUBLIC, text)?;
         }
         write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
@@ -246,6 +271,7 @@ impl<'a> Writer<'a, '_> {
             folder: MachineFolder::relative_data(node.role),
             clock_plan: self.clock_plan()?,
             segments_key: Some(segments_key(&self.secrets.aggregator_peers)),
+            plain_text: PlainText::Refused,
             policy: self.secrets.trust.ledger.clone(),
             peers: self.witnesses(node),
         })
@@ -260,6 +286,7 @@ impl<'a> Writer<'a, '_> {
             folder: MachineFolder::relative_data(node.role),
             log: self.secrets.trust.ledger.log.clone(),
             segments_key: Some(segments_key(&self.secrets.aggregator_peers)),
+            plain_text: PlainText::Refused,
             seats: self.keepers(node),
         }
     }
@@ -403,7 +430,10 @@ impl<'a> Writer<'a, '_> {
     ) -> Result<issuer::Config> {
         let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
         let (log, addresses) = (witness_client::LogKey::new(&self.secrets.log), self.witnesses(node));
-        let link = |key, address| issuer::WitnessLink { address, token: log.issuer_token_for(key) };
+        let link = |key, address| issuer::WitnessLink {
+            address,
+            token: log.issuer_token_for(key, PlainText::Tolerated),
+        };
         let witnesses = self.secrets.trust.ledger.witnesses.iter();
         let witnesses = witnesses
             .filter_map(|key| Some((key.name().to_owned(), link(key, addresses.get(key.name())?.clone()))));
@@ -413,6 +443,7 @@ impl<'a> Writer<'a, '_> {
         Ok(issuer::Config {
             witnesses: witnesses.collect(),
             keepers: keepers.collect(),
+            keeper_credentials: keeper_credentials(&self.secrets.log, &self.secrets.trust.ledger, &seats),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
@@ -443,6 +474,7 @@ impl<'a> Writer<'a, '_> {
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
             token: None,
+            status_seed: Some(self.secrets.relays[&node.machine].clone()),
             clock_plan: self.clock_plan()?,
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,
@@ -519,7 +551,13 @@ impl<'a> Writer<'a, '_> {
         let address = |to: &'a Node| match &mut self.options.dial {
             Some(dial) if to != from => {
                 let link = self.links.entry((from.clone(), to, service));
-                (to, link.or_insert_with(|| dial(Link { from, to, service })).clone())
+                (
+                    to,
+                    link.or_insert_with(|| {
+                        dial(Link { from, to, service, identity: &self.secrets.identity(to, service) })
+                    })
+                    .clone(),
+                )
             }
             _ => (to, to.address(service)),
         };
@@ -528,7 +566,10 @@ impl<'a> Writer<'a, '_> {
 }
 
 /// The public files that say where machines are, by name.
-pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 4]> {
+pub(crate) fn public_addresses(
+    topology: &Topology,
+    plain_text: PlainText,
+) -> Result<[(&'static str, String); 4]> {
     let addresses = |role| {
         let nodes = topology.nodes().into_iter().filter(move |node| node.role == role);
         nodes.map(|node| node.address(Service::Main) + "\n").collect()
@@ -550,6 +591,7 @@ pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, St
         (
             WITNESSES,
             toml::to_string_pretty(&Witnesses {
+                plain_text,
                 machine: witnesses.collect(),
                 stock_witness: topology.stock_witnesses.clone(),
             })?,

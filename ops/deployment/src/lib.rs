@@ -44,6 +44,7 @@ mod giving_up;
 mod host;
 mod init;
 mod kernel;
+mod links;
 mod loopback;
 mod moves;
 mod node;
@@ -72,7 +73,9 @@ pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use moves::{move_machine, require_known_moves, require_unmoved, set_written_off, written_off_but_back};
-pub use outside_witness::{join_as_witness, make_witness_key, stock_witnesses, witness_addresses};
+pub use outside_witness::{
+    join_as_witness, make_witness_key, plain_text_at_witnesses, stock_witnesses, witness_addresses,
+};
 pub use process::{Binaries, Process};
 pub use replace::replace_machine;
 pub use role_tokens::{add_role_tokens, retire_role_tokens, switch_role_tokens};

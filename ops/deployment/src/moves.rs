@@ -10,14 +10,14 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use platform::{replace_file, replace_public_file};
 use serde_json::json;
-use transport::{MOVES_FILE, WRITTEN_OFF, Whereabouts};
+use transport::{MOVES_FILE, PlainText, WRITTEN_OFF, Whereabouts};
 
 use crate::{
     Deployment, Machine, Node, NodeStatus, Operator, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
     files::edit,
-    folder::{CA_KEY, MOVES},
+    folder::{CA_KEY, MOVES, WITNESSES},
     init::public_addresses,
 };
 
@@ -43,11 +43,21 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
         replace_file(deployment.machine(name).description(), toml::to_string_pretty(&machine)?.as_bytes())?;
     }
     moves.write(deployment, &editing.topology)?;
-    for (name, text) in public_addresses(&editing.topology)? {
-        replace_public_file(deployment.path().join(name), text.as_bytes())?;
-    }
+    let plain_text = crate::plain_text_at_witnesses(&deployment.path().join(WITNESSES))?;
+    publish_addresses(deployment, &editing.topology, plain_text)?;
     // Commit point. All the above is done again if it is not reached.
     editing.save()
+}
+
+pub(crate) fn publish_addresses(
+    deployment: &Deployment,
+    topology: &Topology,
+    plain_text: PlainText,
+) -> Result<()> {
+    for (name, text) in public_addresses(topology, plain_text)? {
+        replace_public_file(deployment.path().join(name), text.as_bytes())?;
+    }
+    Ok(())
 }
 
 /// Writes into every machine's folder whether the machine `name` stands declared lost. Returns whether that is news.

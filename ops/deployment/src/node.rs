@@ -104,7 +104,7 @@ impl Role {
     }
 
     /// Whose token it holds.
-    pub(crate) fn party(self) -> Option<Party> {
+    pub fn party(self) -> Option<Party> {
         match self {
             Self::Ledger => Some(Party::Ledger),
             Self::Aggregator => Some(Party::Aggregator),

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use platform::{Seed, replace_file};
 use serde::{Deserialize, Serialize};
 use tlog::{Signer, VerifierKey};
+use transport::PlainText;
 use witness_client::StockWitness;
 
 use crate::{
@@ -23,6 +24,8 @@ const KEY: &str = "witness-key.toml";
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Witnesses {
+    #[serde(default, skip_serializing_if = "PlainText::is_tolerated")]
+    pub plain_text: PlainText,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub machine: Vec<Machine>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -48,6 +51,11 @@ pub fn stock_witnesses(path: &Path) -> Result<Vec<StockWitness>> {
     Ok(read_toml::<Witnesses>(path)?.stock_witness)
 }
 
+/// Whether, by the same file, some may still lack TLS.
+pub fn plain_text_at_witnesses(path: &Path) -> Result<PlainText> {
+    Ok(read_toml::<Witnesses>(path)?.plain_text)
+}
+
 /// Makes a witness's key in `folder`, and returns its public half, for the topology's `witness_key`.
 pub fn make_witness_key(folder: &Path, name: &str) -> Result<VerifierKey> {
     check_name(name)?;
@@ -67,14 +75,17 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         "this deployment does not name your key; its topology must say: witness_key = \"{}\"",
         key.public()
     );
-    let Witnesses { machine: machines, .. } = read_toml(&deployment.path().join(WITNESSES))?;
+    let Witnesses { machine: machines, plain_text, .. } = read_toml(&deployment.path().join(WITNESSES))?;
     let nodes: Vec<_> = machines.iter().flat_map(Machine::nodes).collect();
     let own = machines.iter().zip(&nodes).find(|(machine, _)| machine.name == key.name);
     let (machine, node) = own.with_context(|| format!("{WITNESSES} gives no address for {}", key.name))?;
     // All else follows from the key and from `public/`. To join again, after an address has changed, must not part it from its data.
     let path = folder.config(Role::Witness);
     let earlier = path.try_exists()?.then(|| read_toml::<witness::Config>(&path)).transpose()?;
+    // An old copy of `public/` must not bring plain text back.
+    let has_refused = earlier.as_ref().is_some_and(|earlier| !earlier.plain_text.is_tolerated());
     let config = witness::Config {
+        plain_text: if has_refused { PlainText::Refused } else { plain_text },
         listen: machine.listens_at(node, Service::Main),
         folder: earlier.map_or(MachineFolder::relative_data(Role::Witness), |earlier| earlier.folder),
         clock_plan: None,

@@ -2,6 +2,8 @@
 //!
 //! It takes three steps, with a rolling restart after each: servers learn to accept the new tokens, callers start to
 //! send them, and servers forget the old ones. Each step may be repeated.
+//!
+//! The same steps bring a deployment from a release without TLS to refuse plain text.
 
 use std::{collections::BTreeSet, path::PathBuf};
 
@@ -12,7 +14,7 @@ use platform::{read_if_present, real_ms, replace_file};
 use protocol::Hash;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use transport::{Callers, Party, RoleToken};
+use transport::{CallError, Callers, Party, RoleToken};
 
 use crate::{
     Deployment, MachineFolder, Node, Operator, Role,
@@ -42,6 +44,7 @@ pub fn add_role_tokens(deployment: &Deployment) -> Result<()> {
         replace_file(path, RoleToken::generate().reveal().as_bytes())?;
     }
     let new: RoleToken = deployment.read_token(NEXT_OPERATOR)?;
+    deployment.list_server_keys(&editing.topology)?;
     edit_all(deployment, &editing, |party, tokens| tokens.callers.extend(new.callers_of(party)))
 }
 
@@ -64,11 +67,26 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     }
 
     let new = new?;
-    let operator = Operator::with_token(new.clone());
-    for (node, _) in holders(&editing) {
-        let advice = "does not accept the new tokens; run `tally machine update` there, and restart it";
-        operator.status(&node).await.with_context(|| format!("{} {advice}", node.name))?;
+    let operator = Operator::with_token(deployment, new.clone());
+    let mut nodes = editing.topology.nodes();
+    let ledger = nodes.iter().find(|node| node.role == Role::Ledger).context("there is no ledger")?;
+    let ledger: ledger::Config = crate::read_toml(&deployment.machine(&ledger.machine).config(ledger.role))?;
+    nodes.retain(|node| {
+        node.role != Role::Witness || ledger.stock_witnesses.iter().all(|it| it.key.name() != node.machine)
+    });
+    for (node, status) in nodes.iter().zip(operator.patient_statuses(&nodes).await) {
+        let Err(error) = status else { continue };
+        let fault = match error.downcast_ref() {
+            _ if !node.role.is_outside() => "does not accept the new tokens; run",
+            Some(CallError::Stranger { .. }) => "cannot prove its key in TLS; install this release, run",
+            // It is sent no role's token, so it may be down.
+            _ => continue,
+        };
+        return Err(
+            error.context(format!("{} {fault} `tally machine update` there, and restart it", node.name))
+        );
     }
+    deployment.give_keeper_credentials(&editing.topology, &ledger)?;
     edit_all(deployment, &editing, |party, tokens| {
         tokens.token = new.for_role(party);
         tokens.callers.extend(new.callers_of(party));
@@ -100,13 +118,17 @@ pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
     let statuses = Operator::new(deployment)?.patient_statuses(&ledgers).await;
     let revoke = |config: &mut Configuration| {
         let mut operators = statuses.iter().flatten().flat_map(|status| &status.operators);
-        let are_known = operators.all(|hash| accepted.contains(hash) || config.revoked.contains(hash));
+        let known = Vec::from_iter(
+            accepted.iter().chain(&config.revoked).map(|it| Hash::of(it.to_string().as_bytes())),
+        );
+        let are_known = operators.all(|hash| known.contains(hash));
         ensure!(are_known, "the ledger accepts tokens of which this folder knows nothing, {OLD_COPY}");
         config.revoked.extend(&accepted - &kept);
         Ok(())
     };
     deployment.configure(revoke).await?;
-    edit_all(deployment, &editing, |party, tokens| tokens.callers = own.callers_of(party))
+    edit_all(deployment, &editing, |party, tokens| tokens.callers = own.callers_of(party))?;
+    if own.plain_text().is_tolerated() { Ok(()) } else { deployment.refuse_plain_text(&editing.topology) }
 }
 
 impl MachineFolder {

@@ -1,6 +1,10 @@
 //! Asking nodes how they are, wherever they run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
@@ -63,7 +67,7 @@ pub struct NodeStatus {
     /// The logged builds whose binaries a ledger replica lacks.
     #[serde(default)]
     pub missing_builds: Vec<Hash>,
-    /// The hashes of the operator's tokens in a ledger replica's file.
+    /// The operator's tokens in a ledger replica's file, each by the hash of its hash.
     #[serde(default)]
     pub operators: Vec<Hash>,
     /// The lines of its `moves.txt`.
@@ -106,7 +110,8 @@ pub struct FrontStatus {
 #[derive(Clone)]
 pub struct Operator {
     token: RoleToken,
-    client: Client,
+    deployment: Deployment,
+    clients: Arc<Mutex<BTreeMap<Node, Client>>>,
 }
 
 impl NodeStatus {
@@ -137,11 +142,11 @@ impl NodeStatus {
 impl Operator {
     /// Needs the deployment's `admin/` folder.
     pub fn new(deployment: &Deployment) -> Result<Self> {
-        deployment.operator_token().map(Self::with_token)
+        deployment.operator_token().map(|token| Self::with_token(deployment, token))
     }
 
-    pub(crate) fn with_token(token: RoleToken) -> Self {
-        Self { token, client: Client::plain() }
+    pub(crate) fn with_token(deployment: &Deployment, token: RoleToken) -> Self {
+        Self { deployment: deployment.clone(), token, clients: Arc::default() }
     }
 
     /// How `node` is. It has a second to say.
@@ -202,12 +207,22 @@ impl Operator {
             .map(drop)
     }
 
-    async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
+    fn client(&self, node: &Node) -> Result<Client> {
+        let mut clients = self.clients.lock().expect("no holder panics");
+        if let Some(known) = clients.get(node) {
+            return Ok(known.clone());
+        }
         let client = match node.role.party() {
-            Some(server) => self.client.clone().with_token(self.token.shown_to(server)),
-            // These belong to other parties, who are not to see any token.
-            None => self.client.clone(),
+            Some(server) => Client::holding(self.token.shown_to(server)),
+            // These may belong to other parties, who are not to see any token.
+            None => (self.deployment.server_key(node)?)
+                .map_or_else(Client::plain, |key| Client::to(key, self.token.plain_text())),
         };
+        Ok(clients.entry(node.clone()).or_insert(client).clone())
+    }
+
+    async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
+        let client = self.client(node)?;
         Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
     }
 }

@@ -310,8 +310,7 @@ impl Survey {
             .filter(|node| node.group == Some(group))
             .map(|node| node.address(crate::Service::Main))
             .collect();
-        let client =
-            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
+        let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts);
         let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
         let held = answer.ok().and_then(|answer| decode::<Unpublished>(&answer.ok().ok()?.body).ok());

@@ -102,8 +102,7 @@ impl Survey {
     /// Unless one store does, it fails if any is silent, since the others may have lost their disks.
     pub(crate) async fn stores_others_counts(&self, group: GroupId) -> Result<bool> {
         let document = &self.config.document;
-        let client =
-            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
+        let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let is_needed = |file| {
             node::is_draft(&file)
                 || node::shard_of(&file).is_some_and(|it| it != group && document.is_shard(it))

@@ -16,7 +16,15 @@ use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
 const GATEWAY_SEEDS: &str = "gateway_seeds";
 /// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 4] = ["token", "callers", GATEWAY_SEEDS, "chip_endorsements"];
+const ROTATED: [&str; 7] = [
+    "token",
+    "callers",
+    "keeper_credentials",
+    "plain_text",
+    "status_seed",
+    GATEWAY_SEEDS,
+    "chip_endorsements",
+];
 
 /// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
 /// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
@@ -27,7 +35,9 @@ pub fn update_machine(
     let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
     let stays = |own: &Node| offered.iter().any(|node| node.machine == own.machine && node.role == own.role);
     let keeps_a_role = nodes.iter().any(stays);
-    nodes.retain(|node| !node.role.is_outside());
+    // Another party may run a witness or a relay, from a folder of its own.
+    let is_in_both = |node: &Node| [installed, source].iter().all(|it| it.config(node.role).exists());
+    nodes.retain(|node| !node.role.is_outside() || stays(node) && is_in_both(node));
     let mut files = Vec::new();
     for own @ Node { role, name, .. } in &nodes {
         // The operator has removed its group.
@@ -102,7 +112,8 @@ fn trust_of(folder: &MachineFolder, role: Role) -> Result<Value> {
         let path = folder.path().join(read_toml::<tee_emulator::Config>(&folder.config(role))?.trust);
         return Ok(std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?.into());
     }
-    Ok(read_settings(&folder.config(role))?.remove("trust").unwrap_or_default())
+    let mut settings = read_settings(&folder.config(role))?;
+    Ok(["trust", "policy", "log"].into_iter().find_map(|name| settings.remove(name)).unwrap_or_default())
 }
 
 fn is_json(path: &Path) -> bool {

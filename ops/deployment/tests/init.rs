@@ -107,7 +107,7 @@ fn keys_are_never_replaced_and_no_two_deployments_share_a_name() {
 #[test]
 fn the_dial_hook_sees_each_link_once_and_redirects_only_its_caller() {
     let (folder, mut seen) = (tempdir().unwrap(), BTreeSet::new());
-    let mut dial = |Link { from, to, service }: Link<'_>| {
+    let mut dial = |Link { from, to, service, .. }: Link<'_>| {
         assert!(seen.insert((from.name.clone(), to.name.clone(), service)));
         format!("{}.to.{}.{service:?}:1", from.name, to.name)
     };
@@ -217,17 +217,14 @@ fn stock_witnesses_get_one_request_a_second_unless_the_clock_is_a_tests() {
 
 #[tokio::test]
 async fn a_node_whose_first_answer_is_lost_is_not_called_down() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let (folder, listener) = (tempdir().unwrap(), transport::listen("127.0.0.1:0").await.unwrap());
     let deployment = init(&local(Shape::default()), folder.path(), Options::default()).unwrap();
     let mut witness = deployment.topology().unwrap().nodes().remove(0);
     witness.port = listener.local_addr().unwrap().port();
+    let identity = deployment.identity(&witness).unwrap();
     tokio::spawn(async move {
         let _never_answered = listener.accept().await.unwrap();
-        while let Ok((mut socket, _)) = listener.accept().await {
-            _ = socket.read(&mut [0; 1024]).await;
-            _ = socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").await;
-        }
+        transport::serve_as(listener, identity, axum::Router::new().fallback(async || "{}")).await
     });
     let operator = deployment::Operator::new(&deployment).unwrap();
     operator.patient_statuses(&[witness]).await.remove(0).unwrap();

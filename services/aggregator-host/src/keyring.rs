@@ -96,10 +96,10 @@ impl Keyring {
     pub async fn spread(&self, key: KeyName, voters: usize) -> io::Result<()> {
         self.secure(key).await?;
         let give = |address| async move {
-            let mut peer = Peer::dial(address, self.pass, Wanted::ToGiveKeys(self.nonce)).await?;
+            let mut peer = Peer::dial(address, &self.pass, Wanted::ToGiveKeys(self.nonce)).await?;
             peer.carry(self.enclave.begin(Request::GiveKeys)?).await?;
             peer.finish().await?;
-            Peer::dial(address, self.pass, Wanted::Synced(self.nonce, key)).await.map(drop)
+            Peer::dial(address, &self.pass, Wanted::Synced(self.nonce, key)).await.map(drop)
         };
         let mut giving: FuturesUnordered<_> = self.peers.iter().map(String::as_str).map(give).collect();
         let (mut lacking, mut failures) = (voters / 2, Vec::new());
@@ -120,7 +120,7 @@ impl Keyring {
 
     /// Has the enclave take the keyring of the first peer to answer that holds `key`, or with no key, whose time is fresh.
     pub async fn take_from_a_peer(&self, key: Option<KeyName>) -> io::Result<()> {
-        let dial = |address| Peer::dial(address, self.pass, Wanted::Keys(self.nonce, key));
+        let dial = |address| Peer::dial(address, &self.pass, Wanted::Keys(self.nonce, key));
         let mut dialling: FuturesUnordered<_> = self.peers.iter().map(String::as_str).map(dial).collect();
         let mut failure = io::Error::other("no other replica of the group has it");
         while let Some(dialled) = dialling.next().await {

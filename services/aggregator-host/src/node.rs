@@ -19,7 +19,7 @@ use enclave_host::{
 use ledger_client::Ledger;
 use protocol::{ChipEvidence, Day, GroupId, Hash, Slot, Trust};
 use replica::Replica;
-use transport::{health_routes, listen, serve};
+use transport::{health_routes, listen, serve_as};
 
 use crate::{
     HostConfig, floor, following, host_api,
@@ -64,7 +64,8 @@ pub(crate) struct Node {
 
 /// Runs one replica, for the enclave at the other end of `socket`, until SIGTERM or SIGINT. `trust` is the enclave's own.
 pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow::Result<()> {
-    let (stop, trust, pass) = (platform::shutdown_signal(), Arc::new(trust), Pass::of(&config.peer_seed));
+    let (stop, trust) = (platform::shutdown_signal(), Arc::new(trust));
+    let pass = Pass::of(&config.peer_seed, config.token.plain_text());
     let (from_fronts, from_groups) =
         (listen(&config.listen_host).await?, listen(&config.listen_partials).await?);
     let from_peers = listen(&config.listen_peers).await?;
@@ -72,7 +73,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     let register = Arc::new(Register::new(&config, &trust)?);
     let mut replica_config = replica_config(&config, &trust);
     replica::check_folder(&replica_config)?;
-    let (enclave, started, keyring) = start_enclave(&config, socket, pass).await?;
+    let (enclave, started, keyring) = start_enclave(&config, socket, pass.clone()).await?;
     let chip = ChipEvidence { certificate: started.certificate, endorsements: config.chip_endorsements };
     let chip = Chip::recall(chip, &config.folder, &trust);
     chip.add(enclave.clone()).await?;
@@ -116,12 +117,17 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         trust,
         replica,
         register,
-        pass,
+        pass: pass.clone(),
     });
     tracing::info!(group = %node.group, measurement = %node.measurement, "started");
 
     let health = health_routes(node.clone(), Some(&config.callers));
-    tokio::spawn(serve(from_fronts, host_api::router(node.clone(), &config.callers).merge(health)));
+    let identity = config.callers.identity(config.token.plain_text());
+    tokio::spawn(serve_as(
+        from_fronts,
+        identity,
+        host_api::router(node.clone(), &config.callers).merge(health),
+    ));
     tokio::spawn(crate::revocations::heed(node.clone(), config.callers, config.token));
     tokio::spawn(peers::serve(from_groups, pass, node.clone()));
     let keeper = node.clone();

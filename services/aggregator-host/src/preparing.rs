@@ -42,8 +42,8 @@ impl Sources for OfReplica<'_> {
         self.node.prefer(group, address);
     }
 
-    fn pass(&self) -> Pass {
-        self.node.pass
+    fn pass(&self) -> &Pass {
+        &self.node.pass
     }
 
     fn sealing_key(&self) -> Result<SealingKeyId, Setback> {

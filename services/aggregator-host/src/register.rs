@@ -35,7 +35,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use transport::{Client, StatusCode};
+use transport::StatusCode;
 use witness_client::{Error, Keeper, Seat, WatermarkWriter};
 
 use crate::{
@@ -94,7 +94,7 @@ impl Register {
     pub fn new(config: &HostConfig, trust: &Trust) -> anyhow::Result<Self> {
         let (policy, mut witnesses, mut heard) = (&trust.ledger, Vec::new(), Vec::new());
         for seat in Seat::all(&config.keepers, policy, &config.witnesses)? {
-            witnesses.push(Keeper::new(Client::plain(), &seat, policy.log.clone()));
+            witnesses.push(Keeper::new(seat.client(config.token.plain_text()), &seat, policy.log.clone()));
             let keeps_no_register = seat.address == KEEPS_NONE;
             let trouble = keeps_no_register.then(|| "it keeps no watermarks".into());
             heard.push(Heard { keeps_no_register, trouble, ..Heard::default() });

@@ -15,7 +15,7 @@ use transport::{Callers, RoleToken};
 pub struct Config {
     /// Where it serves HTTPS.
     pub listen: String,
-    /// Where it tells the operator its status, over plain HTTP.
+    /// Where it tells the operator its status.
     pub listen_status: String,
     /// Where it keeps a spare copy of the ledger's blobs. A front that starts without them fetches them.
     pub folder: PathBuf,

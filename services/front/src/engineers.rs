@@ -244,8 +244,10 @@ mod tests {
     /// A front whose ledger has only the given routes.
     async fn front_before(routes: Router, folder: &tempfile::TempDir) -> Shared {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
-        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &RoleToken::generate());
-        tokio::spawn(transport::serve(listener, routes));
+        let token = RoleToken::generate();
+        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &token);
+        let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
+        tokio::spawn(transport::serve_as(listener, identity, routes));
         let spares = Spares::open(folder.path(), "test").unwrap();
         let mirror = Mirror::follow(ledger.clone(), keyless_trust().into(), platform::Clock::system());
         let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);

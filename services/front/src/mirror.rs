@@ -215,10 +215,11 @@ mod tests {
 
     #[tokio::test]
     async fn spare_copies_are_offered_to_a_ledger_that_was_reached_before_they_were_opened() {
+        let token = transport::RoleToken::generate();
         let listen = async || {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
-            (Ledger::new(vec![address], &transport::RoleToken::generate()), listener)
+            (Ledger::new(vec![address], &token), listener)
         };
         let ((silent, _kept_open), (ledger, listener)) = (listen().await, listen().await);
         let mirror = Mirror::follow(silent, keyless_trust().into(), Clock::system());
@@ -229,7 +230,9 @@ mod tests {
         let _blobs = Blobs::start(ledger, spares, &mirror);
 
         let call = timeout(Duration::from_secs(30), listener.accept()).await;
-        let (mut connection, _) = call.expect("the ledger is never asked whether it has the copy").unwrap();
+        let (connection, _) = call.expect("the ledger is never asked whether it has the copy").unwrap();
+        let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
+        let (mut connection, _) = identity.accept(connection).await.unwrap();
         let mut request = [0; 15];
         connection.read_exact(&mut request).await.unwrap();
         assert_eq!(&request, b"HEAD /v1/blobs/");

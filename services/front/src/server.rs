@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledger_client::Ledger;
 use platform::Clock;
 use serving::{Callers, Certificates, Threads, Tls};
-use transport::{Client, Limits, Party, health_routes, listen, serve};
+use transport::{Client, Limits, Party, health_routes, listen, serve_as};
 
 use crate::{
     Config, blobs::Blobs, console, engineers, freshness::Freshness, gateway::Gateway, groups::Groups,
@@ -27,7 +27,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let ledger = Ledger::new(config.ledger, &config.token);
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
-    let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
+    let client = Client::holding(config.token.shown_to(Party::Aggregator));
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
     tokio::spawn(settings.clone().give_back(ledger.clone(), spares.clone()));
     let (known, callers) = (settings.clone(), config.callers.clone());
@@ -56,7 +56,8 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             .chain(crate::gateway::problem(&served))
             .collect()
     });
-    tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
+    let identity = config.callers.identity(config.token.plain_text());
+    tokio::spawn(serve_as(status_listener, identity, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     platform::shutdown_signal().await;

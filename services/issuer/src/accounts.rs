@@ -29,7 +29,7 @@ pub enum Accounts {
     Service {
         /// As `host:port`.
         address: String,
-        /// The authority behind its HTTPS. Without one it is called in plain HTTP, which suits only this machine.
+        /// The authority behind its HTTPS. Without one, this machine's authorities vouch for it, unless it is on this machine.
         ca_pem: Option<String>,
     },
 }
@@ -63,7 +63,11 @@ impl Doorman {
         match accounts {
             Accounts::Signed { seed } => Ok(Self::Signed(seed)),
             Accounts::Service { address, ca_pem } => {
-                let client = ca_pem.map_or(Ok(Client::plain()), |pem| https(&pem));
+                let client = match ca_pem {
+                    Some(pem) => authorities(&pem).and_then(https),
+                    None if is_on_this_machine(&address) => Ok(Client::plain()),
+                    None => platform::system_authorities(None).and_then(https),
+                };
                 let client = client.context("the account service's ca_pem is not a certificate")?;
                 Ok(Self::Service {
                     client: client.with_response_limit(MAX_ANSWER_BYTES),
@@ -114,10 +118,19 @@ async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Opti
     }
 }
 
-fn https(ca_pem: &str) -> Result<Client> {
+fn is_on_this_machine(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_loopback())
+}
+
+fn authorities(ca_pem: &str) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
     platform::read_pem(ca_pem.as_bytes())?.into_iter().try_for_each(|authority| roots.add(authority))?;
     anyhow::ensure!(!roots.is_empty(), "the account service's authority is not a certificate in PEM");
+    Ok(roots)
+}
+
+fn https(roots: RootCertStore) -> Result<Client> {
     let tls = ClientConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()?;
     Ok(Client::tls(tls.with_root_certificates(roots).with_no_client_auth().into()))
@@ -172,6 +185,12 @@ mod tests {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         tokio::spawn(transport::serve(listener, Router::new().route(ACCOUNT_PATH, get(answer))));
+        // This name for the same server does not say that it is on this machine.
+        let elsewhere = Accounts::Service { address: address.replace("127.0.0.1", "127.1"), ca_pem: None };
+        let Ok(Doorman::Service { client, address: name, .. }) = Doorman::new(elsewhere) else { panic!() };
+        let call = client.call(transport::Method::GET, &name, ACCOUNT_PATH, Bytes::new(), SERVICE_TIMEOUT);
+        assert!(call.await.is_err(), "it was called in plain text");
+
         let doorman = Doorman::new(Accounts::Service { address, ca_pem: None }).unwrap();
         let cases =
             [("good", Ok("zoe".into())), ("banned", Err(401)), ("blank", Err(503)), ("other", Err(503))];

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
+use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use protocol::{Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::{BearerToken, Callers, RoleToken};
+use transport::{BearerToken, Callers, Client, PlainText, RoleToken};
 
 use crate::Accounts;
 
@@ -16,7 +17,7 @@ use crate::Accounts;
 pub struct Config {
     /// Where it serves HTTPS.
     pub listen: String,
-    /// Where it tells the operator its status, over plain HTTP.
+    /// Where it tells the operator its status.
     pub listen_status: String,
     /// Where it records which accounts have had their tokens.
     pub folder: PathBuf,
@@ -27,6 +28,10 @@ pub struct Config {
     /// If there are any, they keep those copies in place of the witnesses. Their order must not change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<WitnessLink>,
+    /// One for each of those keepers, or else for each witness in the policy's order. A file from a release without TLS gets
+    /// them from `tally role-tokens switch`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keeper_credentials: Vec<KeeperCredential>,
     /// The issuer's own token, for calling the ledger.
     pub token: RoleToken,
     /// Who may call `listen_status`.
@@ -52,6 +57,45 @@ pub struct Config {
 pub struct WitnessLink {
     /// `host:port`, or `host:port/prefix`.
     pub address: String,
-    /// No other witness accepts it, so one cannot pass for two.
+    /// It is sent only while there is no [`KeeperCredential`]. The lines' tags follow from it, so it must not change.
     pub token: BearerToken,
+}
+
+/// How the issuer and one keeper know each other over TLS.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeeperCredential {
+    /// The Ed25519 key that the keeper must prove.
+    pub key: Hash,
+    /// No other keeper accepts it.
+    pub token: BearerToken,
+}
+
+impl Config {
+    /// Those that keep copies of the register, beside the ledger, each with a client.
+    pub(crate) fn keeper_clients(&self) -> Result<Vec<(&WitnessLink, Client)>> {
+        let link =
+            |name: &str| self.witnesses.get(name).with_context(|| format!("add {name} to `witnesses`"));
+        let links: Vec<_> = match (&self.trust.ledger.witnesses, self.keepers.len()) {
+            (keys, 0) => keys.iter().map(|key| link(key.name())).collect::<Result<_>>()?,
+            (keys, count) => {
+                ensure!(count == keys.len(), "`keepers` must name {} keepers, not {count}", keys.len());
+                self.keepers.iter().collect()
+            }
+        };
+        if self.keeper_credentials.is_empty() && self.token.plain_text().is_tolerated() {
+            return Ok(links
+                .into_iter()
+                .map(|link| (link, Client::plain().with_token(link.token.clone())))
+                .collect());
+        }
+        ensure!(
+            self.keeper_credentials.len() == links.len(),
+            "`keeper_credentials` must have {} entries; run `tally machine update` here",
+            links.len()
+        );
+        let client =
+            |it: &KeeperCredential| Client::to(&it.key.0, PlainText::Refused).with_token(it.token.clone());
+        Ok(links.into_iter().zip(self.keeper_credentials.iter().map(client)).collect())
+    }
 }

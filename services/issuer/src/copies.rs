@@ -120,14 +120,18 @@ struct Keeper {
 }
 
 impl Copies {
-    pub fn new(files: IssuanceLog, replicas: &Replicas, witnesses: Vec<&WitnessLink>, quorum: usize) -> Self {
+    pub fn new(
+        files: IssuanceLog,
+        replicas: &Replicas,
+        witnesses: Vec<(&WitnessLink, Client)>,
+        quorum: usize,
+    ) -> Self {
         let term = watch::Sender::new(FencingToken::default().next());
         let replica = |at: &String| Keeper::new(replicas.client().clone(), at, None, term.subscribe());
         let ledger = replicas.addresses().iter().map(replica);
-        let tags = Tags::new(&witnesses);
-        let witness = |link: &WitnessLink| {
-            let client =
-                Client::plain().with_token(link.token.clone()).with_response_limit(IssuanceLog::PAGE_BYTES);
+        let tags = Tags::new(&Vec::from_iter(witnesses.iter().map(|(link, _)| *link)));
+        let witness = |(link, client): (&WitnessLink, Client)| {
+            let client = client.with_response_limit(IssuanceLog::PAGE_BYTES);
             Keeper::new(client, &link.address, Some(tags.clone()), term.subscribe())
         };
         Self {

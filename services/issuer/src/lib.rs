@@ -18,6 +18,6 @@ mod tags;
 
 pub use accounts::{Accounts, credential};
 pub use calendar::days_published_ahead;
-pub use config::{Config, WitnessLink};
+pub use config::{Config, KeeperCredential, WitnessLink};
 pub use run_key::RunKey;
 pub use server::run;

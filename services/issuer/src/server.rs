@@ -9,7 +9,7 @@ use platform::{DataFolder, IssuanceLog};
 use protocol::service::STATUS_PATH;
 use serving::{Callers, Certificates, Threads, Tls};
 use tokio::sync::oneshot;
-use transport::{Limits, health_routes, listen, serve};
+use transport::{Limits, health_routes, listen, serve_as};
 
 use crate::{
     Config, accounts::Doorman, calendar::AccountsId, clerk::Clerk, copies::Copies, counter::Counter,
@@ -26,15 +26,8 @@ pub async fn run(config: Config) -> Result<()> {
     let tls = Tls::new(&certificates, Callers::Phones)?;
     let folder = DataFolder::claim(&config.folder, &config.trust.deployment)?;
     let unusable = || format!("cannot record tokens in {}; mend or clear its disk", config.folder.display());
-    let ledger = Ledger::new(config.ledger, &config.token);
-    let link = |name: &str| config.witnesses.get(name).with_context(|| format!("add {name} to `witnesses`"));
-    let witnesses = match (&config.trust.ledger.witnesses, config.keepers.len()) {
-        (keys, 0) => keys.iter().map(|key| link(key.name())).collect::<Result<_>>()?,
-        (keys, count) => {
-            ensure!(count == keys.len(), "`keepers` must name {} keepers, not {count}", keys.len());
-            config.keepers.iter().collect()
-        }
-    };
+    let ledger = Ledger::new(config.ledger.clone(), &config.token);
+    let witnesses = config.keeper_clients()?;
     let files = IssuanceLog::open(folder.path()).with_context(unusable)?;
     let copies = Arc::new(Copies::new(files, ledger.replicas(), witnesses, config.trust.ledger.quorum));
     let (clerk, desk) = Clerk::new(folder, copies.clone());
@@ -68,7 +61,8 @@ pub async fn run(config: Config) -> Result<()> {
     };
     let health = health_routes(certificates.monitored_with(counter.clone()), Some(&config.callers));
     let status = config.callers.guard(&[], status(counter.clone(), copies.clone(), certificates));
-    tokio::spawn(serve(status_listener, status.merge(health)));
+    let identity = config.callers.identity(config.token.plain_text());
+    tokio::spawn(serve_as(status_listener, identity, status.merge(health)));
     threads.first().spawn(serving::serve(listener, tls, counter.clone(), Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
 

@@ -15,7 +15,7 @@ use axum::{
 use platform::{FencingToken, IssuanceLog, RegisterName};
 use tlog::VerifierKey;
 use tokio::{sync::Mutex, task::spawn_blocking};
-use transport::{HeaderMap, Problem, StatusCode, read_body};
+use transport::{HeaderMap, PlainText, Problem, StatusCode, read_body};
 use witness_client::{KeeperSetup, MAX_ISSUER_BYTES, MAX_ISSUER_FILES, is_from_the_issuer};
 
 use crate::BODY_TIMEOUT;
@@ -24,6 +24,7 @@ use crate::BODY_TIMEOUT;
 struct Shared {
     log: VerifierKey,
     own: VerifierKey,
+    plain_text: PlainText,
     /// They are opened at the first request.
     files: Arc<Mutex<(PathBuf, Option<IssuanceLog>)>>,
 }
@@ -34,7 +35,12 @@ pub(crate) fn router(setup: &KeeperSetup) -> Router {
         .route("/v1/registers", get(lengths))
         .route("/v1/registers/{name}/{at}", get(read).put(append))
         .route("/v1/registers-before/{day}", delete(forget))
-        .with_state(Shared { log: setup.log.clone(), own: setup.key.clone(), files })
+        .with_state(Shared {
+            log: setup.log.clone(),
+            own: setup.key.clone(),
+            plain_text: setup.plain_text,
+            files,
+        })
 }
 
 async fn lengths(State(shared): State<Shared>, uri: Uri, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
@@ -90,7 +96,7 @@ impl Shared {
     fn for_issuer(self, headers: &HeaderMap) -> Result<Self, Problem> {
         let refusal =
             || Problem::new(StatusCode::UNAUTHORIZED, "wrong_token", "this needs the issuer's token");
-        is_from_the_issuer(headers, &self.log, &self.own).then_some(self).ok_or_else(refusal)
+        is_from_the_issuer(headers, &self.log, &self.own, self.plain_text).then_some(self).ok_or_else(refusal)
     }
 
     /// Does `work` unless a higher term than the request's has called. No other request comes between the two.

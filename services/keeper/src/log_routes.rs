@@ -16,7 +16,7 @@ use tokio::{
     sync::{Mutex, watch},
     task::spawn_blocking,
 };
-use transport::{HeaderMap, Problem, StatusCode};
+use transport::{HeaderMap, PlainText, Problem, StatusCode};
 use witness_client::{AddEntries, DiskProblems, KeeperSetup, MAX_PAGE_BYTES, Proposal, is_from_the_log};
 
 use crate::{BODY_TIMEOUT, EntryStore};
@@ -25,6 +25,7 @@ use crate::{BODY_TIMEOUT, EntryStore};
 struct Shared {
     log: VerifierKey,
     own: VerifierKey,
+    plain_text: PlainText,
     copy: Arc<Mutex<EntryStore>>,
     cosigned: watch::Receiver<Checkpoint>,
     problems: DiskProblems,
@@ -37,6 +38,7 @@ pub(crate) fn router(setup: &KeeperSetup, registers: Option<Server>) -> Result<R
     let shared = Shared {
         log: setup.log.clone(),
         own: setup.key.clone(),
+        plain_text: setup.plain_text,
         copy: Arc::new(Mutex::new(copy)),
         cosigned: setup.cosigned.clone(),
         problems: setup.problems.clone(),
@@ -53,7 +55,7 @@ impl Shared {
     /// Only the log may send or ask for pages of entries, which are large.
     fn require_the_log(&self, headers: &HeaderMap) -> Result<(), Problem> {
         let refusal = || Problem::new(StatusCode::UNAUTHORIZED, "wrong_token", "this needs the log's token");
-        is_from_the_log(headers, &self.log, &self.own).then_some(()).ok_or_else(refusal)
+        is_from_the_log(headers, &self.log, &self.own, self.plain_text).then_some(()).ok_or_else(refusal)
     }
 
     fn require_signed(&self, proposal: &Proposal) -> Result<(), Problem> {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use axum::{Extension, Router, extract::Request, middleware::map_request};
 use register::{Owner, Seat, Seats, Server, Setup, Status};
 use tokio::{task::JoinSet, time::sleep};
-use transport::{Client, Problem};
+use transport::Problem;
 use witness_client::{Joining, KeeperSetup};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -23,7 +23,7 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
         seed: setup.seed.clone(),
         seats: setup.seats.iter().map(seat).collect(),
         owners: [(Owner::Ledger, (&setup.log).into())].into_iter().chain(aggregators).collect(),
-        client: Client::plain(),
+        plain_text: setup.plain_text,
     })?;
     let (mut tasks, mut problem, shown) = (JoinSet::new(), server.disk_problem(), setup.problems.clone());
     tasks.spawn(async { match work.await {} });

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::json;
 use tlog::{Checkpoint, Signer, VerifierKey};
 use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
-use transport::{Health, Limits, Metrics, health_routes};
+use transport::{Health, Identity, Limits, Metrics, PlainText, health_routes};
 use witness_client::{DiskProblems, Joining, KeeperSetup, Seat};
 
 /// With the bounds on a stranger's headers and body, this bounds the memory that strangers can hold.
@@ -38,6 +38,9 @@ pub struct Config {
     /// The key with which aggregators sign their segments' ends. Without it, none is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub segments_key: Option<tlog::Hash>,
+    /// Whether it does without TLS, and takes the tokens that have travelled so. `tally role-tokens retire` ends that.
+    #[serde(default, skip_serializing_if = "PlainText::is_tolerated")]
+    pub plain_text: PlainText,
     /// All the keepers, this one included.
     pub seats: Vec<Seat>,
 }
@@ -45,6 +48,11 @@ pub struct Config {
 impl Config {
     /// The version of this file.
     pub const FORMAT: u32 = 1;
+
+    /// What it proves in TLS.
+    pub fn identity(&self) -> Identity {
+        Identity::of(self.seed.bytes(), self.plain_text)
+    }
 }
 
 fn known_format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
@@ -69,7 +77,8 @@ pub async fn run(config: Config) -> Result<()> {
 
 /// As [`run`], on a socket that the caller has bound in place of `config.listen`.
 pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
-    let Config { name, seed, folder, log, seats, segments_key, .. } = config;
+    let identity = config.identity();
+    let Config { name, seed, folder, log, seats, segments_key, plain_text, .. } = config;
     let key = Signer::witness(&name, seed.bytes()).vkey();
     ensure!(
         seats.iter().any(|seat| seat.key == key),
@@ -85,6 +94,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         log,
         segments_key,
         seats,
+        plain_text,
         folder,
         cosigned,
         problems: problems.clone(),
@@ -104,7 +114,8 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
     };
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
-    match transport::serve_within(listener, routes.route("/status", get(status)).merge(health), limits).await {}
+    let routes = routes.route("/status", get(status)).merge(health);
+    match transport::serve_within(listener, identity, routes, limits).await {}
 }
 
 impl Health for Shown {

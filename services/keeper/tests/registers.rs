@@ -8,7 +8,7 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use transport::{Client, Method};
+use transport::{Client, Method, PlainText};
 use witness_client::Seat;
 
 const LOG: [u8; 32] = [9; 32];
@@ -56,6 +56,7 @@ async fn start(filled: usize, are_vacant: bool) -> (impl Sized, Vec<Seat>) {
     for (seat, listener) in (0..).zip(listeners) {
         let name = format!("keeper-{seat}");
         let config = keeper::Config {
+            plain_text: PlainText::Refused,
             segments_key: None,
             format: keeper::Config::FORMAT,
             folder: root.path().join(&name),
@@ -75,7 +76,7 @@ async fn commit_twice(filled: usize) {
     let seats = Vec::from_iter(
         seats.into_iter().map(|it| register::Seat { key: (&it.key).into(), address: it.address }),
     );
-    let keepers = Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, &LOG).unwrap();
+    let keepers = Keepers::of_owner(PlainText::Refused, &seats, Owner::Ledger, &LOG).unwrap();
     for length in 1..=2 {
         let commit = async {
             let mut taking = keepers.take_over(keepers.caller(Name::Log));

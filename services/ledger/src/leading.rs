@@ -13,7 +13,6 @@ use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
-use transport::Client;
 use witness_client::Keeper;
 
 use crate::{
@@ -46,7 +45,12 @@ impl Leading {
         let seats = Vec::from_iter(config.seats()?.into_iter().map(seat));
         Ok(Self {
             cosigning: Cosigning::new(config)?,
-            keepers: Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, config.log_seed.bytes())?,
+            keepers: Keepers::of_owner(
+                config.token.plain_text(),
+                &seats,
+                Owner::Ledger,
+                config.log_seed.bytes(),
+            )?,
             old_keepers: config.keeper_clients()?,
         })
     }

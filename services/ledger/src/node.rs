@@ -136,6 +136,7 @@ async fn serve(config: Config) -> Result<()> {
         .merge(config.callers.guard(&[transport::Party::Issuer], crate::registers::router(&config.folder)));
     let routes =
         routes.merge(config.callers.guard(&[transport::Party::Aggregator], probing::router(node.clone())));
+    let identity = config.callers.identity(config.token.plain_text());
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let for_peers = following::routes()
         .merge(proposing::routes())
@@ -143,7 +144,7 @@ async fn serve(config: Config) -> Result<()> {
         .merge(import::routes())
         .merge(crate::succession::routes());
     tokio::select! {
-        never = transport::serve_within(clients, routes, limits) => match never {},
+        never = transport::serve_within(clients, identity, routes, limits) => match never {},
         never = peers::serve(&config, peers, for_peers.with_state(node.clone())) => match never {},
         never = following::follow_all(&node) => match never {},
         never = node.keep_electing() => match never {},

@@ -52,7 +52,7 @@ pub struct Status {
     /// The logged builds whose binaries it lacks, as after a loss of most of the ledger's disks.
     #[serde(default)]
     pub missing_builds: BTreeSet<Hash>,
-    /// The hashes of the operator's tokens in its file.
+    /// The operator's tokens in its file, each by the hash of its hash, since a key in TLS follows from the hash itself.
     #[serde(default)]
     pub operators: Vec<String>,
     /// The lines of its `moves.txt`.
@@ -124,7 +124,12 @@ impl Status {
             planned_size: node.read(|state| planned_size(node, state)).ok().flatten(),
             problems,
             moves: transport::Whereabouts::read().lines().iter().cloned().collect(),
-            operators: node.config.callers.hashes_of(transport::Party::Operator).map(String::from).collect(),
+            operators: node
+                .config
+                .callers
+                .hashes_of(transport::Party::Operator)
+                .map(|hash| protocol::Hash::of(hash.as_bytes()).to_string())
+                .collect(),
             probe_failure: node.prober.failure(),
             missing_builds: node
                 .read(|state| missing_builds(node, state))

@@ -11,7 +11,7 @@ use protocol::Trust;
 use register::{Keepers, Owner};
 use store::Store;
 use tokio::sync::{oneshot, watch};
-use transport::{Client, Party, listen, serve};
+use transport::{Client, Party, listen, serve_as};
 use witness_client::Seat;
 
 use crate::{
@@ -72,8 +72,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     let (writing, appends) = Writing::new();
     let ledger = Ledger::new(config.ledger.clone(), &config.token);
     let node = Arc::new_cyclic(|node| Node {
-        client: Client::plain()
-            .with_token(config.token.shown_to(Party::Aggregator))
+        client: Client::holding(config.token.shown_to(Party::Aggregator))
             .with_header(CALLER_HEADER, config.id.0),
         copies: Copies::new(ledger.replicas()),
         ledger,
@@ -92,7 +91,8 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     });
     tracing::info!(node = node.config.id.0, "started");
 
-    tokio::spawn(serve(listener, routes::router(&node)));
+    let identity = node.config.callers.identity(node.config.token.plain_text());
+    tokio::spawn(serve_as(listener, identity, routes::router(&node)));
     tokio::spawn(log::follow(node.clone()));
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
     tokio::spawn(configured::follow(node.clone()));
@@ -116,7 +116,7 @@ fn keepers(config: &NodeConfig, trust: &Trust) -> anyhow::Result<Keepers> {
     let seat = |Seat { key, address }| register::Seat { key: (&key).into(), address };
     let seats = Seat::all(&config.keepers, &trust.ledger, &config.witnesses)?;
     let seats = Vec::from_iter(seats.into_iter().map(seat));
-    Keepers::of_owner(&Client::plain(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
+    Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
         .with_context(|| format!("cannot use the {} keepers in this node's file", seats.len()))
 }
 

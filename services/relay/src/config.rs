@@ -3,11 +3,12 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
+use platform::Seed;
 use protocol::Trust;
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::BearerToken;
+use transport::{BearerToken, Identity, PlainText};
 
 /// Everything that a relay needs to know. Nothing in it lets anyone read or change a count.
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,7 +16,7 @@ use transport::BearerToken;
 pub struct Config {
     /// Where it serves HTTPS to phones.
     pub listen: String,
-    /// Where it tells its monitors how it is, over plain HTTP.
+    /// Where it tells its monitors how it is.
     pub listen_status: String,
     /// The fronts, as `host:port`.
     pub fronts: Vec<String>,
@@ -29,11 +30,19 @@ pub struct Config {
     pub clock_plan: Option<PathBuf>,
     /// Version 0.1 wrote this, and it has no effect.
     pub token: Option<BearerToken>,
+    /// With this key, its status port speaks TLS too. Only the operator's own relays have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status_seed: Option<Seed>,
     /// Its own, in order of preference.
     pub certificates: Vec<Certificate>,
 }
 
 impl Config {
+    /// What its status port proves in TLS.
+    pub fn identity(&self) -> Option<Identity> {
+        self.status_seed.as_ref().map(|seed| Identity::of(seed.bytes(), PlainText::Refused))
+    }
+
     pub(crate) fn tls_to_fronts(&self) -> Result<Arc<ClientConfig>> {
         let mut tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])?

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use axum::{Json, Router, routing::get};
 use protocol::service::STATUS_PATH;
 use serving::{Callers, Certificates, Threads, Tls};
-use transport::{Limits, health_routes, listen, serve};
+use transport::{Limits, health_routes, listen, serve, serve_as};
 
 use crate::{Config, fronts::Fronts, mirror::Mirror, phones::Phones};
 
@@ -18,7 +18,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls = Tls::new(&certificates, Callers::Phones)?;
     let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::start()?));
     let listener = threads.listen(&config.listen).await?;
-    let status_listener = listen(&config.listen_status).await?;
+    let (status_listener, identity) = (listen(&config.listen_status).await?, config.identity());
 
     // Here and not on the serving threads, where each step of a bundle would wait for a round of handshakes.
     let fronts = Fronts::start(config.fronts, &to_fronts);
@@ -26,7 +26,11 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(fronts.clone(), config.trust.into(), simulation);
     let phones = Arc::new(Phones::new(fronts, mirror));
     let health = health_routes(certificates.monitored_with(phones.clone()), None);
-    tokio::spawn(serve(status_listener, status(phones.clone(), certificates).merge(health)));
+    let status = status(phones.clone(), certificates).merge(health);
+    match identity {
+        Some(identity) => tokio::spawn(serve_as(status_listener, identity, status)),
+        None => tokio::spawn(serve(status_listener, status)),
+    };
     threads.first().spawn(serving::serve(listener, tls, phones.clone(), Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     platform::shutdown_signal().await;

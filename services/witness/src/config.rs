@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
 use tlog::{Policy, Signer, VerifierKey};
+use transport::{Identity, PlainText};
 use witness_client::Seat;
 
 /// A witness's configuration file.
@@ -28,6 +29,9 @@ pub struct Config {
     /// The key with which aggregators sign their segments' ends. Without it, none is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub segments_key: Option<tlog::Hash>,
+    /// Whether it does without TLS, and takes the tokens that have travelled so. `tally role-tokens retire` ends that.
+    #[serde(default, skip_serializing_if = "PlainText::is_tolerated")]
+    pub plain_text: PlainText,
     /// The log, all of its witnesses including this one, and their quorum.
     pub policy: Policy,
     /// Where to dial each of the other witnesses, by name. An entry for this one is ignored.
@@ -35,6 +39,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// What it proves in TLS.
+    pub fn identity(&self) -> Identity {
+        Identity::of(self.seed.bytes(), self.plain_text)
+    }
+
     pub(crate) fn key(&self) -> VerifierKey {
         Signer::witness(&self.name, self.seed.bytes()).vkey()
     }

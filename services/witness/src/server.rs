@@ -18,7 +18,7 @@ use tokio::{
     sync::{Mutex, Semaphore, watch},
     task::{JoinSet, spawn_blocking},
 };
-use transport::{Client, HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
+use transport::{HeaderMap, Health, Limits, Metrics, PlainText, Problem, StatusCode, health_routes};
 use witness_client::{Joining, KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
 
 use crate::{
@@ -46,6 +46,7 @@ const COMPLAIN_EVERY: u64 = 100;
 struct Shared {
     log: VerifierKey,
     own: VerifierKey,
+    plain_text: PlainText,
     shown: Arc<Shown>,
     cosigner: Arc<Mutex<Cosigner>>,
     strangers: Arc<Queue>,
@@ -68,7 +69,9 @@ pub async fn run(config: Config, keeper: MountKeeper) -> Result<()> {
 pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -> Result<()> {
     let seats = config.checked_seats()?;
     let (log, own) = (config.policy.log.clone(), config.key());
-    let peer = |seat: &Seat| Witness::new(Client::plain(), &seat.address, seat.key.clone(), log.clone());
+    let (identity, plain_text) = (config.identity(), config.plain_text);
+    let peer =
+        |seat: &Seat| Witness::new(seat.client(plain_text), &seat.address, seat.key.clone(), log.clone());
     let peers: Vec<_> = seats.iter().filter(|seat| seat.key != own).map(peer).collect();
     let (joining, joined) = watch::channel(None);
     let open = move || {
@@ -79,6 +82,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
             log: config.policy.log,
             segments_key: config.segments_key,
             seats,
+            plain_text,
             folder: config.folder,
             cosigned: cosigner.cosigned(),
             problems: cosigner.shown().problems.clone(),
@@ -93,7 +97,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
     let strangers = Arc::new(Queue { places: Semaphore::new(MAX_STRANGERS_WAITING), head: Mutex::new(()) });
-    let shared = Shared { log: log.clone(), own, shown, cosigner, strangers, keeper: joined };
+    let shared = Shared { log: log.clone(), own, plain_text, shown, cosigner, strangers, keeper: joined };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
@@ -103,7 +107,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
         .merge(keeper)
         .merge(health_routes(Arc::new(shared), None));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
-    match transport::serve_within(listener, router, limits).await {}
+    match transport::serve_within(listener, identity, router, limits).await {}
 }
 
 impl Shared {
@@ -161,7 +165,7 @@ async fn add_checkpoint(
     let signed = shared.verify(&request.note)?;
 
     let mut _turn = None;
-    if !is_from_the_log(&headers, &shared.log, &shared.own) {
+    if !is_from_the_log(&headers, &shared.log, &shared.own, shared.plain_text) {
         let busy = |_| Problem::unavailable("busy", "too many checkpoints wait to be cosigned; try again");
         _turn =
             Some((shared.strangers.places.try_acquire().map_err(busy)?, shared.strangers.head.lock().await));

@@ -131,7 +131,7 @@ fn launch(stage: &Stage) -> Result<Process> {
 }
 
 async fn ask_for_key(stage: &Stage, node: &Node) -> Result<Key> {
-    let client = Client::plain().with_token(stage.deployment().operator_token()?.shown_to(Party::Aggregator));
+    let client = Client::holding(stage.deployment().operator_token()?.shown_to(Party::Aggregator));
     let request = KeyRequest { slots: Slot::at(stage.clock.now()).day().slots(), readers: [].into() };
     let ask = async || {
         let (address, body) = (node.address(Service::Main), encode(&request).into());

@@ -13,7 +13,7 @@ use std::{
 use register::{Keepers, Owner, PublicKey, Request, Seat, Server, Setup};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::TempDir;
-use transport::Client;
+use transport::{Identity, PlainText};
 
 /// For a wait that should be short. It only keeps a failing test from hanging.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -42,7 +42,7 @@ pub fn setup(seat: usize, seats: Vec<Seat>, folder: &Path) -> Setup {
         seed: keeper_seed(seat).into(),
         seats,
         owners: owners.into(),
-        client: Client::plain(),
+        plain_text: PlainText::Refused,
     }
 }
 
@@ -83,7 +83,7 @@ impl Cluster {
     }
 
     pub fn keepers(&self, owner: Owner) -> Keepers {
-        Keepers::of_owner(&Client::plain(), &self.seats, owner, &owner_seed(owner)).unwrap()
+        Keepers::of_owner(PlainText::Refused, &self.seats, owner, &owner_seed(owner)).unwrap()
     }
 
     /// It dies with the thread that started it.
@@ -118,7 +118,8 @@ impl Cluster {
         for &seat in seats {
             let peer = (seat + 1) % 4;
             let keepers =
-                Keepers::of_owner(&Client::plain(), &self.seats, Owner::Ledger, &keeper_seed(peer)).unwrap();
+                Keepers::of_owner(PlainText::Refused, &self.seats, Owner::Ledger, &keeper_seed(peer))
+                    .unwrap();
             let is_ready =
                 async || match keepers.call(seat, &Request::Join(peer as u8)).await.map(|it| it.outcome) {
                     Ok(register::Outcome::Summary(summary)) => summary.status == register::Status::Ready,
@@ -150,5 +151,6 @@ async fn keeper_process() {
     let (seats, folder) = (seats(env::var("ADDRESSES").unwrap().split(' ')), env::var("FOLDER").unwrap());
     let (server, work) = Server::open(setup(seat.parse().unwrap(), seats, folder.as_ref())).unwrap();
     tokio::spawn(work);
-    match transport::serve(listener.try_into().unwrap(), server.routes()).await {}
+    let identity = Identity::of(&keeper_seed(seat.parse().unwrap()), PlainText::Refused);
+    match transport::serve_as(listener.try_into().unwrap(), identity, server.routes()).await {}
 }

@@ -1,7 +1,7 @@
 //! Who may ask a keeper what.
 
 use register::{BadSeats, Horizon, Keepers, Keys, Message, Name, NoAnswer, Outcome, Owner, Request, Span};
-use transport::{Client, Method};
+use transport::{CallError, Identity, Method, PlainText};
 
 use crate::cluster::{Cluster, keeper_seed, owner_seed, soon};
 
@@ -19,7 +19,8 @@ async fn refusal(keepers: &Keepers, request: Request) -> String {
 #[tokio::test]
 async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
     let cluster = Cluster::running().await;
-    let as_holder = |seed| Keepers::of_owner(&Client::plain(), &cluster.seats, Owner::Ledger, &seed).unwrap();
+    let as_holder =
+        |seed| Keepers::of_owner(PlainText::Refused, &cluster.seats, Owner::Ledger, &seed).unwrap();
     let [ledger, issuer, peer, stranger] =
         [owner_seed(Owner::Ledger), owner_seed(Owner::Issuer), keeper_seed(1), [9; 32]].map(as_holder);
     let lines =
@@ -45,8 +46,10 @@ async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
         assert_eq!(soon(refusal(&stranger, request)).await, "wrong_token");
     }
     let (body, patience) = (Request::Hello.encode().into(), std::time::Duration::from_secs(60));
-    let answer =
-        Client::plain().call(Method::POST, &cluster.seats[0].address, "/register", body, patience).await;
+    let answer = Identity::of(&keeper_seed(0), PlainText::Refused)
+        .client()
+        .call(Method::POST, &cluster.seats[0].address, "/register", body, patience)
+        .await;
     assert_eq!(answer.unwrap().ok().unwrap_err().code, "wrong_token");
 }
 
@@ -54,10 +57,19 @@ async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
 async fn one_keeper_cannot_fill_two_seats_by_a_mistake_in_a_list() {
     let cluster = Cluster::running().await;
     let keepers =
-        |seats: &[_]| Keepers::of_owner(&Client::plain(), seats, Owner::Ledger, &owner_seed(Owner::Ledger));
+        |seats: &[_]| Keepers::of_owner(PlainText::Refused, seats, Owner::Ledger, &owner_seed(Owner::Ledger));
     let mut seats = cluster.seats.clone();
     seats[0].address = seats[1].address.clone();
-    assert_eq!(soon(refusal(&keepers(&seats).unwrap(), Request::Hello)).await, "wrong_token");
+    let misled = keepers(&seats).unwrap();
+    let outcome = soon(async {
+        loop {
+            match misled.call(0, &Request::Hello).await {
+                Err(NoAnswer::Call(CallError::TimedOut { .. })) => {}
+                outcome => break outcome,
+            }
+        }
+    });
+    assert!(matches!(outcome.await, Err(NoAnswer::Call(CallError::Stranger { .. }))));
     seats[0].key = seats[1].key;
     assert_eq!([keepers(&seats).err(), keepers(&seats[1..]).err()], [Some(BadSeats); 2]);
 }
@@ -70,7 +82,7 @@ async fn an_answer_from_anyone_but_the_keeper_is_no_answer() {
     let done = async || register::Answer { stamp: Default::default(), outcome: Outcome::Done }.encode();
     tokio::spawn(transport::serve(listener, axum::Router::new().fallback(done)));
     let keepers =
-        Keepers::of_owner(&Client::plain(), &seats, Owner::Ledger, &owner_seed(Owner::Ledger)).unwrap();
+        Keepers::of_owner(PlainText::Tolerated, &seats, Owner::Ledger, &owner_seed(Owner::Ledger)).unwrap();
     let outcome = soon(async {
         loop {
             match keepers.call(0, &Request::Hello).await {

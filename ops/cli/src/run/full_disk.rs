@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Result;
 use tokio::time::sleep;
-use transport::{Health, Metrics, Problem, health_routes, listen, serve};
+use transport::{Health, Identity, Metrics, Problem, health_routes, listen, serve_as};
 
 /// The code of the problem that every request but those for probes and metrics gets.
 pub const DISK_FULL: &str = "disk_full";
@@ -24,7 +24,11 @@ const PROBE_EVERY: Duration = Duration::from_millis(250);
 struct Waiting;
 
 /// Returns when `folder` has room. Until then it serves the role's `status_address`.
-pub async fn wait_for_room(folder: &Path, status_address: &str) -> Result<()> {
+pub async fn wait_for_room(
+    folder: &Path,
+    status_address: &str,
+    identity: impl FnOnce() -> Identity,
+) -> Result<()> {
     let folder = absolute(folder)?;
     let Some(error) = lack_of_room(&folder) else { return Ok(()) };
     let detail = format!("its disk is full: {}: {error}", folder.display());
@@ -37,7 +41,7 @@ pub async fn wait_for_room(folder: &Path, status_address: &str) -> Result<()> {
         }
     };
     tokio::select! {
-        never = serve(listen(status_address).await?, routes) => match never {},
+        never = serve_as(listen(status_address).await?, identity(), routes) => match never {},
         () = has_room => tracing::info!("the disk has room again"),
     }
     Ok(())

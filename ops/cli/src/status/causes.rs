@@ -9,7 +9,7 @@ use anyhow::Result;
 use deployment::{FrontStatus, Node, NodeStatus, Role};
 use ledger::{Missing, Why};
 use protocol::{Endorsers, GroupId};
-use transport::{Problem, StatusCode};
+use transport::{CallError, Problem, StatusCode};
 
 use crate::run::DISK_FULL;
 
@@ -80,7 +80,8 @@ impl<'a> Findings<'a> {
     }
 
     fn other_tokens(&self) -> Option<String> {
-        let names = list(self.all().filter(|(_, answer)| refuses_token(answer)).map(|(node, _)| &node.name))?;
+        let refusing = self.all().filter(|(node, answer)| !node.role.is_outside() && refuses_token(answer));
+        let names = list(refusing.map(|(node, _)| &node.name))?;
         Some(format!(
             "this folder's tokens are unknown to {names}; if it is the newest copy of `admin/`, run `tally machine update` \
              there, and restart"
@@ -375,6 +376,9 @@ pub fn has_full_disk(answer: &Result<NodeStatus>) -> bool {
 
 pub fn refuses_token(answer: &Result<NodeStatus>) -> bool {
     refusal(answer).is_some_and(|problem| problem.status == StatusCode::UNAUTHORIZED)
+        || answer
+            .as_ref()
+            .is_err_and(|error| matches!(error.downcast_ref(), Some(CallError::Stranger { .. })))
 }
 
 fn refusal(answer: &Result<NodeStatus>) -> Option<&Problem> {

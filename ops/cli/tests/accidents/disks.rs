@@ -312,8 +312,8 @@ async fn a_replica_whose_keyring_is_older_than_its_log_gets_the_missing_upload_k
     let victim = stage.all(Role::Aggregator)[2];
     let keyring = victim.data_folder().join("keyring");
     let older = fs::read(&keyring).unwrap();
-    let client = Client::plain()
-        .with_token(stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator));
+    let client =
+        Client::holding(stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator));
     let request = encode(&KeyRequest { slots: hours(5, 1), readers: [Hash([7; 32])].into() });
     let ask_for_the_key = async || {
         let address = victim.node().address(Service::Main);

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use phone::Verdict;
 use protocol::{Closing, Entry, GroupId, Weight, decode};
 use tokio::time::{Instant, sleep};
-use transport::{Bytes, Client, Method, Problem};
+use transport::{Bytes, Method, Problem};
 
 use crate::{
     disks::{back_up, copy, restore},
@@ -249,6 +249,8 @@ async fn f13_no_receipt_is_given_for_a_watermark_that_is_cleared_and_not_stored(
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
         moves += &format!("{address} {}\n", listener.local_addr().unwrap());
         let (is_shut, has_dropped, furthest) = (is_shut.clone(), has_dropped.clone(), furthest.clone());
+        let identity = stage.cluster.deployment().identity(witness.node()).unwrap();
+        let client = identity.client();
         let relay = async move |body: Bytes| {
             // The register's name, the writer's certificate, the signed write and a nonce.
             type Write = (witness_client::Watermark, Option<witness_client::Watermark>, Vec<u8>);
@@ -259,11 +261,11 @@ async fn f13_no_receipt_is_given_for_a_watermark_that_is_cleared_and_not_stored(
                 has_dropped.store(true, SeqCst);
                 return Err(Problem::unavailable("no_witness", "the write is dropped"));
             }
-            let answer = Client::plain().call(Method::POST, &address, "/watermark", body, PATIENCE).await;
+            let answer = client.call(Method::POST, &address, "/watermark", body, PATIENCE).await;
             let answer = answer.map_err(|error| Problem::unavailable("no_witness", error))?;
             Ok((answer.status, answer.body))
         };
-        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(relay)));
+        tokio::spawn(transport::serve_as(listener, identity, axum::Router::new().fallback(relay)));
     }
     cut_power(aggregators.clone());
     for process in &aggregators {
@@ -443,7 +445,8 @@ async fn f13_a_stranger_that_knows_of_no_register_does_not_pass_for_the_fourth_w
         let folder = stage.cluster.deployment().machine(&process.node().machine);
         fs::write(folder.path().join(transport::MOVES_FILE), &moved).unwrap();
     }
-    tokio::spawn(transport::serve(stranger, axum::Router::new()));
+    let identity = stage.cluster.deployment().identity(witnesses[3].node()).unwrap();
+    tokio::spawn(transport::serve_as(stranger, identity, axum::Router::new()));
     assert_a_restore_waits_for_the_fourth_witness(&stage).await;
 }
 
@@ -486,13 +489,15 @@ async fn f13_a_late_write_does_not_refill_an_empty_register_with_an_old_watermar
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
         moves += &format!("{address} {}\n", listener.local_addr().unwrap());
         recordings.push(writes.clone());
+        let identity = stage.cluster.deployment().identity(witness.node()).unwrap();
+        let client = identity.client();
         let relay = async move |body: Bytes| {
             writes.lock().unwrap().push(body.clone());
-            let answer = Client::plain().call(Method::POST, &address, "/watermark", body, PATIENCE).await;
+            let answer = client.call(Method::POST, &address, "/watermark", body, PATIENCE).await;
             let answer = answer.map_err(|error| Problem::unavailable("no_witness", error))?;
             Ok::<_, Problem>((answer.status, answer.body))
         };
-        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(relay)));
+        tokio::spawn(transport::serve_as(listener, identity, axum::Router::new().fallback(relay)));
     }
     for process in &aggregators {
         let folder = stage.cluster.deployment().machine(&process.node().machine);
@@ -510,7 +515,10 @@ async fn f13_a_late_write_does_not_refill_an_empty_register_with_an_old_watermar
     witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
 
     let deliver = async |witness: &Process, writes: &[Bytes]| {
-        let (client, address) = (Client::plain(), witness.node().address(Service::Main));
+        let (client, address) = (
+            stage.cluster.deployment().identity(witness.node()).unwrap().client(),
+            witness.node().address(Service::Main),
+        );
         for write in writes.iter().rev() {
             eventually("the witness to answer", async || {
                 let answer =
@@ -574,7 +582,8 @@ async fn f13_a_group_does_not_wait_for_a_witness_whose_address_is_none() {
         }
     };
     set_address(&stranger.local_addr().unwrap().to_string());
-    tokio::spawn(transport::serve(stranger, axum::Router::new()));
+    let identity = stage.cluster.deployment().identity(witnesses[3].node()).unwrap();
+    tokio::spawn(transport::serve_as(stranger, identity, axum::Router::new()));
     stage.cluster.start_all().unwrap();
     stage.until_waiting_for(aggregators.clone(), &witnesses[3].node().machine).await;
 

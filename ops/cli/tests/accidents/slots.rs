@@ -240,7 +240,11 @@ async fn a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_re
     let (upload, late, aggregators) = (stage.seal().await, stage.seal().await, stage.all(Role::Aggregator));
     let (witnesses, delays) = (stage.all(Role::Witness)[..2].to_vec(), watch::Sender::new(delay));
     let addresses = witnesses.iter().map(|witness| witness.node().address(Service::Main));
-    stage.divert(&aggregators, addresses.map(|it| (it.clone(), delaying(it, delays.subscribe()))));
+    let identity = |at: &str| stage.cluster.deployment().identity_at(at).unwrap();
+    stage.divert(
+        &aggregators,
+        addresses.map(|it| (it.clone(), delaying(it.clone(), identity(&it), delays.subscribe()))),
+    );
     // So that they are dialled again.
     witnesses.iter().for_each(|witness| witness.restart().unwrap());
     sleep(is_an_outage + 2 * delay).await;
@@ -340,7 +344,11 @@ async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer()
     let stage = Stage::with_grace().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
-    stage.divert(&fronts, addresses.map(|it| (it.clone(), losing_batches(it, loses.subscribe()))));
+    let identity = |at: &str| stage.cluster.deployment().identity_at(at).unwrap();
+    stage.divert(
+        &fronts,
+        addresses.map(|it| (it.clone(), losing_batches(it.clone(), identity(&it), loses.subscribe()))),
+    );
     // So that they dial again.
     fronts.iter().for_each(|front| front.restart().unwrap());
     stage.save_some().await;
@@ -374,7 +382,13 @@ async fn a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late() {
     let stage = Stage::with_grace().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let delay = watch::Sender::new(Duration::ZERO);
-    let link = |to: String| (to.clone(), losing_batches(delaying(to, delay.subscribe()), loses.subscribe()));
+    let link = |to: String| {
+        let identity = stage.cluster.deployment().identity_at(&to).unwrap();
+        (
+            to.clone(),
+            losing_batches(delaying(to, identity.clone(), delay.subscribe()), identity, loses.subscribe()),
+        )
+    };
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
     stage.divert(&fronts, addresses.map(link));
     fronts.iter().for_each(|front| front.restart().unwrap());
@@ -401,7 +415,11 @@ async fn a_front_whose_batches_get_no_answer_stops_drawing_phones() {
     let stage = Stage::start().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
-    stage.divert(&fronts, addresses.map(|it| (it.clone(), losing_batches(it, loses.subscribe()))));
+    let identity = |at: &str| stage.cluster.deployment().identity_at(at).unwrap();
+    stage.divert(
+        &fronts,
+        addresses.map(|it| (it.clone(), losing_batches(it.clone(), identity(&it), loses.subscribe()))),
+    );
     fronts[0].restart().unwrap();
     let upload = stage.save_some().await.remove(0);
 

@@ -114,7 +114,9 @@ impl Stage {
         let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
         ClockPlan::starting_now(slot(0).time(), 1.0).write(&clock).unwrap();
         let mut dial = |link: deployment::Link<'_>| match (link.from.role, link.to.role) {
-            (Role::Aggregator, Role::Ledger) => tap.before(link.to.address(link.service)),
+            (Role::Aggregator, Role::Ledger) => {
+                tap.before(link.to.address(link.service), link.identity.clone())
+            }
             _ => link.to.address(link.service),
         };
         let options = Options {

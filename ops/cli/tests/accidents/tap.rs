@@ -13,7 +13,7 @@ use axum::{
 };
 use protocol::{AttestedRelease, Entry, Hash, Slot, decode};
 use tokio::{net::TcpListener, sync::watch};
-use transport::{Bytes, Client, Method, Problem, read_body};
+use transport::{Bytes, Identity, Method, Problem, read_body};
 
 use crate::stage::PATIENCE;
 
@@ -56,11 +56,11 @@ pub struct Tap {
 
 impl Tap {
     /// Serves the ledger replica at `ledger` on a new port, and returns its address.
-    pub fn before(self: &Arc<Self>, ledger: String) -> String {
+    pub fn before(self: &Arc<Self>, ledger: String, identity: Identity) -> String {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, tap) = (listener.local_addr().unwrap().to_string(), self.clone());
-        let client = Client::plain();
+        let client = identity.client();
         let relay = async move |head: Parts, body: Body| {
             let body = read_body(body, 1 << 20, PATIENCE).await?;
             let is_no_step =
@@ -85,8 +85,9 @@ impl Tap {
             };
             tokio::spawn(forward).await.unwrap()
         };
-        tokio::spawn(transport::serve(
+        tokio::spawn(transport::serve_as(
             TcpListener::from_std(listener).unwrap(),
+            identity,
             Router::new().fallback(relay),
         ));
         address
@@ -145,10 +146,10 @@ impl Tap {
 }
 
 /// Serves the server at `address` on a new port, and returns its address. Each answer is held back for `delay`.
-pub fn delaying(address: String, delay: watch::Receiver<Duration>) -> String {
+pub fn delaying(address: String, identity: Identity, delay: watch::Receiver<Duration>) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let (ours, client) = (listener.local_addr().unwrap().to_string(), Client::plain());
+    let (ours, client) = (listener.local_addr().unwrap().to_string(), identity.client());
     let relay = async move |head: Parts, body: Body| {
         let body = read_body(body, 1 << 20, PATIENCE).await?;
         let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;
@@ -156,15 +157,19 @@ pub fn delaying(address: String, delay: watch::Receiver<Duration>) -> String {
         tokio::time::sleep(delay).await;
         answer.map_err(|error| Problem::unavailable("no_answer", error))?.ok().map(|answer| answer.body)
     };
-    tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
+    tokio::spawn(transport::serve_as(
+        TcpListener::from_std(listener).unwrap(),
+        identity,
+        Router::new().fallback(relay),
+    ));
     ours
 }
 
 /// Stands before the aggregator at `address`, and returns its own. While `loses` says so, batches of uploads get no answer.
-pub fn losing_batches(address: String, loses: watch::Receiver<bool>) -> String {
+pub fn losing_batches(address: String, identity: Identity, loses: watch::Receiver<bool>) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let (ours, client) = (listener.local_addr().unwrap().to_string(), Client::plain());
+    let (ours, client) = (listener.local_addr().unwrap().to_string(), identity.client());
     let relay = async move |head: Parts, body: Body| {
         let body = read_body(body, 1 << 20, PATIENCE).await?;
         if head.uri.path() == protocol::service::UPLOADS_PATH && *loses.borrow() {
@@ -174,6 +179,10 @@ pub fn losing_batches(address: String, loses: watch::Receiver<bool>) -> String {
         let answer = answer.map_err(|error| Problem::unavailable("no_answer", error))?;
         Ok::<_, Problem>((answer.status, answer.headers, answer.body))
     };
-    tokio::spawn(transport::serve(TcpListener::from_std(listener).unwrap(), Router::new().fallback(relay)));
+    tokio::spawn(transport::serve_as(
+        TcpListener::from_std(listener).unwrap(),
+        identity,
+        Router::new().fallback(relay),
+    ));
     ours
 }

@@ -21,6 +21,7 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use tlog::Signer;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -251,11 +252,29 @@ pub struct Message {
     pub bytes: Vec<u8>,
 }
 
+struct Blocking(transport::Stream);
+
+impl Read for Blocking {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        wait(self.0.read(buffer))
+    }
+}
+
+impl io::Write for Blocking {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        wait(self.0.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        wait(self.0.flush())
+    }
+}
+
 /// Fails if the replica's host will not ask its enclave. If the enclave refuses, the message has no bytes.
 fn ask(tls: Arc<ClientConfig>, of: &Replica, wanted: Wanted) -> io::Result<Message> {
-    let (address, pass) = (of.address(Service::Partials), Pass::of(&of.host().peer_seed));
-    let socket = wait(async { Peer::dial(&address, pass, wanted).await?.into_stream().into_std() })?;
-    socket.set_nonblocking(false)?;
+    let (address, pass) =
+        (of.address(Service::Partials), Pass::of(&of.host().peer_seed, transport::PlainText::Refused));
+    let socket = Blocking(wait(Peer::dial(&address, &pass, wanted))?.into_stream());
     let mut stream =
         StreamOwned::new(ClientConnection::new(tls, "enclave".try_into().unwrap()).unwrap(), socket);
     let mut bytes = Vec::new();

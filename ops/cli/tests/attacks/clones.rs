@@ -16,7 +16,7 @@ use protocol::{
     Entry, Hash, Verdict, encode,
     service::{KeyRequest, Outcome},
 };
-use transport::{Bytes, Client, StatusCode};
+use transport::{Bytes, StatusCode};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -416,8 +416,9 @@ fn f13_a_group_that_is_shut_out_costs_nothing_through_a_witness_that_it_still_ho
     // A way to the fourth witness, which can be shut, and which counts the answers.
     let link = |is_open: bool| {
         let state = Arc::new((AtomicBool::new(is_open), AtomicUsize::new(0)));
-        let (client, fourth, shared) = (Client::plain(), fourth.clone(), state.clone());
-        let server = impostor(move |method, path, body| {
+        let identity = operator.cluster.deployment().identity_at(fourth).unwrap();
+        let (client, fourth, shared) = (identity.client(), fourth.clone(), state.clone());
+        let server = impostor_as(identity, move |method, path, body| {
             let (client, fourth, state) = (client.clone(), fourth.clone(), shared.clone());
             async move {
                 if state.0.load(SeqCst)
@@ -496,8 +497,9 @@ fn f13_a_first_start_that_was_held_up_does_not_refill_empty_registers() {
     let (group, is_open) = (operator.group(), Arc::new(OnceLock::new()));
     let (first, host) = (group.duplicate(), group.replicas[0].host());
     let link = |witness: String| {
-        let (client, is_open) = (Client::plain(), is_open.clone());
-        impostor(move |method, path, body| {
+        let identity = operator.cluster.deployment().identity_at(&witness).unwrap();
+        let (client, is_open) = (identity.client(), is_open.clone());
+        impostor_as(identity, move |method, path, body| {
             let (client, witness, is_open) = (client.clone(), witness.clone(), is_open.get().is_some());
             async move {
                 let answer = if is_open {
@@ -553,8 +555,9 @@ fn f13_a_new_group_that_lacks_a_witness_waits_for_the_ledger_and_then_gives_rece
     others.for_each(|process| process.start().unwrap());
     let (group, is_open) = (operator.group(), Arc::new(AtomicBool::new(false)));
     let link = |(place, witness): (usize, String)| {
-        let (client, is_open) = (Client::plain(), is_open.clone());
-        impostor(move |method, path, body| {
+        let identity = operator.cluster.deployment().identity_at(&witness).unwrap();
+        let (client, is_open) = (identity.client(), is_open.clone());
+        impostor_as(identity, move |method, path, body| {
             let (client, witness, is_open) = (client.clone(), witness.clone(), is_open.load(SeqCst));
             async move {
                 if is_open
@@ -646,8 +649,9 @@ fn shut_out_unawares(operator: &Operator) -> Group {
     group.kill();
     let (copy, host) = (group.duplicate(), group.replicas[0].host());
     let link = |witness: String| {
-        let client = Client::plain();
-        impostor(move |method, path, body| {
+        let identity = operator.cluster.deployment().identity_at(&witness).unwrap();
+        let client = identity.client();
+        impostor_as(identity, move |method, path, body| {
             let (client, witness) = (client.clone(), witness.clone());
             async move {
                 let answer = client.call(method, &witness, &path, body, TIMEOUT).await;
@@ -766,7 +770,13 @@ fn f13_batches_that_were_never_committed_do_not_hide_a_rollback() {
     for from in &group.replicas {
         from.edit_host(|host| {
             for (to, machine) in group.replicas.iter().zip(&mut host.machines) {
-                let link = Link { from: from.process.node(), to: to.process.node(), service: Service::Peers };
+                let identity = &operator.cluster.deployment().identity(to.process.node()).unwrap();
+                let link = Link {
+                    from: from.process.node(),
+                    to: to.process.node(),
+                    service: Service::Peers,
+                    identity,
+                };
                 let mut wire = Wiretap::default();
                 machine.address = wire.tap(link);
                 wires.push(([from.process.node(), to.process.node()], wire));

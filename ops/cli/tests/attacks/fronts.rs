@@ -243,8 +243,7 @@ fn amid_retries<T>(operator: &Operator, path: &str, retry: Bytes, watch: impl Fn
 
 /// The value of one of the metrics of the first node in `role`.
 fn metric(operator: &Operator, role: Role, name: &str) -> u64 {
-    let client =
-        Client::plain().with_token(operator.cluster.deployment().operator_token().unwrap().for_metrics());
+    let client = Client::holding(operator.cluster.deployment().operator_token().unwrap().for_metrics());
     let address =
         operator.cluster.with_role(role).next().unwrap().node().address(deployment::Service::Status);
     let page = wait(client.call(Method::GET, &address, "/metrics", Bytes::new(), TIMEOUT)).unwrap().body;

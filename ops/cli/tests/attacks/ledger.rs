@@ -12,7 +12,7 @@ use deployment::{Role, Service, read_toml};
 use phone::{Finding, Limits, ModelError, Request};
 use protocol::{Build, Entry, Hash, Header, Job, Model, Offer, Slot, service::Outcome};
 use tlog::{Ed25519, Signed};
-use transport::{Bytes, Client, Method, StatusCode};
+use transport::{Bytes, Method, StatusCode};
 use witness_client::Witness;
 
 use crate::toolkit::{jobs::*, *};
@@ -59,9 +59,10 @@ fn a5_restarted_and_wiped_witnesses_fed_old_answers_never_cosign_a_fork() {
     let (policy, processes) = (&operator.trust.ledger, operator.cluster.with_role(Role::Witness));
     let processes: Vec<_> = processes.collect();
     let address = |number: usize| processes[number].node().address(Service::Main);
+    let identity = |number| operator.cluster.deployment().identity_at(&address(number)).unwrap();
     let cosign = |number: usize, log: &Log| {
         let witness = Witness::new(
-            Client::plain(),
+            identity(number).client(),
             &address(number),
             policy.witnesses[number].clone(),
             policy.log.clone(),
@@ -80,9 +81,11 @@ fn a5_restarted_and_wiped_witnesses_fed_old_answers_never_cosign_a_fork() {
     let replays = Arc::new(AtomicUsize::new(0));
     let replayer = |number| {
         let path = format!("/report/{}", Hash::of(b"an old nonce"));
-        let ask = || wait(Client::plain().call(Method::GET, &address(number), &path, Bytes::new(), TIMEOUT));
+        let ask = || {
+            wait(identity(number).client().call(Method::GET, &address(number), &path, Bytes::new(), TIMEOUT))
+        };
         let (report, replays) = (persist("a report", ask).ok().unwrap().body, replays.clone());
-        impostor(move |_, _, _| {
+        impostor_as(identity(number), move |_, _, _| {
             replays.fetch_add(1, Relaxed);
             std::future::ready((StatusCode::OK, report.clone()))
         })

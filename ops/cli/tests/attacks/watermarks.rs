@@ -71,7 +71,7 @@ fn a_watermark_that_a_front_made_up_loses_nothing() {
     let writer = WatermarkKey::generate(&Seed::generate()).writer(0);
     let made_up = witness_client::Watermark { generation: (u64::MAX, 7), batches: 1 };
     for seat in Seat::all(&[], policy, &addresses).unwrap() {
-        let keeper = Keeper::new(Client::plain(), &seat, policy.log.clone());
+        let keeper = Keeper::new(seat.client(transport::PlainText::Refused), &seat, policy.log.clone());
         assert!(wait(keeper.write_watermark(&writer, made_up, None)).is_err());
     }
 
@@ -84,5 +84,5 @@ fn a_watermark_that_a_front_made_up_loses_nothing() {
 fn client_of_front(operator: &Operator) -> Client {
     let path = operator.cluster.deployment().machine("front-1").config(Role::Front);
     let front: front::Config = read_toml(&path).unwrap();
-    Client::plain().with_token(front.token.shown_to(Party::Aggregator))
+    Client::holding(front.token.shown_to(Party::Aggregator))
 }

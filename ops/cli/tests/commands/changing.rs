@@ -139,7 +139,7 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
     assert!(site.ok("upgrade new --commit two").contains("Group 0 is offered until"));
     let deployment = Deployment::open(site.path("tally-local")).unwrap();
     // Nobody is paged for a group that only waits for its first day.
-    let monitor = transport::Client::plain().with_token(deployment.operator_token().unwrap().for_metrics());
+    let monitor = transport::Client::holding(deployment.operator_token().unwrap().for_metrics());
     let (address, runtime) =
         (site.node("ledger-1").address(deployment::Service::Status), tokio::runtime::Runtime::new().unwrap());
     eventually(|| {

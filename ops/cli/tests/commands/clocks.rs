@@ -88,8 +88,8 @@ impl Clocks {
     }
 
     async fn metric(&self, node: &str, name: &str) -> u64 {
-        let monitor =
-            Client::plain().with_token(self.site.deployment().operator_token().unwrap().for_metrics());
+        let monitor = Client::holding(self.site.deployment().operator_token().unwrap().for_metrics());
+        let monitor = if self.site.node(node).role.is_outside() { Client::plain() } else { monitor };
         let address = self.site.node(node).address(Service::Status);
         let page =
             monitor.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await.unwrap().body;

@@ -51,7 +51,7 @@ fn go_to_day(site: &Site, day: u32) -> u64 {
 
 /// Waits until the ledger's metric says so.
 async fn days_left(site: &Site, days: u32) {
-    let monitor = Client::plain().with_token(site.deployment().operator_token().unwrap().for_metrics());
+    let monitor = Client::holding(site.deployment().operator_token().unwrap().for_metrics());
     persist(async || {
         let (_, metrics) = crate::monitoring::get(&monitor, &site.node("ledger-1"), "/metrics").await?;
         anyhow::ensure!(

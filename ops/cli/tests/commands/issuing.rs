@@ -122,8 +122,7 @@ impl Office {
     }
 
     async fn metrics(&self) -> String {
-        let client =
-            Client::plain().with_token(self.cluster.deployment().operator_token().unwrap().for_metrics());
+        let client = Client::holding(self.cluster.deployment().operator_token().unwrap().for_metrics());
         let address = self.issuer().node().address(Service::Status);
         let answer = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
         String::from_utf8(answer.body.into()).unwrap()
@@ -877,7 +876,13 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
     let [replicas, witnesses] =
         [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
     let [absent, harmed, slow, slower] = witnesses[..] else { panic!("there are four witnesses") };
-    let stranger = Client::plain().with_token(BearerToken::generate());
+    let stranger = office
+        .cluster
+        .deployment()
+        .identity(slow.node())
+        .unwrap()
+        .client()
+        .with_token(BearerToken::generate());
     let address = slow.node().address(Service::Main);
     let answer = stranger.call(Method::GET, &address, "/v1/registers", Bytes::new(), PATIENCE).await.unwrap();
     assert_eq!(answer.ok().err().map(|problem| problem.status.as_u16()), Some(401));
@@ -930,7 +935,8 @@ async fn a_witness_lies_to_an_issuer_with_an_empty_disk(length: u64) {
         .route("/v1/registers", axum::routing::get(async move || listing))
         .route("/v1/registers/{name}/{at}", axum::routing::get(made_up));
     let address = witnesses[0].node().address(Service::Main);
-    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let identity = office.cluster.deployment().identity_at(&address).unwrap();
+    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
     replicas.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
     timeout(PATIENCE, was_asked.recv()).await.unwrap();
 
@@ -968,7 +974,8 @@ async fn a_witness_that_keeps_failing_cannot_fill_the_issuers_log() {
         .route("/v1/registers", axum::routing::get(async move || nothing))
         .route("/v1/registers/{name}/{at}", axum::routing::put(take));
     let address = witness.node().address(Service::Main);
-    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let identity = office.cluster.deployment().identity_at(&address).unwrap();
+    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
     let accounts = AtomicUsize::new(0);
     until(async || {
         office.ask(&accounts.fetch_add(1, Relaxed).to_string(), DAY, &first).await.unwrap();
@@ -987,7 +994,8 @@ async fn a_ledger_logs_only_the_start_of_a_witnesss_complaint() {
     let refuse = async |_: Bytes| transport::Problem::unavailable("disk", "x".repeat(60_000));
     let address = witness.node().address(Service::Main);
     let liar = axum::Router::new().fallback(refuse);
-    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
     let ledgers = || office.cluster.with_role(Role::Ledger);
     ledgers().for_each(|replica| replica.restart().unwrap());
     let log = until(async || {
@@ -1007,7 +1015,8 @@ async fn a_ledger_that_wins_no_ballot_logs_only_the_start_of_each_witnesss_compl
         witness.kill();
         let refuse = async |_: Bytes| transport::Problem::bad_request("disk", "x".repeat(60_000));
         let listener = transport::listen(&witness.node().address(Service::Main)).await.unwrap();
-        tokio::spawn(transport::serve(listener, axum::Router::new().fallback(refuse)));
+        let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+        tokio::spawn(transport::serve_as(listener, identity, axum::Router::new().fallback(refuse)));
     }
     // A new entry needs a new ballot.
     let (ledger, nonce) = (office.cluster.deployment().ledger().unwrap(), protocol::Hash([7; 32]));
@@ -1041,7 +1050,8 @@ async fn witnesses_that_keep_changing_their_complaints_do_not_fill_the_ledgers_l
             transport::Problem::bad_request("disk", format!("xxxx{:?}", began.elapsed()))
         };
         let liar = axum::Router::new().fallback_service(axum::routing::get(tell).post(refuse));
-        tokio::spawn(transport::serve(listener, liar));
+        let identity = office.cluster.deployment().identity(witness.node()).unwrap();
+        tokio::spawn(transport::serve_as(listener, identity, liar));
     }
     for replica in office.cluster.with_role(Role::Ledger) {
         let folder = office.cluster.deployment().machine(&replica.node().machine);

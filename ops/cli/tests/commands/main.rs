@@ -25,6 +25,7 @@ mod issuing;
 mod lab;
 mod lacks;
 mod lasting;
+mod links;
 mod measuring;
 mod metering;
 mod mishaps;

@@ -955,7 +955,8 @@ async fn a_machine_that_refuses_for_a_full_disk_is_not_taken_for_lost() {
     let (site, name) = (Site::initialised(), "aggregator-0-1");
     let listener = transport::listen(&site.node(name).address(deployment::Service::Status)).await.unwrap();
     let refuse = axum::Router::new().fallback(async || Problem::unavailable("disk_full", "its disk is full"));
-    let server = tokio::spawn(transport::serve(listener, refuse));
+    let identity = site.deployment().identity(&site.node(name)).unwrap();
+    let server = tokio::spawn(transport::serve_as(listener, identity, refuse));
     let config = site.deployment().machine(name).config(Role::Aggregator);
     let before = fs::read(&config).unwrap();
     for command in ["replace", "lost"] {
@@ -974,16 +975,17 @@ impl Stage {
         let (mut servers, mut moves) = (tokio::task::JoinSet::new(), String::new());
         for witness in self.cluster.with_role(Role::Witness).take(count) {
             let address = witness.node().address(deployment::Service::Main);
-            let (listener, client) =
-                (transport::listen("127.0.0.1:0").await.unwrap(), transport::Client::plain());
+            let identity = self.cluster.deployment().identity(witness.node()).unwrap();
+            let (listener, client) = (transport::listen("127.0.0.1:0").await.unwrap(), identity.client());
             moves += &format!("{address} {}\n", listener.local_addr().unwrap());
             let carry = async move |head, body| {
                 let request = axum::http::Request::from_parts(head, body);
                 let answer = client.send(&address, request, Duration::from_secs(60)).await;
                 answer.map(|it| (it.status, it.headers, it.body)).or(Err(transport::StatusCode::BAD_GATEWAY))
             };
-            servers.spawn(transport::serve(
+            servers.spawn(transport::serve_as(
                 listener,
+                identity,
                 axum::Router::new().route("/register", axum::routing::post(carry)),
             ));
         }

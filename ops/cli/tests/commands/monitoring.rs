@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Runs `script` in the site's folder, with `tally` on the path, and demands that every line of it works.
-fn shell(site: &Site, script: &str, address: &str) -> String {
+pub fn shell(site: &Site, script: &str, address: &str) -> String {
     let path = format!("{}:{}", TALLY.rsplit_once('/').unwrap().0, std::env::var("PATH").unwrap());
     let mut command = Command::new("sh");
     command.args(["-ec", script]).current_dir(&site.folder).env_remove("TALLY_DIR");
@@ -91,10 +91,11 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
     assert!(said.contains("Overdue releases: 0") && said.contains("tally_build_info{measurement="), "{said}");
 
     let token = fs::read_to_string(site.path("monitor/metrics.token")).unwrap();
-    let (monitor, stranger) = (Client::plain().with_token(token.parse().unwrap()), Client::plain());
     let (config, mut pages) =
         (fs::read_to_string(site.path("monitor/prometheus.yml")).unwrap(), String::new());
     for node in &nodes {
+        let stranger = site.deployment().identity(node).unwrap().client();
+        let monitor = stranger.clone().with_token(token.parse().unwrap());
         assert!(config.contains(&node.address(Service::Status)));
         assert_eq!(get(&stranger, node, "/livez").await.unwrap().0, StatusCode::OK);
         for (client, path, refusal) in
@@ -153,7 +154,7 @@ async fn a_release_is_overdue_while_its_group_is_down_and_no_longer_once_it_is_b
     cluster.with_role(Role::Aggregator).for_each(|process| process.stop());
     ClockPlan::starting_now(midnight + 27 * 3600, 1.0).write(&clock).unwrap();
     until_status(&|status| has_row(status, "overdue: a group has not closed its slots")).await;
-    let monitor = Client::plain().with_token(site.deployment().operator_token().unwrap().for_metrics());
+    let monitor = Client::holding(site.deployment().operator_token().unwrap().for_metrics());
     persist(async || {
         let (_, page) = get(&monitor, &site.node("ledger-1"), "/metrics").await.unwrap();
         let overdue = page.lines().find_map(|line| line.strip_prefix("tally_releases_overdue "));
@@ -176,7 +177,7 @@ async fn a_front_that_is_told_to_stop_first_answers_what_it_has_in_hand() {
     let tls = ClientConnection::new(site.deployment().tls().unwrap(), node.host.clone().try_into().unwrap());
     let mut phone = StreamOwned::new(tls.unwrap(), TcpStream::connect(node.address(Service::Main)).unwrap());
     phone.write_all(b"POST /v1/upload HTTP/1.1\r\nHost: front\r\nContent-Length: 4\r\n\r\nju").unwrap();
-    let monitor = Client::plain().with_token(site.deployment().operator_token().unwrap().for_metrics());
+    let monitor = Client::holding(site.deployment().operator_token().unwrap().for_metrics());
     persist(async || {
         let (_, page) = get(&monitor, &node, "/metrics").await.unwrap();
         page.contains("\ntally_requests_in_hand 1\n").then_some(()).ok_or(page)

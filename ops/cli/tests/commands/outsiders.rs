@@ -12,7 +12,6 @@ use front::api;
 use platform::{Clock, ClockPlan};
 use privacy::Fraction;
 use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot, Slots};
-use transport::Client;
 
 use crate::{
     operating::check_tlog,
@@ -112,7 +111,15 @@ async fn a_foreign_witness_cosigns_the_ledger() {
     install();
     let site = Site::empty();
     let third = topology(&site).nodes().into_iter().find(|node| node.name == "witness-3").unwrap();
-    let (client, upstream) = (Client::plain(), third.address(Service::Main));
+    let muted = transport::listen("127.0.0.1:0").await.unwrap();
+    let muted_address = muted.local_addr().unwrap().to_string();
+    let mut dial = |Link { to, service, .. }: Link<'_>| {
+        if *to == third { muted_address.clone() } else { to.address(service) }
+    };
+    let options = Options { dial: Some(&mut dial), ..Options::default() };
+    let deployment = init(&topology(&site), site.path("tally-local"), options).unwrap();
+    let identity = deployment.identity(&third).unwrap();
+    let (client, upstream) = (identity.client(), third.address(Service::Main));
     let carry = async move |request: axum::extract::Request| {
         let ((head, body), refused) = (request.into_parts(), axum::http::StatusCode::BAD_GATEWAY);
         let body = axum::body::to_bytes(body, usize::MAX).await.ok();
@@ -120,14 +127,7 @@ async fn a_foreign_witness_cosigns_the_ledger() {
         let answer = client.send(&upstream, axum::http::Request::from_parts(head, body), PATIENCE).await;
         answer.map(|answer| (answer.status, answer.headers, answer.body)).or(Err(refused))
     };
-    let muted = transport::listen("127.0.0.1:0").await.unwrap();
-    let muted_address = muted.local_addr().unwrap().to_string();
-    tokio::spawn(transport::serve(muted, axum::Router::new().fallback(carry)));
-    let mut dial = |Link { to, service, .. }: Link<'_>| {
-        if *to == third { muted_address.clone() } else { to.address(service) }
-    };
-    let options = Options { dial: Some(&mut dial), ..Options::default() };
-    let deployment = init(&topology(&site), site.path("tally-local"), options).unwrap();
+    tokio::spawn(transport::serve_as(muted, identity, axum::Router::new().fallback(carry)));
 
     let fourth: witness::Config = read_toml(&deployment.machine("witness-4").config(Role::Witness)).unwrap();
     let seed: String = fourth.seed.bytes().iter().map(|byte| format!("{byte:02x}")).collect();
@@ -145,6 +145,13 @@ async fn a_foreign_witness_cosigns_the_ledger() {
         let path = deployment.machine(&format!("witness-{number}")).config(Role::Witness);
         let mut config: witness::Config = read_toml(&path).unwrap();
         config.peers.insert(fourth.name.clone(), "none".into());
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+
+        // Nor can it prove its key in TLS.
+        let path = deployment.machine(&format!("ledger-{number}")).config(Role::Ledger);
+        let mut config: ledger::Config = read_toml(&path).unwrap();
+        let stock = format!("key = {:?}\nurl = 'http://{}'\npause_ms = 0", key.trim(), fourth.listen);
+        config.stock_witnesses.push(toml::from_str(&stock).unwrap());
         fs::write(path, toml::to_string(&config).unwrap()).unwrap();
     }
 

@@ -1,13 +1,10 @@
 //! Once the roles' tokens are rotated, no old file, old folder or slow request undoes that.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::TcpStream,
-};
+use std::fs;
 
 use deployment::Service;
 use protocol::{Entry, Hash, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use transport::{Bytes, Client, Method, Party, RoleToken};
 
 use crate::{
@@ -18,7 +15,7 @@ use crate::{
 
 fn until_revoked(stage: &Stage, token: &RoleToken, (name, server): (&str, Party), path: &str) {
     let (client, address) =
-        (Client::plain().with_token(token.shown_to(server)), stage.site.node(name).address(Service::Status));
+        (Client::holding(token.shown_to(server)), stage.site.node(name).address(Service::Status));
     stage.runtime.block_on(persist(async || {
         let answer = client.call(Method::GET, &address, path, Bytes::new(), PATIENCE).await?.ok();
         anyhow::ensure!(
@@ -37,11 +34,19 @@ fn assert_every_server_refuses_every_old_token(core: &str) {
     stage.insist("status");
 
     let body = encode(&vec![encode(&Entry::Nonce(Hash::of(b"late")))]);
-    let mut slow = TcpStream::connect(stage.site.node("ledger-1").address(Service::Main)).unwrap();
     let (bearer, length) = (old.for_role(Party::Aggregator).shown_to(Party::Ledger), body.len());
     let head =
         format!("Connection: close\r\nAuthorization: Bearer {}\r\nContent-Length: {length}", bearer.reveal());
-    write!(slow, "POST /v1/entries HTTP/1.1\r\nHost: ledger\r\n{head}\r\n\r\n").unwrap();
+    let mut slow = stage.runtime.block_on(async {
+        let node = stage.site.node("ledger-1");
+        let dialer = stage.site.deployment().identity(&node).unwrap().dialer();
+        let (mut slow, _) = dialer.dial(&node.address(Service::Main)).await.unwrap();
+        slow.write_all(format!("POST /v1/entries HTTP/1.1\r\nHost: ledger\r\n{head}\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
+        slow.flush().await.unwrap();
+        slow
+    });
     stage.insist("role-tokens retire");
 
     let ledger = ("ledger-1", Party::Ledger);
@@ -50,7 +55,11 @@ fn assert_every_server_refuses_every_old_token(core: &str) {
     }
     // The ledger may have given up on it already.
     let mut answer = String::new();
-    _ = slow.write_all(&body).and_then(|()| slow.read_to_string(&mut answer));
+    _ = stage.runtime.block_on(async {
+        slow.write_all(&body).await?;
+        slow.flush().await?;
+        slow.read_to_string(&mut answer).await
+    });
     assert!(!answer.starts_with("HTTP/1.1 200"), "a slow request has outlasted the revocation");
 
     let servers = [

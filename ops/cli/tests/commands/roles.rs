@@ -15,7 +15,7 @@ use protocol::{
     },
 };
 use transport::{
-    BearerToken, Client, Method,
+    BearerToken, Method,
     Party::{self, Aggregator, Front, Issuer, Ledger, Monitor},
     RoleToken, StatusCode,
 };
@@ -93,8 +93,10 @@ impl Intruder {
             _ => Role::Issuer,
         };
         let nodes = self.site.deployment().topology().unwrap().nodes();
-        let address = nodes.iter().find(|node| node.role == role).unwrap().address(Service::Status);
-        let client = Client::plain().with_token(token).with_header(GROUP_HEADER, 0);
+        let node = nodes.iter().find(|node| node.role == role).unwrap();
+        let (address, identity) =
+            (node.address(Service::Status), self.site.deployment().identity(node).unwrap());
+        let client = identity.client().with_token(token).with_header(GROUP_HEADER, 0);
         persist(async || {
             let answer = client.call(method.clone(), &address, path, body.clone().into(), PATIENCE).await?;
             anyhow::ensure!(answer.status != StatusCode::SERVICE_UNAVAILABLE || path.ends_with("/lost"));

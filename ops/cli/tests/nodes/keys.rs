@@ -36,8 +36,12 @@ async fn keyring(stage: &Stage, node: &Process, build: Hash) -> Result<KeyringSu
     let config: NodeConfig =
         serde_json::from_slice(&fs::read(folder.path().join(Core::Segments.host_file()))?)?;
     let wanted = Wanted::OfNode { node: config.id.0, build, errand: KeyErrand::Describe };
-    let peer =
-        Peer::dial(&node.node().address(Service::Partials), Pass::of(&config.peer_seed), wanted).await?;
+    let peer = Peer::dial(
+        &node.node().address(Service::Partials),
+        &Pass::of(&config.peer_seed, config.token.plain_text()),
+        wanted,
+    )
+    .await?;
     Ok(decode(&peer.read_bytes().await?)?)
 }
 

@@ -11,7 +11,7 @@ use crate::{
 
 /// Its highest value on any node. Each must have it.
 async fn highest(stage: &Stage, name: &str) -> Result<u64> {
-    let client = Client::plain().with_token(stage.cluster.deployment().operator_token()?.for_metrics());
+    let client = Client::holding(stage.cluster.deployment().operator_token()?.for_metrics());
     let mut highest = 0;
     for address in nodes(stage).map(|node| node.node().address(Service::Status)) {
         let page = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await?.ok()?.body;

@@ -44,7 +44,7 @@ pub fn edit_settings(folder: &MachineFolder, edit: impl FnOnce(&mut NodeConfig))
 /// The way by which its peers reach the store of `node`.
 pub fn store_of(stage: &Stage, node: &Process) -> (NodeId, store::Remote) {
     let NodeConfig { id, token, listen_host, .. } = settings(&folder(stage, node));
-    let client = Client::plain().with_token(token.shown_to(Party::Aggregator));
+    let client = Client::holding(token.shown_to(Party::Aggregator));
     (id, store::Remote::new(client, id, listen_host, PATIENCE))
 }
 

@@ -189,13 +189,14 @@ async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_wi
 
     // One entry to a page, and a count of how often the third was asked for.
     let asked = Arc::new(AtomicU32::new(0));
+    let identity = cluster.identity(transport::Party::Aggregator);
     let group = |log: Vec<Entry>| {
         let asked = asked.clone();
         let page = async move |Path(from): Path<usize>| {
             asked.fetch_add((from == 2).into(), Relaxed);
             encode(&log.get(from).iter().map(|entry| Bytes::from(encode(entry))).collect::<Vec<_>>())
         };
-        Process::serve(&port, Router::new().route("/v1/log/{from}", get(page)))
+        Process::serve(&port, identity.clone(), Router::new().route("/v1/log/{from}", get(page)))
     };
     let liar = group(entries([0, 7, 2]));
     cluster.stop_witnesses_and_lose_their_copies();

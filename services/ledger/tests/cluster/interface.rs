@@ -155,6 +155,7 @@ async fn a_follower_that_starts_afresh_can_read_a_log_of_over_a_gibibyte() {
     };
     let _server = Process::serve(
         &port,
+        cluster.identity(Party::Ledger),
         axum::Router::new().route("/v1/follow/{size}/{time}", axum::routing::get(page)),
     );
     let ledger = Ledger::new(vec![port.address.clone()], &cluster.token);
@@ -190,7 +191,7 @@ async fn the_largest_blob_can_be_read_over_a_link_that_takes_longer_than_a_small
         tokio::time::sleep(std::time::Duration::from_micros(answer.body.len() as u64 / 10)).await;
         Ok::<_, StatusCode>((answer.status, answer.headers, answer.body))
     };
-    let _link = Process::serve(&link, axum::Router::new().fallback(carry));
+    let _link = Process::serve(&link, cluster.identity(Party::Ledger), axum::Router::new().fallback(carry));
     let far = Ledger::new(vec![link.address.clone()], &cluster.token);
     assert!(
         eventually("the blob", async || far.blob(Visibility::Public, &name).await.ok()).await == Some(blob)

@@ -11,7 +11,6 @@ use protocol::encode;
 use register::{
     Ballot, End, List, Message, Name, Outcome, Owner, Page, ProcessId, Request, Server, Setup, Status, Vote,
 };
-use transport::Client;
 
 use crate::rig::{Cluster, PATIENCE, Process, entries, eventually};
 
@@ -31,13 +30,18 @@ async fn stopped() -> Cluster {
 async fn face(cluster: &Cluster, name: &str) -> (Server, String) {
     let (folder, owners) = (cluster.path(name), [(Owner::Ledger, (&cluster.trust.ledger.log).into())].into());
     std::fs::create_dir(&folder).unwrap();
-    let setup =
-        Setup { folder, seed: [3; 32].into(), seats: cluster.seats(), owners, client: Client::plain() };
+    let setup = Setup {
+        folder,
+        seed: [3; 32].into(),
+        seats: cluster.seats(),
+        owners,
+        plain_text: transport::PlainText::Refused,
+    };
     let ((server, work), listener) =
         (Server::open(setup).unwrap(), transport::listen("127.0.0.1:0").await.unwrap());
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(work);
-    tokio::spawn(transport::serve(listener, server.routes()));
+    tokio::spawn(transport::serve_as(listener, cluster.witness_identity(3), server.routes()));
     eventually("it to catch up", async || (server.status() == Status::Ready).then_some(())).await;
     (server, address)
 }
@@ -47,13 +51,17 @@ fn lie<F: Future<Output = String> + Send>(
     cluster: &Cluster,
     choose: impl Fn(Request) -> F + Clone + Send + Sync + 'static,
 ) -> Process {
+    let client = cluster.witness_identity(3).client();
     let carry = async move |head: http::request::Parts, body: Bytes| {
         let address = choose(Request::decode(&body).unwrap()).await;
-        let answer =
-            Client::plain().send(&address, http::Request::from_parts(head, body), PATIENCE).await.unwrap();
+        let answer = client.send(&address, http::Request::from_parts(head, body), PATIENCE).await.unwrap();
         (answer.status, answer.headers, answer.body)
     };
-    Process::serve(&cluster.witness_ports[3], Router::new().route("/register", axum::routing::post(carry)))
+    Process::serve(
+        &cluster.witness_ports[3],
+        cluster.witness_identity(3),
+        Router::new().route("/register", axum::routing::post(carry)),
+    )
 }
 
 fn ballot(number: u64) -> Ballot {

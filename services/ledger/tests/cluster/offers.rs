@@ -41,7 +41,7 @@ fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process 
     let callers = cluster.token.callers_of(Party::Aggregator);
     let routes =
         Router::new().route(KEYS_PATH, post(give_key)).route(CHIP_PATH, axum::routing::get(evidence));
-    Process::serve(port, callers.guard(&[Party::Ledger], routes))
+    Process::serve(port, cluster.identity(Party::Aggregator), callers.guard(&[Party::Ledger], routes))
 }
 
 fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {
@@ -104,20 +104,23 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
 
 #[tokio::test]
 async fn a_leader_that_alone_cannot_reach_a_group_passes_the_lead_on() {
-    assert_offers_go_on(|_| None).await;
+    assert_offers_go_on(|_, _| None).await;
 }
 
 #[tokio::test]
 async fn a_leader_that_reaches_only_an_aggregator_without_a_quorum_passes_the_lead_on() {
     let refuse = async || transport::Problem::unavailable("unavailable", "it has no quorum");
-    assert_offers_go_on(|port| Some(Process::serve(port, Router::new().fallback(refuse)))).await;
+    assert_offers_go_on(|port, identity| {
+        Some(Process::serve(port, identity, Router::new().fallback(refuse)))
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_leader_whose_token_a_group_refuses_passes_the_lead_on() {
     let strangers = transport::RoleToken::generate().callers_of(Party::Aggregator);
     let routes = strangers.guard(&[Party::Ledger], Router::new().route(KEYS_PATH, post(async || ())));
-    assert_offers_go_on(|port| Some(Process::serve(port, routes))).await;
+    assert_offers_go_on(|port, identity| Some(Process::serve(port, identity, routes))).await;
 }
 
 #[tokio::test]
@@ -131,7 +134,7 @@ async fn while_tomorrow_has_no_offer_the_leader_says_why_its_group_gives_no_key(
 
     drop(group);
     let refuse = async || transport::Problem::bad_request("sick", "some words of its own");
-    let _sick = Process::serve(&port, Router::new().fallback(refuse));
+    let _sick = Process::serve(&port, cluster.identity(Party::Aggregator), Router::new().fallback(refuse));
     cluster.set_clock(START + 86_400, 1.0);
     eventually("the cause", async || {
         let problems = cluster.status(cluster.leader().await).await?.problems;
@@ -156,7 +159,7 @@ async fn publish_the_build(cluster: &Cluster) {
 }
 
 /// Each replica reaches the group at an address of its own. At the leader's it finds `instead`.
-async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
+async fn assert_offers_go_on(instead: impl FnOnce(&Port, transport::Identity) -> Option<Process>) {
     let (mut cluster, ports) = (Cluster::new(), [(); 3].map(|()| Port::reserve()));
     let mut ways = ports.each_ref().map(|port| Some(start_group(&cluster, port, 0, 0)));
     (0..4).for_each(|n| cluster.start_witness(n));
@@ -168,7 +171,7 @@ async fn assert_offers_go_on(instead: impl FnOnce(&Port) -> Option<Process>) {
     }
     let leader = cluster.leader().await;
     ways[leader] = None;
-    ways[leader] = instead(&ports[leader]);
+    ways[leader] = instead(&ports[leader], cluster.identity(Party::Aggregator));
 
     let now = Slot::at(START);
     publish_the_build(&cluster).await;

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -19,7 +20,7 @@ use tee_emulator::Vendor;
 use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
-use transport::{Client, Method, Party, Response, RoleToken, StatusCode};
+use transport::{Client, Identity, Method, Party, PlainText, Response, RoleToken, StatusCode};
 use witness_client::{Keeper, LogKey, Seat, Witness};
 
 /// Far longer than anything should take.
@@ -51,7 +52,7 @@ pub struct Cluster {
     peer_ports: [Port; 3],
     folder: TempDir,
     /// Shared, since polling with a connection apiece uses up the machine's ports.
-    client: Client,
+    client: OnceLock<Client>,
 }
 
 impl Port {
@@ -71,11 +72,11 @@ impl Process {
         Self(Some(runtime))
     }
 
-    pub fn serve(port: &Port, router: axum::Router) -> Self {
+    pub fn serve(port: &Port, identity: Identity, router: axum::Router) -> Self {
         let address = port.address.clone();
-        Self::start(
-            async move { match transport::serve(transport::listen(&address).await?, router).await {} },
-        )
+        Self::start(async move {
+            match transport::serve_as(transport::listen(&address).await?, identity, router).await {}
+        })
     }
 }
 
@@ -111,7 +112,7 @@ impl Cluster {
             ports: std::array::from_fn(|_| Port::reserve()),
             peer_ports: std::array::from_fn(|_| Port::reserve()),
             folder: TempDir::new().unwrap(),
-            client: Client::plain(),
+            client: OnceLock::new(),
         };
         cluster.set_clock(START, 1.0);
         cluster
@@ -230,7 +231,8 @@ impl Cluster {
     ) {
         self.witnesses[n] = None;
         let (config, inner) = (self.witness_config(n, "clock"), Port::reserve());
-        let (outer, address, client) = (config.listen.clone(), inner.address.clone(), Client::plain());
+        let (outer, address, client) =
+            (config.listen.clone(), inner.address.clone(), config.identity().client());
         let carry = async move |request: axum::extract::Request| {
             let (head, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.ok();
@@ -241,14 +243,23 @@ impl Cluster {
             answer.map(|answer| (answer.status, answer.headers, answer.body)).or(Err(StatusCode::BAD_GATEWAY))
         };
         self.witnesses[n] = Some(Process::start(async move {
-            tokio::spawn(transport::serve(
+            tokio::spawn(transport::serve_as(
                 transport::listen(&outer).await?,
+                config.identity(),
                 axum::Router::new().fallback(carry),
             ));
             witness::run(witness::Config { listen: inner.address.clone(), ..config }, keeper::routes).await?;
             drop(inner);
             Ok(())
         }));
+    }
+
+    pub fn identity(&self, server: Party) -> Identity {
+        self.token.callers_of(server).identity(self.token.plain_text())
+    }
+
+    pub fn witness_identity(&self, n: usize) -> Identity {
+        self.witness_config(n, "clock").identity()
     }
 
     fn witness_config(&self, n: usize, clock: &str) -> witness::Config {
@@ -260,6 +271,7 @@ impl Cluster {
             folder: self.path(&format!("witness-{n}")),
             clock_plan: Some(self.path(clock)),
             policy: self.trust.ledger.clone(),
+            plain_text: self.token.plain_text(),
             peers: self.witness_addresses(),
         }
     }
@@ -288,7 +300,7 @@ impl Cluster {
     }
 
     pub async fn call(&self, n: usize, method: Method, path: &str, body: Vec<u8>) -> Option<Response> {
-        let client = self.client.clone().with_token(self.token.shown_to(Party::Ledger));
+        let client = self.client.get_or_init(|| Client::holding(self.token.shown_to(Party::Ledger)));
         client.call(method, &self.ports[n].address, path, Bytes::from(body), PATIENCE).await.ok()
     }
 
@@ -374,7 +386,7 @@ impl Cluster {
 
     /// The keepers, as the ledger calls them.
     pub fn registers(&self) -> Keepers {
-        Keepers::of_owner(&self.client, &self.seats(), Owner::Ledger, &[9; 32]).unwrap()
+        Keepers::of_owner(PlainText::Refused, &self.seats(), Owner::Ledger, &[9; 32]).unwrap()
     }
 
     pub fn seats(&self) -> Vec<register::Seat> {
@@ -384,7 +396,10 @@ impl Cluster {
 
     pub fn witness(&self, n: usize) -> Witness {
         let Policy { log, witnesses, .. } = self.trust.ledger.clone();
-        let client = self.client.clone().with_token(LogKey::new(&[9; 32].into()).token_for(&witnesses[n]));
+        let client = self
+            .witness_identity(n)
+            .client()
+            .with_token(LogKey::new(&[9; 32].into()).token_for(&witnesses[n], PlainText::Refused));
         Witness::new(client, &self.witness_ports[n].address, witnesses[n].clone(), log)
     }
 
@@ -393,7 +408,9 @@ impl Cluster {
         let Policy { log, witnesses, .. } = self.trust.ledger.clone();
         let seat = Seat { key: witnesses[n].clone(), address: self.witness_ports[n].address.clone() };
         Keeper::new(
-            self.client.clone().with_token(LogKey::new(&[9; 32].into()).token_for(&seat.key)),
+            self.witness_identity(n)
+                .client()
+                .with_token(LogKey::new(&[9; 32].into()).token_for(&seat.key, PlainText::Refused)),
             &seat,
             log,
         )

@@ -29,7 +29,11 @@ async fn lost_entries_come_from_any_aggregator_though_the_first_has_an_empty_dis
         let page = async move |Path(from): Path<u32>| {
             encode(&Vec::from_iter(entries(from..held).iter().map(encode)))
         };
-        Process::serve(port, Router::new().route(&format!("{LOG_PATH}/{{from}}"), get(page)))
+        Process::serve(
+            port,
+            cluster.identity(transport::Party::Aggregator),
+            Router::new().route(&format!("{LOG_PATH}/{{from}}"), get(page)),
+        )
     });
     let mut cluster = cluster.started();
     cluster.append(&entries(0..3)).await;
@@ -51,7 +55,7 @@ async fn a_machine_that_was_replaced_stands_down_and_says_so() {
         ..cluster.config(cluster.leader().await)
     };
     let _old = Process::start(ledger::run(old, std::future::pending()));
-    let client = transport::Client::plain().with_token(cluster.token.shown_to(transport::Party::Ledger));
+    let client = transport::Client::holding(cluster.token.shown_to(transport::Party::Ledger));
     eventually("it to stand down", async || {
         let answer = client.call(
             transport::Method::GET,

@@ -36,7 +36,11 @@ async fn any_three_witnesses_are_enough_and_the_fourth_is_brought_along_later() 
         pending::<()>().await
     };
     let frozen = Router::new().route("/add-checkpoint", post(freeze)).fallback(pending::<()>);
-    let frozen = Process::serve(&cluster.witness_ports[0], frozen.with_state(calls.clone()));
+    let frozen = Process::serve(
+        &cluster.witness_ports[0],
+        cluster.witness_identity(0),
+        frozen.with_state(calls.clone()),
+    );
     cluster.power_cut(|_| ());
     for n in 2..22 {
         cluster.append(&entries([n])).await;
@@ -50,7 +54,11 @@ async fn any_three_witnesses_are_enough_and_the_fourth_is_brought_along_later() 
         let other = Checkpoint::empty(request.note.lines().next().unwrap());
         Ok(Signer::witness("witness-0", &[0; 32]).cosign(&other, START))
     };
-    cluster.witnesses[0] = Some(Process::serve(&cluster.witness_ports[0], Router::new().fallback(lie)));
+    cluster.witnesses[0] = Some(Process::serve(
+        &cluster.witness_ports[0],
+        cluster.witness_identity(0),
+        Router::new().fallback(lie),
+    ));
     for n in 22..30 {
         cluster.append(&entries([n])).await;
     }

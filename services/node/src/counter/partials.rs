@@ -127,8 +127,8 @@ impl Sources for Errands<'_> {
         lock(&self.stores.node.counter.preferred).insert(group, address.to_owned());
     }
 
-    fn pass(&self) -> Pass {
-        self.stores.node.keys.pass
+    fn pass(&self) -> &Pass {
+        &self.stores.node.keys.pass
     }
 
     fn sealing_key(&self) -> Result<SealingKeyId, Setback> {

@@ -100,7 +100,14 @@ impl Keys {
             chip.add(build.enclave.clone()).await?;
         }
         let (builds, (needed, failures)) = (watch::Sender::new(builds), Default::default());
-        Ok(Self { launcher, builds, needed, failures, chip, pass: Pass::of(&config.peer_seed) })
+        Ok(Self {
+            launcher,
+            builds,
+            needed,
+            failures,
+            chip,
+            pass: Pass::of(&config.peer_seed, config.token.plain_text()),
+        })
     }
 
     /// The enclave of the build with this measurement, if this node runs it.
@@ -230,7 +237,7 @@ pub(crate) async fn run(node: Arc<Node>) -> anyhow::Result<()> {
     let (keys, listener) = (&node.keys, transport::listen(&node.config.listen_partials).await?);
     tokio::select! {
         ended = builds::run(&node) => Err(ended),
-        () = enclave_host::peers::serve(listener, keys.pass, node.clone()) => Ok(()),
+        () = enclave_host::peers::serve(listener, keys.pass.clone(), node.clone()) => Ok(()),
         () = keys.chip.keep_current(&node.ledger, &node.trust) => Ok(()),
     }
 }

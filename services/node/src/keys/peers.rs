@@ -95,7 +95,7 @@ impl<'a> Other<'a> {
 
     async fn dial(&self, errand: KeyErrand) -> io::Result<Peer> {
         let wanted = Wanted::OfNode { node: self.id.0, build: self.build.measurement, errand };
-        Peer::dial(&self.address, self.node.keys.pass, wanted).await
+        Peer::dial(&self.address, &self.node.keys.pass, wanted).await
     }
 }
 

@@ -16,7 +16,7 @@ use axum::{
 use tempfile::TempDir;
 use tlog::Policy;
 use tokio::{net::TcpListener, task::JoinHandle};
-use transport::{Bytes, Client, HeaderMap, Method, StatusCode};
+use transport::{Bytes, Client, HeaderMap, Method, PlainText, StatusCode};
 use witness::Config;
 use witness_client::{Cosignature, Error, Keeper, LogKey, Seat, Witness};
 
@@ -70,6 +70,8 @@ impl Rig {
     pub fn config(&self, index: usize) -> Config {
         Config {
             segments_key: None,
+            // The switchboard reads and replays what passes, as a network can while a deployment is upgraded.
+            plain_text: PlainText::Tolerated,
             name: format!("w{index}"),
             seed: [index as u8; 32].into(),
             listen: "127.0.0.1:0".into(),
@@ -127,14 +129,19 @@ impl Rig {
     }
 
     pub fn client(&self, index: usize) -> Witness {
-        let client = Client::plain().with_token(log_key().token_for(&signer(index).vkey()));
+        let client =
+            Client::plain().with_token(log_key().token_for(&signer(index).vkey(), PlainText::Tolerated));
         Witness::new(client, &self.address(index), signer(index).vkey(), log().vkey())
     }
 
     /// The keeper in that witness's process.
     pub fn keeper(&self, index: usize) -> Keeper {
         let seat = Seat { key: signer(index).vkey(), address: self.address(index) };
-        Keeper::new(Client::plain().with_token(log_key().token_for(&seat.key)), &seat, log().vkey())
+        Keeper::new(
+            Client::plain().with_token(log_key().token_for(&seat.key, PlainText::Tolerated)),
+            &seat,
+            log().vkey(),
+        )
     }
 
     pub async fn cosign(&self, index: usize, branch: &Branch, size: u64) -> Result<Cosignature, Error> {

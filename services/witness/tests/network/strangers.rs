@@ -9,7 +9,7 @@ use tokio::{
     task::JoinSet,
     time::timeout,
 };
-use transport::{Bytes, Client, Method, StatusCode};
+use transport::{Bytes, Client, Method, PlainText, StatusCode};
 
 use crate::{
     common::{Branch, signer},
@@ -52,7 +52,7 @@ fn a_witness_cosigns_again_after_a_burst_of_probes_and_replays() {
 #[tokio::test]
 async fn pages_of_entries_are_only_for_the_log_and_its_token_for_this_witness() {
     let rig = Rig::at(&Branch::main(), 5).await;
-    let anothers = Client::plain().with_token(log_key().token_for(&signer(1).vkey()));
+    let anothers = Client::plain().with_token(log_key().token_for(&signer(1).vkey(), PlainText::Tolerated));
     for client in [Client::plain(), anothers] {
         for (method, path) in
             [(Method::POST, "/add-entries"), (Method::GET, "/entries/0"), (Method::POST, "/promise")]

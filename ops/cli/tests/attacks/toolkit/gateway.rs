@@ -8,7 +8,7 @@ use std::{
 use protocol::{Close, Closing, Entry, Release, ReleaseEntry, decode, encode};
 use transport::{Bytes, Method, Replicas, StatusCode};
 
-use super::{Log, TIMEOUT, find, impostor, network::Impostor, wait};
+use super::{Log, TIMEOUT, find, impostor_as, network::Impostor, wait};
 
 /// Keeps a group from spinning on a ledger that answers at once.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -44,10 +44,12 @@ struct State {
 }
 
 impl Gateway {
-    pub fn to(ledger: Replicas) -> Self {
+    pub fn to(ledger: Replicas, identity: transport::Identity) -> Self {
         let state = Arc::<Mutex<State>>::default();
         let (shared, to) = (state.clone(), ledger.clone());
-        let server = impostor(move |method, path, body| pass(shared.clone(), to.clone(), method, path, body));
+        let server = impostor_as(identity, move |method, path, body| {
+            pass(shared.clone(), to.clone(), method, path, body)
+        });
         Self { state, ledger, server }
     }
 

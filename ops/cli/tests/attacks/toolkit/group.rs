@@ -48,8 +48,7 @@ impl Group {
         let replicas: Vec<_> = machines.map(|(node, folder)| Replica::new(node, folder, operator)).collect();
         // The gateway passes requests on under the group's own token, so the ledger allows no more than it would.
         let host = replicas[0].host();
-        let ledger =
-            Replicas::new(Client::plain().with_token(host.token.shown_to(Party::Ledger)), host.ledger);
+        let ledger = Replicas::new(Client::holding(host.token.shown_to(Party::Ledger)), host.ledger);
         Self::behind_gateway(replicas, ledger, log_seed, None)
     }
 
@@ -180,7 +179,8 @@ impl Group {
         log_seed: Seed,
         home: Option<(TempDir, Loopback)>,
     ) -> Self {
-        let gateway = Gateway::to(ledger.clone());
+        let identity = replicas[0].operator.callers_of(Party::Ledger).identity(transport::PlainText::Refused);
+        let gateway = Gateway::to(ledger.clone(), identity);
         replicas.iter().for_each(|replica| replica.edit_host(|host| host.ledger = vec![gateway.address()]));
         Self { replicas, gateway, ledger, log_seed, _home: home }
     }
@@ -188,7 +188,7 @@ impl Group {
 
 impl Replica {
     fn new(node: Node, folder: MachineFolder, operator: &RoleToken) -> Self {
-        let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
+        let client = Client::holding(operator.shown_to(Party::Aggregator));
         let client = client.with_header(GROUP_HEADER, node.group.unwrap().0);
         let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
         Self { process, folder, operator: operator.clone(), client }
@@ -243,7 +243,7 @@ impl Replica {
 
     /// Its page of metrics.
     pub fn metrics(&self) -> String {
-        let client = Client::plain().with_token(self.operator.for_metrics());
+        let client = Client::holding(self.operator.for_metrics());
         let page =
             wait(client.call(Method::GET, &self.address(Service::Main), "/metrics", Bytes::new(), TIMEOUT));
         String::from_utf8(page.unwrap().ok().unwrap().body.into()).unwrap()

@@ -19,7 +19,7 @@ use std::{
 pub use gateway::Held;
 pub use group::{Group, Replica};
 pub use log::Log;
-pub use network::{Turn, Wiretap, impostor};
+pub use network::{Turn, Wiretap, impostor, impostor_as};
 pub use operator::{Operator, Phone, Setup, TALLY, genuine_binary};
 pub use peephole::{Peephole, Seen, http2, https_from};
 use protocol::{Day, Slots};

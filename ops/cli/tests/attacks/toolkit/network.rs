@@ -9,7 +9,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
 };
-use transport::{Bytes, Method, StatusCode};
+use transport::{Bytes, Identity, Method, StatusCode, Stream};
 
 use super::{RUNTIME, TIMEOUT, wait};
 
@@ -19,7 +19,7 @@ pub struct Impostor {
     _task: JoinSet<std::convert::Infallible>,
 }
 
-/// Records every byte on the links that go through it.
+/// Records every byte on the links that go through it. It has the hosts' keys, so it sees inside their TLS.
 #[derive(Default)]
 pub struct Wiretap {
     connections: Arc<Mutex<Vec<Vec<Turn>>>>,
@@ -39,12 +39,27 @@ pub fn impostor<F>(answer: impl Fn(Method, String, Bytes) -> F + Clone + Send + 
 where
     F: Future<Output = (StatusCode, Bytes)> + Send,
 {
+    impostor_as(None, answer)
+}
+
+/// The same, with the keys of one of the deployment's servers.
+pub fn impostor_as<F>(
+    identity: impl Into<Option<Identity>>,
+    answer: impl Fn(Method, String, Bytes) -> F + Clone + Send + Sync + 'static,
+) -> Impostor
+where
+    F: Future<Output = (StatusCode, Bytes)> + Send,
+{
     let handler = move |method: Method, uri: Uri, body: Body| async move {
         let body = transport::read_body(body, usize::MAX, TIMEOUT).await.unwrap_or_default();
         answer(method, uri.path().to_owned(), body).await
     };
     let ((listener, address), mut task) = (listen(), JoinSet::new());
-    task.spawn_on(transport::serve(listener, Router::new().fallback(handler)), RUNTIME.handle());
+    let router = Router::new().fallback(handler);
+    match identity.into() {
+        Some(identity) => task.spawn_on(transport::serve_as(listener, identity, router), RUNTIME.handle()),
+        None => task.spawn_on(transport::serve(listener, router), RUNTIME.handle()),
+    };
     Impostor { address, _task: task }
 }
 
@@ -53,10 +68,12 @@ impl Wiretap {
     pub fn tap(&mut self, link: Link<'_>) -> String {
         let (to, target) = ((link.to.role, link.service), link.to.address(link.service));
         let ((listener, address), connections) = (listen(), self.connections.clone());
+        let is_public = link.to.role.services().contains(&Service::Status);
+        let identity = (!is_public && link.service != Service::Peers).then(|| link.identity.clone());
         let accept = async move {
             let mut relays = JoinSet::new();
             while let Ok((caller, _)) = listener.accept().await {
-                relays.spawn(relay(caller, target.clone(), to, connections.clone()));
+                relays.spawn(relay(caller, target.clone(), identity.clone(), to, connections.clone()));
             }
         };
         self.proxies.spawn_on(accept, RUNTIME.handle());
@@ -71,11 +88,19 @@ impl Wiretap {
 async fn relay(
     caller: TcpStream,
     target: String,
+    identity: Option<Identity>,
     to: (Role, Service),
     connections: Arc<Mutex<Vec<Vec<Turn>>>>,
 ) -> io::Result<()> {
-    let mut ends = [caller, TcpStream::connect(target).await?];
-    ends.iter().try_for_each(|end| end.set_nodelay(true))?;
+    caller.set_nodelay(true)?;
+    let mut ends: [Stream; 2] = match identity {
+        Some(identity) => [identity.accept(caller).await?.0, identity.dialer().dial(&target).await?.0],
+        None => {
+            let callee = TcpStream::connect(target).await?;
+            callee.set_nodelay(true)?;
+            [Box::new(caller), Box::new(callee)]
+        }
+    };
     let number = {
         let mut connections = connections.lock().unwrap();
         connections.push(Vec::new());
@@ -96,7 +121,9 @@ async fn relay(
             }
             turns => turns.push(Turn { to, is_answer, bytes: bytes.to_vec() }),
         }
-        if is_answer { caller } else { callee }.write_all(bytes).await?;
+        let end = if is_answer { caller } else { callee };
+        end.write_all(bytes).await?;
+        end.flush().await?;
     }
 }
 

@@ -56,7 +56,7 @@ impl Stage {
         let (site, mut links) = (Site::empty(), Links::default());
         let clocks = ["clock.json", WITNESSES_CLOCK].map(|name| site.path(name));
         clocks.iter().for_each(|clock| ClockPlan::default().write(clock).unwrap());
-        let mut dial = |Link { from, to, service }: Link<'_>| match from.role == to.role {
+        let mut dial = |Link { from, to, service, .. }: Link<'_>| match from.role == to.role {
             true => to.address(service),
             false => {
                 let cut_by = vec![link_name(from.role, to.role)];

@@ -6,6 +6,7 @@ pub mod fixture;
 mod format_2;
 mod settings;
 mod to_nodes;
+mod to_tls;
 
 use std::fs;
 

@@ -18,8 +18,7 @@ use bytes::Bytes;
 use enclave_host::Enclave;
 use enclave_host::preparing::Due;
 use protocol::{
-    Entry, GroupId, Hash, KeyTerms, Receipt, Slot, Slots, Verdict, Watermark, decode, encode,
-    service::Outcome,
+    Entry, GroupId, Hash, KeyTerms, Receipt, Slot, Slots, Verdict, Watermark, encode, service::Outcome,
 };
 use replica::{Generation, Loss, Part, StateMachine};
 use serde::de::DeserializeOwned;
@@ -76,7 +75,10 @@ impl Group {
         let sealing_key = enclave.call_blocking(Request::GenerateSealingKey(TODAY)).unwrap();
         let chip = Arc::new(BrokenChip::steal_from(&enclave, chip_secret));
 
-        let (folder, pass) = (Arc::new(TempDir::new().unwrap()), decode(&[0; 32]).unwrap());
+        let (folder, pass) = (
+            Arc::new(TempDir::new().unwrap()),
+            enclave_host::peers::Pass::of(&[0; 32].into(), transport::PlainText::Refused),
+        );
         let keyring = Keyring::new(enclave.clone(), started.nonce, folder.path(), Vec::new(), pass).into();
         let context = Context {
             trust: world.catalog.trust().clone(),

@@ -1,0 +1,285 @@
+//! TLS 1.3 between a deployment's servers, and from its operator and monitors to them.
+//!
+//! A caller knows the Ed25519 key that its server must prove, so there is no authority, and nothing names an address or
+//! expires. Each key has a name and a certificate only so that stock clients, such as Prometheus, can check it too.
+
+use std::{io, sync::Arc};
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair,
+    KeyUsagePurpose, PublicKeyData, SignatureAlgorithm,
+};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    crypto::aws_lc_rs::{default_provider, sign::any_eddsa_type},
+    pki_types::ServerName,
+    server::{ClientHello, ResolvesServerCert},
+    sign::CertifiedKey,
+    version::TLS13,
+};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Client, PeerCertificate, proxy, whereabouts};
+
+/// The first byte of every TLS connection.
+const HANDSHAKE: u8 = 22;
+
+/// Whether a link may do without TLS.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PlainText {
+    /// It may if the other end has none, as in a628eab1 and 0a02a54c. A file that does not say is of those releases.
+    #[default]
+    Tolerated,
+    /// Never.
+    Refused,
+}
+
+/// The public key that a server must prove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ServerKey([u8; 32]);
+
+/// A server's secret keys. A caller asks for one by its [name](ServerKey::name).
+#[derive(Clone, Debug)]
+pub struct Identity {
+    tls: Arc<ServerConfig>,
+    first: ServerKey,
+    pub(crate) plain_text: PlainText,
+}
+
+/// Opens connections.
+#[derive(Clone)]
+pub struct Dialer {
+    tls: Option<TlsConnector>,
+    /// Without one, the server's name is the host that is dialled.
+    pinned: Option<(ServerKey, PlainText)>,
+    pub(crate) heeds_proxy: bool,
+}
+
+/// A connection, with or without TLS. What is written must be flushed.
+pub type Stream = Box<dyn Duplex>;
+
+/// What a [`Stream`] can do.
+pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Duplex for T {}
+
+/// Something answered, but not the server that was meant.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Stranger {
+    #[error("it does not speak TLS")]
+    NoTls,
+    #[error("it has another key, so it is another deployment's or does not know this token")]
+    WrongKey,
+}
+
+#[derive(Debug)]
+struct ByName(Vec<(String, Arc<CertifiedKey>)>);
+
+impl PlainText {
+    /// Whether it is [`Self::Tolerated`].
+    pub fn is_tolerated(&self) -> bool {
+        *self == Self::Tolerated
+    }
+}
+
+impl ServerKey {
+    /// That of the server whose secret is `seed`.
+    pub fn of(seed: &[u8; 32]) -> Self {
+        Self(pair(seed).public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    /// The server's name in TLS. No resolver knows it.
+    pub fn name(&self) -> String {
+        format!("{}.tally.internal", hex::encode(&self.0[..8]))
+    }
+
+    /// A root certificate, for a stock client to trust.
+    pub fn root_pem(&self) -> String {
+        self.root().pem()
+    }
+
+    /// A root's own signature is never checked, so any key may make it.
+    fn root(&self) -> rcgen::Certificate {
+        self.as_root()
+            .signed_by(self, &Issuer::new(self.as_root(), signer(&[0; 32])))
+            .expect("it is well formed")
+    }
+
+    fn as_root(&self) -> CertificateParams {
+        let mut root = CertificateParams::default();
+        root.distinguished_name.push(DnType::CommonName, format!("Root of {}", self.name()));
+        root.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        root.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        root.key_identifier_method = KeyIdMethod::PreSpecified(self.0[..20].to_vec());
+        root
+    }
+}
+
+impl From<&[u8; 32]> for ServerKey {
+    fn from(public: &[u8; 32]) -> Self {
+        Self(*public)
+    }
+}
+
+impl PublicKeyData for ServerKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &rcgen::PKCS_ED25519
+    }
+}
+
+impl Identity {
+    /// That of a server with one key. The key may sign other things too, if none can be read as a certificate or begins with
+    /// 64 spaces.
+    pub fn of(seed: &[u8; 32], plain_text: PlainText) -> Self {
+        Self::with_keys(&[*seed], plain_text)
+    }
+
+    /// There must be one at least.
+    pub(crate) fn with_keys(seeds: &[[u8; 32]], plain_text: PlainText) -> Self {
+        let tls = ServerConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider speaks TLS 1.3")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(ByName(seeds.iter().map(certify).collect())));
+        Self { tls: tls.into(), first: ServerKey::of(&seeds[0]), plain_text }
+    }
+
+    /// Dials servers that have this identity.
+    pub fn dialer(&self) -> Dialer {
+        Dialer::to(self.first, self.plain_text)
+    }
+
+    /// Calls them, with no token.
+    pub fn client(&self) -> Client {
+        Client::to(self.first, self.plain_text)
+    }
+
+    /// Makes the handshake on a connection that is not for HTTP, and says whether there was one. The caller bounds its time.
+    pub async fn accept(&self, socket: impl Duplex) -> io::Result<(Stream, bool)> {
+        match self.greet(socket).await? {
+            (_, false) if !self.plain_text.is_tolerated() => Err(io::Error::other(Stranger::NoTls)),
+            greeted => Ok(greeted),
+        }
+    }
+
+    /// Makes the handshake if the client begins one, and says whether it did.
+    pub(crate) async fn greet(&self, socket: impl Duplex) -> io::Result<(Stream, bool)> {
+        // Longer reads go round this buffer.
+        let mut socket = BufReader::with_capacity(1, socket);
+        if socket.fill_buf().await? != [HANDSHAKE] {
+            return Ok((Box::new(socket), false));
+        }
+        Ok((Box::new(TlsAcceptor::from(self.tls.clone()).accept(socket).await?), true))
+    }
+}
+
+impl ResolvesServerCert for ByName {
+    /// A client that names no key of ours gets the first, and may judge it or not.
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let named = self.0.iter().find(|(name, _)| Some(&**name) == hello.server_name());
+        named.or(self.0.first()).map(|(_, key)| key.clone())
+    }
+}
+
+impl Dialer {
+    pub(crate) fn new(tls: Option<Arc<ClientConfig>>) -> Self {
+        Self { tls: tls.map(TlsConnector::from), pinned: None, heeds_proxy: false }
+    }
+
+    pub(crate) fn to(key: ServerKey, plain_text: PlainText) -> Self {
+        let mut roots = RootCertStore::empty();
+        roots.add(key.root().into()).expect("it is well formed");
+        let tls = ClientConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider speaks TLS 1.3")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Self { pinned: Some((key, plain_text)), ..Self::new(Some(tls.into())) }
+    }
+
+    /// Connects to `host:port`, and says whether that is by TLS. The caller bounds its time.
+    pub async fn dial(&self, address: &str) -> io::Result<(Stream, bool)> {
+        use io::ErrorKind::{ConnectionReset, UnexpectedEof};
+        let may_fall_back = self.pinned.is_some_and(|(_, plain_text)| plain_text.is_tolerated());
+        match self.open(address).await {
+            // In a release without TLS, a port that is not for HTTP answers a handshake with nothing.
+            Err(error) if may_fall_back && matches!(error.kind(), ConnectionReset | UnexpectedEof) => {
+                Ok((self.connect(&whereabouts(address)).await?, false))
+            }
+            opened => opened.map(|(stream, peer)| (stream, peer.is_some())),
+        }
+    }
+
+    pub(crate) async fn open(&self, address: &str) -> io::Result<(Stream, Option<PeerCertificate>)> {
+        // A machine that has moved has a certificate for its new host.
+        let address = &*whereabouts(address);
+        let socket = self.connect(address).await?;
+        let Some(tls) = &self.tls else { return Ok((socket, None)) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
+        let name = self.pinned.map_or_else(|| host.to_owned(), |(key, _)| key.name());
+        let error = match tls.connect(ServerName::try_from(name).map_err(io::Error::other)?, socket).await {
+            Ok(stream) => {
+                let peer = PeerCertificate::of(stream.get_ref().1);
+                return Ok((Box::new(stream), peer));
+            }
+            Err(error) => error,
+        };
+        let Some((_, plain_text)) = self.pinned else { return Err(error) };
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::InvalidMessage(_)) if plain_text.is_tolerated() => {
+                Ok((self.connect(address).await?, None))
+            }
+            Some(rustls::Error::InvalidMessage(_)) => Err(io::Error::other(Stranger::NoTls)),
+            Some(rustls::Error::InvalidCertificate(_)) => Err(io::Error::other(Stranger::WrongKey)),
+            _ => Err(error),
+        }
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Stream> {
+        if self.heeds_proxy
+            && let Some(proxy) = proxy::for_address(address, self.tls.is_some())?
+        {
+            return Ok(Box::new(proxy::tunnel(&proxy, address).await?));
+        }
+        let socket = TcpStream::connect(address).await?;
+        // Dialling a closed local port can, rarely, pick that very port to dial from. Keeping such a
+        // socket would stop the port's server from starting.
+        if socket.local_addr()? == socket.peer_addr()? {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        socket.set_nodelay(true)?;
+        Ok(Box::new(socket))
+    }
+}
+
+/// The key signs its own certificate, as its root.
+fn certify(seed: &[u8; 32]) -> (String, Arc<CertifiedKey>) {
+    let (public, secret) = (ServerKey::of(seed), signer(seed));
+    let mut leaf = CertificateParams::new([public.name()]).expect("it is a host's name");
+    leaf.distinguished_name.push(DnType::CommonName, public.name());
+    leaf.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    leaf.use_authority_key_identifier_extension = true;
+    let leaf = leaf.signed_by(&public, &Issuer::new(public.as_root(), &secret)).expect("it is well formed");
+    let secret = any_eddsa_type(&secret.serialized_der().into()).expect("it is an Ed25519 key");
+    (public.name(), CertifiedKey::new(vec![leaf.into()], secret).into())
+}
+
+fn pair(seed: &[u8; 32]) -> Ed25519KeyPair {
+    Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed")
+}
+
+fn signer(seed: &[u8; 32]) -> KeyPair {
+    let der = pair(seed).to_pkcs8v1().expect("a key can be encoded");
+    KeyPair::try_from(der.as_ref()).expect("it is an Ed25519 key")
+}

@@ -1,0 +1,80 @@
+//! A deployment from a release without TLS refuses plain text, and every token that travelled so, once its tokens are rotated.
+
+use deployment::{Binaries, Cluster, Role, Service, read_toml};
+use platform::FencingToken;
+use transport::{Bytes, Client, Method, PlainText, StatusCode};
+use witness_client::LogKey;
+
+use super::fixture::{Fixture, with_archive, with_fixture};
+use crate::{
+    links::until_prometheus_scrapes_all_over_tls,
+    monitoring::shell,
+    running::persist,
+    site::{PATIENCE, TALLY, eventually},
+};
+
+fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
+    let (deployment, runtime) = (site.deployment(), tokio::runtime::Runtime::new().unwrap());
+    let ask = |client: Client, node: &str, path: &str| {
+        let address = site.node(node).address(Service::Status);
+        runtime
+            .block_on(persist(async || {
+                client.call(Method::GET, &address, path, Bytes::new(), PATIENCE).await
+            }))
+            .status
+    };
+    let ledger: ledger::Config = read_toml(&deployment.machine("ledger-1").config(Role::Ledger)).unwrap();
+    let issuer: issuer::Config = read_toml(&deployment.machine("issuer-1").config(Role::Issuer)).unwrap();
+    let witness = &ledger.trust.ledger.witnesses[0];
+    let registers = format!("/v1/registers?term={}", FencingToken::default());
+    let refusals = || {
+        let with = |token| Client::to(witness.public_key(), PlainText::Refused).with_token(token);
+        let logs_token = LogKey::new(&ledger.log_seed).token_for(witness, PlainText::Tolerated);
+        let plain = Client::plain().with_token(deployment.operator_token().unwrap().for_metrics());
+        [
+            ask(plain.clone(), "ledger-1", "/metrics") == StatusCode::FORBIDDEN,
+            ask(plain, witness.name(), "/metrics") == StatusCode::FORBIDDEN,
+            ask(with(logs_token), witness.name(), "/entries/0") == StatusCode::UNAUTHORIZED,
+            ask(with(issuer.witnesses[witness.name()].token.clone()), witness.name(), &registers)
+                == StatusCode::UNAUTHORIZED,
+        ]
+    };
+
+    // This gives a folder of release 0.1 its files for probes.
+    let up = site.up();
+    assert!(eventually(|| site.run("status")).contains("without TLS"));
+    assert_eq!(refusals(), [false; 4]);
+    drop(up);
+    shell(site, "mkdir elsewhere; tar -C tally-local/machines --exclude=data -c . | tar -C elsewhere -x", "");
+    let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+    for step in ["add", "switch", "retire"] {
+        eventually(|| site.run(&format!("role-tokens {step}")));
+        cluster.present().for_each(|process| process.restart().unwrap());
+        eventually(|| site.run("status"));
+    }
+    assert!(!eventually(|| site.run("status")).contains("without TLS"));
+    assert_eq!(refusals(), [true; 4]);
+    runtime.block_on(until_prometheus_scrapes_all_over_tls(site));
+
+    for role in ["witness", "issuer", "relay"] {
+        site.ok(&format!("machine update tally-local/machines/{role}-1 --dir elsewhere/{role}-1"));
+        let settings =
+            |folder| read_toml::<toml::Table>(&site.path(&format!("{folder}/{role}-1/{role}.toml"))).unwrap();
+        assert_eq!(settings("elsewhere"), settings("tally-local/machines"));
+    }
+}
+
+#[test]
+fn from_release_0_1() {
+    with_fixture(assert_a_rotation_ends_plain_text);
+}
+
+#[test]
+fn from_format_2_with_raft() {
+    with_archive("deployments-format-2.tar.xz", Some("raft"), assert_a_rotation_ends_plain_text);
+}
+
+#[test]
+fn from_format_2_with_nodes() {
+    with_archive("deployments-format-2.tar.xz", Some("segments"), assert_a_rotation_ends_plain_text);
+}
