@@ -34,6 +34,7 @@ Where a later decision replaced part of a page, this index says so.
 - [The recovery secret](the-recovery-secret.md)
 - [Issuing tokens](issuing-tokens.md). Replaced in part (daily tokens and the register's file): see [tokens-for-a-run-of-days](tokens-for-a-run-of-days.md).
 - [Verdicts on late uploads](verdicts-on-late-uploads.md)
+- [Verdicts that need no key](verdicts-without-a-key.md)
 - [One table of ids](one-table-of-ids.md)
 - [Spending a token once](spending-tokens.md). Replaced in part (the two sets of ids): see [one-table-of-ids](one-table-of-ids.md).
 - [One lineup a day](one-lineup-a-day.md)

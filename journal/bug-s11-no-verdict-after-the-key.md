@@ -8,8 +8,8 @@ The phone sees the same whether the request was lost or only the answer. To carr
 It tries three times in a run, carries an upload of which no byte left, and sends an old one again before it believes that the key is gone.
 A run that is likely to be the day's last now goes on for its spare seconds, with pauses that double from 3 s. We have not measured what that gains in a fleet.
 
-## Why the rest is not fixed
-None of these was built.
+## Why we first left the rest
+None of these was built then.
 
 | Option | Verdict |
 |---|---|
@@ -18,3 +18,14 @@ None of these was built.
 | A new connection for each upload, so that a dead link shows before a byte leaves | A second handshake for every check-in, and it only narrows the gap |
 | Keep keys for seven days | Whoever breaks a chip could open a week's recorded uploads, and not two days' |
 | Keep each slot's digests for seven days, and prove an absence against the close's mark | The way to go: it needs no key. It takes 4.5 GB for 40 million phones, a Merkle tree under the mark, and a new request |
+
+## The fix, with PH12, JO3, Y4 and H15
+Independent tests of `0a02a54c` showed the same loss in phones that were online throughout: in a group's outage of 26 hours (PH12), and after `tally build retire` (JO3).
+A long suspension before sending (Y4), and turning domains off (H15), ended in the same way.
+
+The last option is built, [with some changes](verdicts-without-a-key.md), where its costs are too. A phone that gets no receipt asks for its slot's list, and waits while the group cannot answer.
+When domains are turned off, it keeps only the upload's digest, and asks in the same way.
+
+**Tests.** `s11_` in `nodes`, on both cores, through a front, a relay and the gateway. `inquiries` in `phone`, and `h15_` in `sdk`.
+
+**What is left** is S11b: the list is gone after seven days, or with its group or its stores (JN16). Nothing then records whether the upload came. `known_issue_s11b_` shows it.

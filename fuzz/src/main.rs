@@ -10,6 +10,7 @@ mod disks;
 mod entries;
 mod gateway;
 mod hardware;
+mod inquiries;
 mod log;
 mod nodes;
 mod operator;
@@ -50,6 +51,7 @@ const TARGETS: &[Target] = &[
     ("phone-views", phones::view_seeds, phones::views),
     ("phone-offers", operator::script_seeds, phones::offers),
     ("phone-files", phones::file_seeds, phones::files),
+    ("inquiries", inquiries::seeds, inquiries::messages),
     ("links", text::link_seeds, text::links),
     ("pem", text::pem_seeds, text::pem),
     ("gateway", gateway::seeds, gateway::requests),

@@ -4,7 +4,7 @@
 //!          nothing pending                    all proven
 //! start ───────────────────▶ view ──▶ fetch ─────────────▶ seal ──▶ send ──▶ receipt
 //!   │                         ▲ │
-//!   │ pending       no receipt│ └──▶ stop, unless the view shows that the pending upload can get no verdict
+//!   │ pending       no receipt│ └──▶ inquire, and stop unless that ends the pending upload
 //!   └────────────▶ resend ────┘ or an earlier day's
 //! ```
 //!
@@ -20,6 +20,8 @@ use protocol::{Offer, Slot, Verdict, View, decode};
 
 use crate::{
     Clock, Config, Fate, File, Phone, Refusal, Request, Response, Storage, StorageError, TokenOrder,
+    head::Head,
+    inquiry::Reply,
     reading::{Reading, Want},
     relayed::{self, Wrapped},
     request::bounded,
@@ -70,6 +72,7 @@ enum Stage {
     View { goal: Goal, now: u64 },
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
     Issue(TokenOrder),
+    Inquire { exchange: Option<Exchange>, began: Began, view: View, head: Arc<Head> },
     Send { exchange: Option<Exchange>, attempt: Attempt },
 }
 
@@ -99,6 +102,8 @@ pub(crate) struct Began {
     pub now: u64,
     /// A simulated phone has no clock to read.
     wall_time: Option<Duration>,
+    /// How often it has asked for a newer view, to prove a verdict by.
+    newer_views: usize,
 }
 
 impl Began {
@@ -122,12 +127,12 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
-        let began = Began { now, wall_time: self.config.clock().map(Clock::wall_time) };
+        let began = Began { now, wall_time: self.config.clock().map(Clock::wall_time), newer_views: 0 };
         self.take_kept_receipt()?;
         if self.state.pending.as_ref().is_some_and(|pending| pending.has_missed_its_slot(now)) {
             self.give_up_upload()?;
         }
-        // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
+        // One that is withheld, or cannot be encapsulated, goes on like one that gets no answer.
         let resend =
             self.state.pending.as_ref().and_then(|pending| {
                 Some((relayed::wrap(&self.config, pending).ok()?, !pending.may_have_left))
@@ -184,6 +189,17 @@ impl<S: Storage> Phone<S> {
             Stage::Issue(order) => {
                 let left = self.take_tokens(order, responses)?;
                 self.send_order(left)
+            }
+            Stage::Inquire { exchange, began, view, head } => {
+                let reply = self.take_answer(relayed::unwrap(exchange, next()), &head)?;
+                match PAUSES.get(began.newer_views).filter(|_| reply == Reply::NeedsNewerView) {
+                    Some(&pause) => {
+                        let goal = Goal::Upload(Began { newer_views: began.newer_views + 1, ..began });
+                        let request = Request { pause, ..Request::view(head.checkpoint.size) };
+                        Ok(self.ask(vec![request], Stage::View { goal, now: began.now }))
+                    }
+                    None => self.read_view(view, head, Goal::Upload(began), began.now),
+                }
             }
             Stage::Send { exchange, attempt } => match self.take_receipt(relayed::unwrap(exchange, next())) {
                 Ok((slot, verdict)) => Ok(self.after_receipt(slot, verdict, attempt)),
@@ -333,16 +349,26 @@ impl<S: Storage> Phone<S> {
 
     fn take_view(&mut self, response: Response, goal: Goal, now: u64) -> Result<Step, Refusal> {
         let is_upload = matches!(goal, Goal::Upload(_));
-        let blocked = |phone: &Self| is_upload && phone.state.pending.is_some();
-        let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
+        let is_blocked = is_upload && self.state.pending.is_some();
+        let body = response.ok_or(if is_blocked { Refusal::Unanswered } else { Refusal::Unreachable })?;
         let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
         let head = self.advance(&view, now)?;
-        if is_upload {
+        if let Goal::Upload(began) = goal {
             // Only now, when it has just been sent once more in vain.
             self.discard_if_hopeless(&view, &head)?;
+            if let Some((request, exchange)) = self.inquiry(&head) {
+                return Ok(self.ask(vec![request], Stage::Inquire { exchange, began, view, head }));
+            }
         }
-        if blocked(self) {
-            return Err(Refusal::Unanswered);
+        self.read_view(view, head, goal, now)
+    }
+
+    fn read_view(&mut self, view: View, head: Arc<Head>, goal: Goal, now: u64) -> Result<Step, Refusal> {
+        let is_upload = matches!(goal, Goal::Upload(_));
+        if let Some(pending) = self.state.pending.as_ref().filter(|_| is_upload) {
+            // The verdict on one that is withheld is not needed before the next is due.
+            let can_wait = pending.bytes().is_none() && pending.slot.day() == Slot::at(head.time).day();
+            return Err(if can_wait { Refusal::DayUsed } else { Refusal::Unanswered });
         }
         let behind = now.saturating_sub(head.time);
         if behind > self.config.limits().max_staleness_seconds {

@@ -14,6 +14,7 @@ pub struct Config {
     encapsulates: bool,
     discloses: bool,
     is_persistent: bool,
+    inquires: bool,
     /// Only a simulated phone can know that.
     is_first_installation: bool,
     schema: Option<Arc<Schema>>,
@@ -51,15 +52,22 @@ impl Config {
     }
 
     /// For a simulated phone, which never waits and pads no file. **The times of its requests give its warnings away.**
-    /// It is a [`first_installation`](Self::first_installation) too, and is not [`persistent`](Self::persistent).
+    /// It is a [`first_installation`](Self::first_installation) too, and is neither [`persistent`](Self::persistent)
+    /// nor [`inquiring`](Self::inquiring).
     pub fn unhidden(self) -> Self {
-        Self { clock: None, is_persistent: false, ..self.first_installation() }
+        Self { clock: None, is_persistent: false, inquires: false, ..self.first_installation() }
     }
 
     /// For a simulated phone that makes the most of each check-in, as every real one does, since its next turn may be a day
     /// away. It sends an unanswered upload twice more, and after an earlier day's receipt it goes on to today's upload.
     pub fn persistent(self) -> Self {
         Self { is_persistent: true, ..self }
+    }
+
+    /// For a simulated phone that asks for the verdict on an upload that gets no receipt, as every real one does. Any other
+    /// gives it up with its key.
+    pub fn inquiring(self) -> Self {
+        Self { inquires: true, ..self }
     }
 
     /// For a simulated phone that has never had the app before, and so may answer jobs that are already running.
@@ -134,6 +142,10 @@ impl Config {
         self.is_persistent
     }
 
+    pub(crate) fn inquires(&self) -> bool {
+        self.inquires
+    }
+
     pub(crate) fn is_first_installation(&self) -> bool {
         self.is_first_installation
     }
@@ -153,6 +165,7 @@ impl Config {
             encapsulates: false,
             discloses,
             is_persistent: true,
+            inquires: true,
             is_first_installation: false,
             schema: None,
             clock: Some(Arc::new(SystemClock(Instant::now()))),

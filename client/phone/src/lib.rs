@@ -44,6 +44,7 @@ mod endorsements;
 mod event;
 mod evidence;
 mod head;
+mod inquiry;
 mod issuing;
 mod known;
 mod limits;

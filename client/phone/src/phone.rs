@@ -226,8 +226,8 @@ impl<S: Storage> Phone<S> {
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
-    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, if that
-    /// answers a job which reads domains. To drop only one that names a domain would tell the operator so (P7).
+    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it never again sends an upload that has no receipt, if that
+    /// answers a job which reads domains, and only asks whether it counted. To stop only one that names a domain would tell the operator so (P7).
     ///
     /// Turning it off takes effect at once even if a write fails, and on a full disk it outlasts a restart. After an error the
     /// old domains may still be on the disk, though they are never sent; call again until it succeeds.
@@ -246,7 +246,9 @@ impl<S: Storage> Phone<S> {
             self.state.names_domains = was_on || unmarked.is_ok();
             return unmarked;
         }
-        let dropped = self.state.pending.take_if(|_| was_on && self.state.may_send_domains);
+        let must_stop = was_on && self.state.may_send_domains;
+        self.state.pending.iter_mut().filter(|_| must_stop).for_each(|pending| pending.withhold());
+        let dropped = self.state.pending.take_if(|pending| must_stop && !pending.may_have_left);
         config.in_fixed_time(STATE_TIME, |_| {
             self.state.names_domains = false;
             self.state.keep_to_consent(&config);
@@ -361,7 +363,7 @@ impl<S: Storage> Phone<S> {
     /// The upload that awaits its receipt. However often these bytes are sent, they count once. But whoever has sent them must not
     /// call [`resume_unsent`](Self::resume_unsent), or send them after it: the phone would carry their events, which would count twice.
     pub fn pending(&self) -> Option<&Bytes> {
-        self.state.pending.as_ref().map(|pending| &pending.upload)
+        self.state.pending.as_ref()?.bytes()
     }
 
     /// What the pending upload holds, if the phone was [told to keep that](Config::disclosing).

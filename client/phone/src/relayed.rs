@@ -12,14 +12,20 @@ pub(crate) type Wrapped = (Request, Option<Exchange>);
 
 /// Encapsulates `pending` afresh, if the phone is set up so.
 pub(crate) fn wrap(config: &Config, pending: &Pending) -> Result<Wrapped, Refusal> {
-    let bare = Request::upload(pending.upload.clone());
+    wrap_request(config, pending, Request::upload(pending.bytes().ok_or(Refusal::OutOfStep)?.clone()))
+}
+
+/// The same for any request that names `pending`.
+pub(crate) fn wrap_request(config: &Config, pending: &Pending, bare: Request) -> Result<Wrapped, Refusal> {
     if !config.encapsulates() {
         return Ok((bare, None));
     }
+    // A receipt fits in the room for the encapsulation.
+    let answer_bytes = if bare.body.is_some() { 0 } else { bare.max_response_bytes };
     let inner = ohttp_codec::Request { path: bare.path, body: bare.body };
     let sealed = pending.gateway.and_then(|key| KeyConfig::of(key).encapsulate(&inner));
     let (sealed, exchange) = sealed.ok_or(Refusal::NoGateway)?;
-    Ok((Request::encapsulated(sealed.into()), Some(exchange)))
+    Ok((Request::encapsulated(sealed.into(), answer_bytes), Some(exchange)))
 }
 
 /// The answer inside `response`, if the request was encapsulated.

@@ -79,10 +79,10 @@ impl Request {
         Self { to: Destination::Front, path, body: None, max_response_bytes, pause: Duration::ZERO }
     }
 
-    pub(crate) fn encapsulated(upload: Bytes) -> Self {
+    pub(crate) fn encapsulated(upload: Bytes, answer_bytes: usize) -> Self {
         Self {
             path: ohttp_codec::PATH.into(),
-            max_response_bytes: ohttp_codec::OVERHEAD_BYTES,
+            max_response_bytes: ohttp_codec::OVERHEAD_BYTES + answer_bytes,
             ..Self::upload(upload)
         }
     }

@@ -1,12 +1,13 @@
-//! The day's upload: sealed once, and kept until it has a receipt or can no longer get one.
+//! The day's upload: sealed once, and kept until it has a verdict or can no longer get one.
 //!
 //! Its rows are kept as long, and go into the next day's upload if it is certain that this one did not count. That upload is
 //! charged in full, so a host that lies about a verdict can have an event counted twice, but learns nothing unpaid (P2).
 
 use bytes::Bytes;
+use digests::Digest;
 use protocol::{
     Closing, Entry, GRACE_SECONDS, Header, OfferError, PublicKey, Receipt, ReceiptKey, Slot, Upload, Verdict,
-    View, decode,
+    View, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -28,11 +29,11 @@ use crate::{
 /// What became of an upload. None of it depends on what the phone counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// It got a receipt.
+    /// It got a receipt, or a proof from the list of its slot.
     Answered(Verdict),
     /// No byte of it left the phone while its slot was open.
     Unsent,
-    /// It can no longer get a receipt. It may have counted.
+    /// It can no longer get a verdict. It may have counted.
     Expired,
     /// It did not count, and its events will not be carried any further.
     Abandoned,
@@ -54,6 +55,7 @@ impl Fate {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Pending {
     pub slot: Slot,
+    /// Once it is [withheld](Self::withhold), only its [name](Self::name), which is shorter than any upload.
     pub upload: Bytes,
     pub receipt_key: ReceiptKey,
     /// From the offer that it was sealed under.
@@ -66,6 +68,24 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
+    /// What to send, unless it is withheld.
+    pub fn bytes(&self) -> Option<&Bytes> {
+        (self.upload.len() > size_of::<(PublicKey, Digest)>()).then_some(&self.upload)
+    }
+
+    /// Its key and its digest.
+    pub fn name(&self) -> Option<(PublicKey, Digest)> {
+        match self.bytes() {
+            Some(bytes) => Some((Upload::parse(bytes).ok()?.header.key, Digest::of(bytes))),
+            None => decode(&self.upload).ok(),
+        }
+    }
+
+    /// Keeps only what it takes to ask whether an earlier attempt counted.
+    pub fn withhold(&mut self) {
+        (self.upload, self.disclosure) = (self.name().map(|it| encode(&it)).unwrap_or_default().into(), None);
+    }
+
     pub fn fate_if_given_up(&self) -> Fate {
         if self.may_have_left { Fate::Expired } else { Fate::Unsent }
     }
@@ -75,9 +95,9 @@ impl Pending {
         !self.may_have_left && now.abs_diff(self.sealed_at) > GRACE_SECONDS
     }
 
-    /// Whether its key is gone at this witnessed time, and with it any verdict.
-    fn has_expired(&self, time: u64) -> bool {
-        Slot::at(time).day().0 > self.slot.day().0.saturating_add(1)
+    /// Whether it can be sent, to a key that lives at this witnessed time.
+    pub fn may_get_receipt(&self, time: u64) -> bool {
+        self.bytes().is_some() && Slot::at(time).day().0 <= self.slot.day().0.saturating_add(1)
     }
 }
 
@@ -202,12 +222,13 @@ impl<S: Storage> Phone<S> {
         verdict.map_or(Ok(()), |verdict| self.end_upload(slot, Fate::Answered(verdict)))
     }
 
-    /// Gives up the pending upload if no verdict can come any more.
+    /// Gives up the pending upload if its slot is lost, or if it can get no receipt and the phone cannot ask about it.
     pub(crate) fn discard_if_hopeless(&mut self, view: &View, head: &Head) -> Result<(), StorageError> {
         let is_hopeless = self.state.pending.as_ref().is_some_and(|pending| {
-            let is_lost =
-                |upload: Upload<'_>| keys_that_lost(pending.slot, view, head).contains(&upload.header.key);
-            pending.has_expired(head.time) || Upload::parse(&pending.upload).is_ok_and(is_lost)
+            let is_lost = |(key, _)| keys_that_lost(pending.slot, view, head).contains(&key);
+            let has_a_way = !self.config.encapsulates() || pending.gateway.is_some();
+            let will_ask = self.config.inquires() && pending.may_have_left && has_a_way;
+            !(will_ask || pending.may_get_receipt(head.time)) || pending.name().is_none_or(is_lost)
         });
         if is_hopeless { self.give_up_upload() } else { Ok(()) }
     }
@@ -218,7 +239,7 @@ impl<S: Storage> Phone<S> {
         self.end_upload(pending.slot, pending.fate_if_given_up())
     }
 
-    fn end_upload(&mut self, slot: Slot, fate: Fate) -> Result<(), StorageError> {
+    pub(crate) fn end_upload(&mut self, slot: Slot, fate: Fate) -> Result<(), StorageError> {
         let mut held = self.held_uploads().to_vec();
         // Commit point. The bytes are destroyed as the cursors move back, so no row can be in two uploads that both count.
         self.commit(|state| state.end_upload(fate))?;

@@ -132,8 +132,10 @@ impl Life {
     fn open(&self) -> Tally {
         let mut deployment = Deployment::new(deployment_texts().clone()).unwrap();
         let World { trust, endorsers, .. } = &lock(&self.servers).world;
-        deployment.config =
-            Config::disclosing(trust.clone(), endorsers.clone(), Limits::for_tests()).unhidden().persistent();
+        deployment.config = Config::disclosing(trust.clone(), endorsers.clone(), Limits::for_tests())
+            .unhidden()
+            .persistent()
+            .inquiring();
         let [folder, vault] = ["app", "vault"].map(|name| self.path(name).display().to_string());
         let vault = Some(vault_in_folder(vault));
         Tally::new(folder, deployment.into(), SCHEMA.into(), self.servers.clone(), false, vault).unwrap()

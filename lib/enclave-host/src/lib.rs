@@ -4,6 +4,7 @@
 
 mod enclave;
 mod endorsements;
+mod inquiries;
 mod keyring;
 pub mod peers;
 pub mod preparing;
@@ -12,6 +13,7 @@ mod shard_state;
 
 pub use enclave::{Call, Enclave, Step, is_refusal, is_unknown_request, out_of_turn};
 pub use endorsements::Chip;
+pub use inquiries::{Archive, Inquiries};
 pub use keyring::{KeyName, KeyringFile};
 pub use rounds::{Rounds, read_batch};
 pub use shard_state::{Checkpoint, ShardState};

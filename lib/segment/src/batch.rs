@@ -4,6 +4,7 @@
 //! So one end vouches for every byte of its chain.
 
 use bytes::Bytes;
+pub use digests::Digest;
 use protocol::{Hash, encode};
 use register::{Ballot, End, Vote};
 use serde::{Deserialize, Serialize};
@@ -35,10 +36,6 @@ pub struct Section {
     pub sealed: Bytes,
 }
 
-/// Names an upload to a host, which cannot see its id. A retry has the same bytes, and so the same digest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 16]);
-
 /// Why something is not a batch, or not the one that was wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -69,18 +66,6 @@ struct SectionHeader {
     length: usize,
     hash: Hash,
     digests: Vec<Digest>,
-}
-
-impl Digest {
-    /// Of a whole upload, as the phone sent it.
-    pub fn of(upload: &[u8]) -> Self {
-        Self(
-            *Hash::of_parts(&[b"tally upload digest v1\n", upload])
-                .0
-                .first_chunk()
-                .expect("a hash is longer"),
-        )
-    }
 }
 
 impl Batch {

@@ -7,7 +7,7 @@ use axum::{
     Router,
     body::Body,
     extract::{self, Path, State},
-    http::header::CONTENT_TYPE,
+    http::{Uri, header::CONTENT_TYPE},
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -33,6 +33,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     let for_fronts = Router::new()
         .route(UPLOADS_PATH, post(uploads))
         .route(REMINDER_PATH, post(hear_front))
+        .route(&format!("{}{{*inquiry}}", digests::PATH), get(inquiry))
         .route(UNPUBLISHED_PATH, get(ledger_copy::unpublished))
         .route_layer(from_fn_with_state(node.group, refuse_other_groups))
         .route(STATUS_PATH, get(status));
@@ -82,6 +83,10 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
     let committed = committed.then_some([(COMMITTED_HEADER, "1")]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
     Ok((committed, follows, encode(&outcomes)))
+}
+
+async fn inquiry(State(node): State<Arc<Node>>, uri: Uri) -> Result<Vec<u8>, Problem> {
+    node.inquiries.answer(&*node, &node.ledger, uri.path()).await
 }
 
 async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {

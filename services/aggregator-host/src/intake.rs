@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     register::Register,
-    state::{Command, State},
+    state::{BatchDigests, Command, State},
     verdicts::{LateUploads, says_closed, withhold_expired},
 };
 
@@ -76,7 +76,10 @@ impl Intake {
         }
 
         // Commit point. The verdicts are decided as each command is applied, after a majority's fsync.
-        let propose = |records| self.replica.propose(Command::Count { keys: batch.keys.clone(), records });
+        // Only the enclave knows which upload is in which command, so each command names them all.
+        let digests = BatchDigests::of(uploads, &batch.outcomes);
+        let count = |records| Command::Count { keys: batch.keys.clone(), records, digests: digests.clone() };
+        let propose = |records| self.replica.propose(count(records));
         let replies = try_join_all(batch.commands.iter().cloned().map(propose)).await?;
         let watermark = replies.iter().map(|reply| reply.watermark).max_by_key(|it| it.batches);
         // One watermark must vouch for every receipt, and cannot if a cold start came between two commands.

@@ -16,6 +16,7 @@ mod floor;
 mod following;
 mod health;
 mod host_api;
+mod inquiries;
 mod intake;
 mod keyring;
 mod keyring_upkeep;

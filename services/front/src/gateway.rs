@@ -127,7 +127,7 @@ async fn target(
     match (body, path.strip_prefix("/v1/view/")) {
         (Some(upload), _) if path == "/v1/upload" => Ok(phones.answer_upload(Ok(upload)).await),
         (None, Some(since)) => phones.view(since),
-        (None, _) if path.starts_with("/v1/entry/") => {
+        (None, _) if path.starts_with("/v1/entry/") || path.starts_with(digests::PATH) => {
             let request = Request::get(path).body(Body::empty()).map_err(|_| malformed())?;
             Ok(Box::pin(phones.elsewhere(request, claim)).await)
         }

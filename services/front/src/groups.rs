@@ -7,9 +7,10 @@ use std::{
 
 use configuration::Configuration;
 use protocol::{CheckedJob, GroupId, service::GROUP_HEADER};
+use tokio::sync::Semaphore;
 use transport::{Client, Replicas};
 
-use crate::{Group, batcher::Batcher, dispatch::Dispatcher, settings::Settings};
+use crate::{Group, batcher::Batcher, dispatch::Dispatcher, public::MAX_INQUIRIES, settings::Settings};
 
 pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
@@ -25,6 +26,7 @@ pub struct Route {
     pub batcher: Arc<Batcher>,
     /// For anything else.
     pub replicas: Replicas,
+    pub inquiries: Semaphore,
 }
 
 impl Groups {
@@ -95,7 +97,7 @@ impl Groups {
                 let new = || (nodes.clone(), batcher(Dispatcher::of_nodes(client.clone(), nodes.clone())));
                 let batcher = to_nodes.get_or_insert_with(new).1.clone();
                 let replicas = Replicas::new(naming(client, id), nodes.clone());
-                routes.insert(id, Arc::new(Route { batcher, replicas }));
+                routes.insert(id, Route::new(batcher, replicas));
             } else {
                 routes.entry(id).or_insert_with(|| Route::to_group(client, id, &group.hosts));
             }
@@ -104,9 +106,13 @@ impl Groups {
 }
 
 impl Route {
+    fn new(batcher: Arc<Batcher>, replicas: Replicas) -> Arc<Self> {
+        Arc::new(Self { batcher, replicas, inquiries: Semaphore::new(MAX_INQUIRIES) })
+    }
+
     fn to_group(client: &Client, id: GroupId, addresses: &[String]) -> Arc<Self> {
         let batcher = batcher(Dispatcher::new(naming(client, id), addresses.to_vec()));
-        Arc::new(Self { batcher, replicas: Replicas::new(naming(client, id), addresses.to_vec()) })
+        Self::new(batcher, Replicas::new(naming(client, id), addresses.to_vec()))
     }
 }
 

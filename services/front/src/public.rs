@@ -1,5 +1,5 @@
-//! What anyone may read: the log as C2SP static files, single entries with their proofs, and public blobs.
-//! Everything but the checkpoint is immutable, so any HTTP cache can serve it.
+//! What anyone may read: the log as C2SP static files, single entries with their proofs, public blobs and verdicts.
+//! Everything but the checkpoint and verdicts is immutable, so any HTTP cache can serve it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,10 +10,14 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use digests::{Answer, Inquiry, Proof};
+use http::{
+    Method, Uri,
+    header::{CACHE_CONTROL, CONTENT_TYPE},
+};
 use ledger_client::Visibility;
 use log_copy::TilePath;
-use protocol::{Hash, encode, service::RELAY_CHECKPOINT_PATH};
+use protocol::{Hash, decode, encode, service::RELAY_CHECKPOINT_PATH};
 use serving::Kept;
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Problem, StatusCode};
@@ -26,6 +30,11 @@ use crate::{
 };
 
 const FETCH_WAIT: Duration = Duration::from_secs(2);
+/// A host may have to read a list, and have its entry witnessed. After this long the next is asked as well.
+const USUAL_INQUIRY: Duration = Duration::from_secs(3);
+const LONGEST_INQUIRY: Duration = Duration::from_secs(8);
+/// At once, for each group, so that one which is silent keeps no phone from the others.
+pub const MAX_INQUIRIES: usize = 32;
 
 #[derive(Clone)]
 struct Shared {
@@ -51,6 +60,7 @@ pub fn router(freshness: Freshness, blobs: Blobs) -> Router {
         .route(RELAY_CHECKPOINT_PATH, get(checkpoint_for_relay))
         .route("/log/{*tile}", get(tile))
         .route("/v1/entry/{id}/{size}", get(entry))
+        .route(&format!("{}{{*inquiry}}", digests::PATH), get(verdict))
         .route("/v1/blobs/{hash}", get(blob))
         .fallback(async || {
             Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
@@ -102,6 +112,20 @@ async fn entry(
     Ok(immutable(encode(&proven?)))
 }
 
+async fn verdict(State(shared): State<Shared>, uri: Uri) -> Result<Response, Problem> {
+    let malformed = || Problem::bad_request("malformed", "ask for /v1/verdict/KEY/SLOT/PREFIX/SIZE");
+    let inquiry = Inquiry::parse(uri.path()).ok_or_else(malformed)?;
+    let answer = match shared.ask_group(inquiry).await? {
+        Some(proof) => {
+            let id = proof.entry(inquiry.key, inquiry.slot).id();
+            let entry = shared.look(|log| Ok(log.prove(&id, inquiry.size)))?;
+            entry.map_or(Answer::Newer, |entry| Answer::Proven(proof, entry))
+        }
+        None => Answer::NoList,
+    };
+    Ok(([(CACHE_CONTROL, "no-store")], encode(&answer)).into_response())
+}
+
 async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
     if let Some(blob) = shared.blobs.kept_copy(Visibility::Public, &hash) {
         return Ok(kept(blob));
@@ -118,6 +142,28 @@ async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Re
 }
 
 impl Shared {
+    async fn ask_group(&self, inquiry: Inquiry) -> Result<Option<Proof>, Problem> {
+        let not_yet = || {
+            Problem::unavailable(
+                "no_verdict_yet",
+                "the slot is open, or its group does not answer; try again later",
+            )
+        };
+        let group = self.look(|log| {
+            let key = log.catalog.closing(&inquiry.key, inquiry.slot).and(log.catalog.key(&inquiry.key));
+            key.map(|(key, _)| key.group).ok_or_else(not_yet)
+        })?;
+        if self.groups.configuration().document.removed.contains(&group) {
+            return Ok(None);
+        }
+        let (route, path) = (self.groups.get(group).ok_or_else(not_yet)?, inquiry.path());
+        let _turn = route.inquiries.try_acquire().map_err(|_| not_yet())?;
+        let call =
+            route.replicas.call_patiently(Method::GET, &path, Bytes::new(), USUAL_INQUIRY, LONGEST_INQUIRY);
+        let answer = timeout(LONGEST_INQUIRY, call).await.ok().and_then(|answer| answer.ok()?.ok().ok());
+        answer.and_then(|answer| decode(&answer.body).ok()).ok_or_else(not_yet)
+    }
+
     fn look<T>(&self, look: impl FnOnce(&Log) -> Result<T, Problem>) -> Result<T, Problem> {
         let starting =
             || Problem::unavailable("starting", "this front has no witnessed checkpoint yet; try again");

@@ -10,8 +10,15 @@ use std::{
 };
 
 use aggregator::api::{OpenedSection, Receipts, Refusal};
-use axum::{Router, body::Body, extract::State, response::IntoResponse, routing::post};
-use enclave_host::{Rounds, is_refusal, read_batch};
+use axum::{
+    Router,
+    body::Body,
+    extract::State,
+    http::Uri,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use enclave_host::{Inquiries, Rounds, is_refusal, read_batch};
 use futures_util::future::join_all;
 use protocol::{
     Receipt, encode,
@@ -41,6 +48,7 @@ pub(crate) struct Intake {
     rounds: Rounds<Problem>,
     cores: Semaphore,
     lookups: Arc<Semaphore>,
+    inquiries: Inquiries,
     /// Each request holds a share of it, and a node that stops takes it whole.
     serving: RwLock<()>,
     /// A count of saved uploads that halves each second, and when it was so high.
@@ -60,6 +68,7 @@ impl Intake {
             rounds: Rounds::start(take, unavailable(AppendError::Busy)),
             cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
+            inquiries: Inquiries::default(),
             serving: RwLock::default(),
             lately: Mutex::new((0.0, Instant::now())),
             saved_uploads: 0.into(),
@@ -108,7 +117,10 @@ impl Intake {
 
 /// Any node takes any shard's uploads, so it does not matter which group a front names.
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route(UPLOADS_PATH, post(uploads)).route(REMINDER_PATH, post(reminder))
+    Router::new()
+        .route(UPLOADS_PATH, post(uploads))
+        .route(REMINDER_PATH, post(reminder))
+        .route(&format!("{}{{*inquiry}}", digests::PATH), get(inquiry))
 }
 
 async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
@@ -116,6 +128,10 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
     let _serving = node.intake.serving.try_read().map_err(|_| stopping())?;
     let (outcomes, committed) = node.intake.rounds.take(batch).await?;
     Ok((committed.then_some([(COMMITTED_HEADER, "1")]), encode(&outcomes)))
+}
+
+async fn inquiry(State(node): State<Arc<Node>>, uri: Uri) -> Result<Vec<u8>, Problem> {
+    node.intake.inquiries.answer(&*node, &node.ledger, uri.path()).await
 }
 
 async fn reminder(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {

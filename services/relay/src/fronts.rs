@@ -193,6 +193,14 @@ impl Fronts {
         }
     }
 
+    /// The same for a phone's inquiry.
+    pub async fn inquire(&self, inquiry: digests::Inquiry) -> Result<Bytes, Problem> {
+        let path = inquiry.path().parse().expect("an inquiry's path is plain");
+        let answer = self.try_in_turn(&Errand { path, body: None }).await?;
+        let is_answer = answer.status() == StatusCode::OK && answer.body().len() <= digests::MAX_ANSWER_BYTES;
+        is_answer.then(|| answer.into_body()).ok_or_else(no_answer)
+    }
+
     /// Whether a front has just refused an encapsulated request because every group on offer is backed up.
     pub fn say_every_group_is_backed_up(&self) -> bool {
         self.backed_up().is_some_and(|said| said.elapsed() < BACKED_UP_FOR)

@@ -50,6 +50,9 @@ impl Site for Phones {
             (&Method::POST, ohttp_codec::PATH) => {
                 (Box::pin(self.encapsulated(request.into_body())).await, false)
             }
+            (method, path) if is_read(method) => {
+                return self.drain.last_if_begun(Box::pin(self.inquire(path)).await.unwrap_or_else(refusal));
+            }
             _ => return refusal(reads::no_such_path()),
         };
         // Anyone can send an upload for an unknown offer, so those are kept apart from the refusals that page.
@@ -70,7 +73,8 @@ impl Site for Phones {
             answer.extensions_mut().insert(Shed);
             return Some(answer);
         }
-        is_read(request.method()).then(|| self.read(request).unwrap_or_else(refusal))
+        let is_inquiry = request.uri().path().starts_with(digests::PATH) && !request.body().is_unwelcome();
+        (is_read(request.method()) && !is_inquiry).then(|| self.read(request).unwrap_or_else(refusal))
     }
 }
 
@@ -135,6 +139,12 @@ impl Phones {
             catalog.offer(&header.offer).and(catalog.key(&header.key)).ok_or_else(unknown_offer)?.0.group
         };
         Ok(self.bundles.submit(group, upload))
+    }
+
+    /// The only read that reaches a front. It names no more than the retry that came just before it.
+    async fn inquire(&self, path: &str) -> Result<Response, Problem> {
+        let inquiry = digests::Inquiry::parse(path).ok_or_else(reads::no_such_path)?;
+        self.fronts.inquire(inquiry).await.map(Response::new)
     }
 
     async fn encapsulated(&self, body: RequestBody) -> Result<Response, Problem> {

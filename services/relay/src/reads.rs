@@ -1,4 +1,4 @@
-//! A phone's `GET`s. None of them waits for anything, and none reaches a front.
+//! A phone's `GET`s, but for inquiries. None of them waits for anything, and none reaches a front.
 
 use std::time::Instant;
 

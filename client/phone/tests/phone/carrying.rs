@@ -170,18 +170,6 @@ fn an_upload_may_have_left_if_the_app_was_killed_during_an_attempt() {
 }
 
 #[test]
-#[should_panic(expected = "the warning was never counted")]
-fn known_issue_s11_an_upload_that_was_lost_on_its_way_is_carried_after_its_key_has_expired() {
-    let mut world = World::new([job("a")]);
-    let mut phone = warned(&world);
-    phone.check_in_with(world.time, |it| if it.body.is_none() { world.serve(it) } else { None }).unwrap_err();
-    let lost = phone.pending().cloned();
-    world.pass(48);
-    phone.check_in_with(world.time, |it| if it.body == lost { None } else { world.serve(it) }).unwrap();
-    assert_eq!(world.read(&world.posts()[0]), [[(1, vec![1])]], "the warning was never counted");
-}
-
-#[test]
 fn ph11_sealed_events_that_made_way_are_counted_as_dropped_only_if_their_upload_did_not_count() {
     for (verdict, dropped) in [(Verdict::Saved, 0), (Verdict::Refused, 200)] {
         let mut world = World::new([job("a")]);

@@ -13,6 +13,7 @@ mod events;
 mod formats;
 mod future;
 mod hostile_lives;
+mod inquiries;
 mod issuer;
 mod life;
 mod limits;

@@ -1,12 +1,13 @@
 //! An operator in one struct.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
 use attest::Identity;
 use bytes::Bytes;
+use digests::{Answer, Digest, Inquiry, List};
 use phone::{
     Columns, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Request, Response, Storage,
     Warning,
@@ -46,6 +47,8 @@ pub struct World {
     secrets: HashMap<PublicKey, [u8; 32]>,
     pub blobs: HashMap<Hash, Bytes>,
     pub verdict: Verdict,
+    /// The uploads that were told `saved`.
+    pub counted: BTreeSet<Vec<u8>>,
     pub issuer: Option<Issuer>,
     pub requests: Vec<Request>,
     pub bytes_served: usize,
@@ -102,6 +105,7 @@ impl World {
             secrets: HashMap::new(),
             blobs: HashMap::new(),
             verdict: Verdict::Saved,
+            counted: BTreeSet::new(),
             issuer: None,
             requests: Vec::new(),
             bytes_served: 0,
@@ -165,7 +169,7 @@ impl World {
     }
 
     /// `builds`, and our chip.
-    pub fn subjects(&self, builds: &[Hash]) -> std::collections::BTreeSet<Subject> {
+    pub fn subjects(&self, builds: &[Hash]) -> BTreeSet<Subject> {
         let chip = Subject::Chip(protocol::chip_id(self.chip.certificate()));
         builds.iter().copied().map(Subject::Build).chain([chip]).collect()
     }
@@ -290,13 +294,30 @@ impl World {
             ["v1", "tokens", day] if request.to == Destination::Issuer => {
                 self.issuer.as_mut()?.answer(Day(day.parse().unwrap()), request.body.as_ref().unwrap())?
             }
-            ["v1", "upload"] => Bytes::copy_from_slice(
-                &self.open(request.body.as_ref().unwrap()).receipt_key.write(self.verdict),
-            ),
+            ["v1", "upload"] => {
+                let upload = request.body.as_ref().unwrap();
+                self.counted.extend((self.verdict == Verdict::Saved).then(|| upload.to_vec()));
+                Bytes::copy_from_slice(&self.open(upload).receipt_key.write(self.verdict))
+            }
+            ["v1", "verdict", ..] => encode(&self.answer(Inquiry::parse(&request.path).unwrap())).into(),
             _ => panic!("no such path: {}", request.path),
         };
         self.bytes_served += body.len();
         Some(body)
+    }
+
+    /// It logs the list's entry the first time.
+    pub fn answer(&mut self, Inquiry { key, slot, prefix, size }: Inquiry) -> Answer {
+        let is_in = |upload: &&Vec<u8>| {
+            Upload::parse(upload).is_ok_and(|it| (it.header.key, it.header.slot) == (key, slot))
+        };
+        let digests = Vec::from_iter(self.counted.iter().filter(is_in).map(|it| Digest::of(it)));
+        let proof = List::new(digests.clone(), digests.len() as u64).prove(prefix);
+        let entry = proof.entry(key, slot);
+        if self.catalog.index_of(&entry.id()).is_none() {
+            self.log(entry.clone());
+        }
+        self.proven(&entry.id(), size).map_or(Answer::Newer, |entry| Answer::Proven(proof, entry))
     }
 
     pub fn check_in(&mut self, phone: &mut Phone<impl Storage>) -> Result<Outcome, Refusal> {
@@ -364,7 +385,7 @@ impl World {
         let section = |section| {
             let mut cells = Vec::new();
             layout.read(&record, section, |cohort, counts| {
-                cells.push((cohort.number().unwrap(), counts.to_vec()))
+                cells.push((cohort.number().unwrap_or(u64::MAX), counts.to_vec()))
             });
             cells
         };

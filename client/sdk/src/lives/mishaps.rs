@@ -142,16 +142,35 @@ fn ph10_turning_domains_off_leaves_none_that_was_never_sent() {
 }
 
 #[test]
-fn h15_turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_the_loss_of_any_other() {
+fn h15_turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_any_other_that_gets_no_verdict() {
     let mut life = withdraws_domains(false, LostRequest);
     assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 3));
     let mut life = withdraws_domains(true, LostRequest);
     publish_model(&life, 1);
-    life.befall("/v1/blobs", Some(KilledBefore));
-    assert!(life.run_at(at(2, 8)).is_none());
+    // No verdict can be had, and the run that gives up is killed before it can say so.
+    life.set_network(|path| {
+        path.starts_with("/v1/blobs")
+            .then_some(KilledBefore)
+            .or(path.starts_with(digests::PATH).then_some(LostRequest))
+    });
+    assert!(life.run_at(at(9, 8)).is_none());
     life.befall("/", None);
-    assert_eq!([3, 4].map(|day| code(life.run_at(at(day, 8)))), ["earlier-lost", "saved"]);
+    assert_eq!([10, 11].map(|day| code(life.run_at(at(day, 8)))), ["earlier-lost", "saved"]);
     assert_eq!(life.days_lost, 1);
+}
+
+#[test]
+fn h15_an_upload_that_may_name_a_domain_is_never_sent_again_and_its_warnings_count_once() {
+    for mishap in [LostRequest, LostResponse] {
+        let mut life = withdraws_domains(true, mishap);
+        life.open().name_domains(true).unwrap();
+        let sent = life.times_of("/v1/upload").len();
+        life.run_at(at(1, 21));
+        assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 4));
+        assert_eq!(life.times_of("/v1/upload").len(), sent + 1);
+        let world = &lock(&life.servers).world;
+        assert_eq!(world.read(world.posts().last().unwrap())[2], []);
+    }
 }
 
 #[test]

@@ -79,19 +79,18 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
     for hour in (1..6).map(|hour| hours(hour, 1)) {
         assert_eq!(stage.counted(stage.hourly, hour).await, stage.acknowledged(hour));
     }
-    for hour in [20, 40, 50] {
-        stage.set_clock(hour);
-        let has_come = |log: Catalog| (log.position().time() >= slot(hour).time()).then_some(());
-        eventually("that hour", async || stage.log().await.ok().and_then(has_come).ok_or("not yet")).await;
+    // The two hours with uploads keep a root and a page of digests each, for seven more days.
+    for (hours, kept) in [(&[20, 40, 50][..], 18 + 4), (&[71, 92, 113, 134, 155, 176, 192], 18)] {
+        crate::triple::live_through(&stage, hours.iter().copied()).await;
+        eventually("the deletion of all but those and 18 releases' numbers", async || {
+            for node in nodes(&stage) {
+                let (files, segments) = (stored(node, "files").len(), stored(node, "batches").len());
+                ensure!(files == kept && segments <= 3, "{files} files and {segments} segments are left");
+            }
+            Ok(())
+        })
+        .await;
     }
-    eventually("the deletion of all but 18 releases' numbers", async || {
-        for node in nodes(&stage) {
-            let (files, segments) = (stored(node, "files").len(), stored(node, "batches").len());
-            ensure!(files == 18 && segments <= 3, "{files} files and {segments} segments are left");
-        }
-        Ok(())
-    })
-    .await;
     assert_nothing_is_logged_twice(&stage).await;
 }
 

@@ -6,6 +6,7 @@ mod counting;
 mod disks;
 mod draining;
 mod fleets;
+mod inquiries;
 mod keys;
 mod metrics;
 mod one_by_one;

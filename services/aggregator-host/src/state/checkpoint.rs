@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Context, Doubt, EnclaveState, History, Kept, State,
+    digests::{self, Digests},
     keys::{HeldKey, SealingKeys},
     outages::StoredOutages,
     releases::HeldDraft,
@@ -59,12 +60,16 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         let failing =
             |error| vec![Part { role: "sealed".into(), frozen: false, bytes: Box::new(|| Err(error)) }];
         parts.extend(inside.parts(key).unwrap_or_else(failing));
+        // Just before the enclave's manifest, where a host of an earlier release passes over them.
+        parts.splice(parts.len() - 1..parts.len() - 1, state.digests.parts());
     }
     parts
 }
 
 pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<State> {
-    let mut parts = parts.into_iter().filter(|(role, _)| !Kept::is_role(role));
+    let (mut index, parts): (Vec<_>, Vec<_>) =
+        parts.into_iter().partition(|(role, _)| role == digests::INDEX);
+    let mut parts = parts.into_iter().filter(|(role, _)| !Kept::is_role(role) && !Digests::is_page(role));
     let outline: Outline = value_of(parts.next())?;
     let mut state = State::new(context);
     for _ in 0..outline.entry_parts {
@@ -81,6 +86,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result
         outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
     state.minted_today = outline.minted_today;
     state.kept = outline.kept;
+    state.digests = if index.is_empty() { Digests::default() } else { value_of(index.pop())? };
     state.doubt = outline.doubt;
     state.history = outline.history;
     state.is_in_outage = outline.outages.is_in_outage();

@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod closing;
+mod digests;
 mod enclave_state;
 mod history;
 mod kept;
@@ -33,9 +34,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     closing::CloseStatus,
+    digests::Digests,
     enclave_state::role_of_cells,
     keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
     releases::{HeldDraft, Piece},
+    uploads::BatchDigests,
 };
 use self::{
     closing::Doubt,
@@ -61,6 +64,7 @@ pub(crate) struct State {
     /// By job and range.
     drafts: BTreeMap<(Hash, Slots), HeldDraft>,
     kept: Kept,
+    pub digests: Digests,
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
     doubt: Doubt,
     history: History,
@@ -89,7 +93,7 @@ pub(crate) enum Command {
     /// Begins to use a key. It comes first, so that its first byte tells it from other commands.
     AddKey(NewKey),
     /// Counts uploads, which are for `keys`. It comes second, and is known by its first byte too.
-    Count { keys: BTreeSet<PublicKey>, records: Sealed },
+    Count { keys: BTreeSet<PublicKey>, records: Sealed, digests: BatchDigests },
     /// Takes in news from the ledger. Its last page comes with the witnessed checkpoint, for the enclave.
     Follow(Advance, Option<String>),
     /// Freezes every open slot before `before`, and forgets the ids of the days whose keys have expired.
@@ -223,6 +227,7 @@ impl StateMachine for State {
             minted_today: 0,
             drafts: BTreeMap::new(),
             kept: Kept::default(),
+            digests: Digests::default(),
             doubt: Doubt::None,
             history: History::default(),
             is_in_outage: false,
@@ -239,7 +244,7 @@ impl StateMachine for State {
             // The enclave's state must miss nothing, and there is none yet. Whoever proposed these will do so again.
             Command::AddKey(_) | Command::Follow(..) if self.inside.is_none() => {}
             Command::AddKey(NewKey::Upload(terms, drawn_for)) => self.add_upload_key(*terms, drawn_for),
-            Command::Count { keys, records } => verdicts = self.count(&keys, records)?,
+            Command::Count { keys, records, digests } => verdicts = self.count(&keys, records, digests)?,
             Command::Follow(advance, checkpoint) => {
                 self.follow(advance, checkpoint)?;
                 self.close_in_enclave(None, false)?;
@@ -247,6 +252,7 @@ impl StateMachine for State {
             Command::Close { .. } if !self.is_current() => {}
             Command::Close { before, mark } => {
                 self.close(before, mark);
+                self.digests.close(before, self.catalog.position().time());
                 // A late upload is looked up among its day's ids for as long as its key can open it.
                 let oldest_in_use = Slot::first_not_overdue(self.catalog.position().time());
                 self.close_in_enclave(Some(before.min(oldest_in_use).day()), true)?;
@@ -322,11 +328,12 @@ impl StateMachine for State {
     }
 
     fn stays_on_disk(role: &str) -> bool {
-        enclave_state::is_chunk(role) || Kept::is_role(role)
+        enclave_state::is_chunk(role) || Kept::is_role(role) || Digests::is_page(role)
     }
 
     fn shelved(&mut self, roles: &[&str]) {
         self.kept.shelved(roles);
+        self.digests.shelved(roles);
         // If the enclave has stopped, so will this process.
         _ = self.inside.as_ref().filter(|_| !roles.is_empty()).map(|inside| inside.free_chunks(roles));
     }

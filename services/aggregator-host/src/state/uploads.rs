@@ -1,15 +1,48 @@
 //! When the enclave may count. It counts whatever it is given, so this is where an honest host holds back what would
 //! earn a false receipt.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+};
 
 use aggregator::{
     Request,
     api::{Counted, Sealed},
 };
-use protocol::{PublicKey, service::Batch};
+use bytes::Bytes;
+use digests::Digest;
+use protocol::{
+    PublicKey, Slot, Upload,
+    service::{Batch, Outcome},
+};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::State;
+
+/// The digests of the uploads that a batch has to count. It comes last in a command, where earlier releases ignore it.
+#[derive(Clone, Default, Serialize)]
+pub(crate) struct BatchDigests(BTreeMap<(PublicKey, Slot), Vec<Digest>>);
+
+impl BatchDigests {
+    /// `outcomes` are as the enclave gave them when it opened the `uploads`.
+    pub fn of(uploads: &[Bytes], outcomes: &[Outcome]) -> Self {
+        let mut digests = Self::default();
+        for (bytes, outcome) in uploads.iter().zip(outcomes) {
+            if let (Outcome::Retry, Ok(Upload { header, .. })) = (outcome, Upload::parse(bytes)) {
+                digests.0.entry((header.key, header.slot)).or_default().push(Digest::of(bytes));
+            }
+        }
+        digests
+    }
+}
+
+impl<'de> Deserialize<'de> for BatchDigests {
+    /// An earlier release's command has none.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(BTreeMap::deserialize(deserializer).unwrap_or_default()))
+    }
+}
 
 impl State {
     /// The request that opens `uploads`, unless the group has only just begun.
@@ -60,6 +93,7 @@ impl State {
         &mut self,
         keys: &BTreeSet<PublicKey>,
         records: Sealed,
+        mut digests: BatchDigests,
     ) -> io::Result<Option<Sealed>> {
         // A slot that is open here may have been released since a backup.
         let may_count = self.is_current()
@@ -71,6 +105,9 @@ impl State {
         for (key, slot, count) in new_uploads {
             self.counted_uploads += count as u64;
             self.keys.entry(key).and_modify(|key| *key.uploads.entry(slot).or_default() += count);
+            if let Some(digests) = digests.0.get_mut(&(key, slot)).filter(|_| count > 0) {
+                self.digests.add(key, slot, count, mem::take(digests));
+            }
         }
         self.history.step();
         Ok(Some(verdicts))

@@ -172,8 +172,7 @@ impl Agenda {
 
     fn keep_checkpoints_of(&mut self, catalog: &Catalog, keys: &[&CheckedKey]) {
         for key in keys {
-            // Late retries get verdicts for as long as their key opens them.
-            if key.slots.end > Slot::first_not_overdue(catalog.position().time()) {
+            if digests::are_kept(key.slots.start.day(), catalog.position().time()) {
                 for root in key.slots.iter().filter_map(|slot| root_at(catalog, key, slot)) {
                     self.keep(root, Needs::OF_A_LATE_RETRY);
                 }

@@ -1,15 +1,16 @@
-//! Whether a closed slot holds an upload, for a retry that comes late.
+//! Whether a closed slot holds an upload, for a retry that comes late, or a phone that asks.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{Closing, GroupId, PublicKey, Slot};
+use enclave_host::Archive;
+use protocol::{Catalog, Closing, GroupId, PublicKey, Slot};
 use segment::Digest;
 
 use super::{
     agenda::root_at,
     checkpoints,
-    files::{Part, RootName, page_holds},
+    files::{Kind, Part, RootName, page_holds},
     stores::Stores,
 };
 use crate::{Node, node::Setback};
@@ -44,6 +45,25 @@ pub(crate) async fn look_up(node: &Node, key: PublicKey, slot: Slot, digests: &[
         tracing::debug!("late uploads get no verdict yet: {why}");
         Lookup::NotYet
     })
+}
+
+impl Archive for Node {
+    fn read_log<T>(&self, read: impl FnOnce(&Catalog) -> T) -> Result<T, Setback> {
+        Ok(read(&self.log.borrow().catalog))
+    }
+
+    async fn digests(&self, key: PublicKey, slot: Slot, _: u64) -> Result<Option<Vec<Digest>>, Setback> {
+        let stores = Stores { node: self, timeout: TIMEOUT };
+        let Some(name) = self.read_log(|log| root_at(log, log.key(&key)?.0, slot))? else { return Ok(None) };
+        let root = checkpoints::root(stores, name).await?;
+        let Some(root) = root.filter(|root| root.slot == slot) else { return Ok(None) };
+        let mut digests = Vec::new();
+        for part in root.parts.iter().filter(|part| matches!(part.kind, Kind::Digests(_))) {
+            let Some(page) = stores.get(name.shard, &part.file(name.shard)).await? else { return Ok(None) };
+            digests.extend(page.as_chunks().0.iter().copied().map(Digest));
+        }
+        Ok(Some(digests))
+    }
 }
 
 async fn search(

@@ -173,10 +173,14 @@ impl Group {
 
     /// The commands that would count `uploads`, and what is needed to answer them.
     pub fn open(&self, uploads: &[Sealed]) -> (Vec<Command>, Opened) {
-        let batch = uploads.iter().map(|upload| upload.bytes.clone()).collect();
-        let opened: Opened = self.ask(self.state.request_to_open(batch).unwrap());
-        let count =
-            |records: &api::Sealed| Command::Count { keys: opened.keys.clone(), records: records.clone() };
+        let batch = Vec::from_iter(uploads.iter().map(|upload| upload.bytes.clone()));
+        let opened: Opened = self.ask(self.state.request_to_open(batch.clone()).unwrap());
+        let digests = crate::state::BatchDigests::of(&batch, &opened.outcomes);
+        let count = |records: &api::Sealed| Command::Count {
+            keys: opened.keys.clone(),
+            records: records.clone(),
+            digests: digests.clone(),
+        };
         (opened.commands.iter().map(count).collect(), opened)
     }
 

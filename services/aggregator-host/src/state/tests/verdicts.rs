@@ -116,3 +116,20 @@ fn sockets_without_look_ups() -> (UnixStream, UnixStream) {
     });
     (host, enclave)
 }
+
+#[test]
+fn a_slot_has_no_list_if_an_earlier_release_proposed_one_of_its_uploads() {
+    let (world, [mut group], _) = World::collecting::<1>(job(DENSE));
+    let listed = group.save(&world, 0, &[(0, 1)]).bytes;
+    let key = protocol::Upload::parse(&listed).unwrap().header.key;
+    assert_eq!(
+        group.copy().state.digests.of(key, slot(0), 1).unwrap().newest,
+        [digests::Digest::of(&listed)]
+    );
+
+    let (mut commands, _) = group.open(&[world.upload(&group, 0, &[(1, 1)])]);
+    let Some(Command::Count { keys, records, .. }) = commands.pop() else { panic!("it counts nothing") };
+    assert!(group.apply(postcard::from_bytes(&protocol::encode(&(1_u8, keys, records))).unwrap()).is_some());
+    assert_eq!(group.state.open_ids(), 2);
+    assert!(group.state.digests.of(key, slot(0), 2).is_none());
+}

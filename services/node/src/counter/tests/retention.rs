@@ -43,7 +43,7 @@ fn a_checkpoint_is_kept_until_its_slot_is_closed_however_long_that_takes() {
 }
 
 #[test]
-fn a_state_stays_for_the_next_count_and_for_releases_and_digests_stay_with_their_key() {
+fn a_state_stays_for_the_next_count_and_for_releases_and_digests_stay_for_seven_more_days() {
     let (mut world, both) = (World::new(&[1, 48]), &[7, 8]);
     world.pass(2);
     world.close(1, hours(0, 1), frozen(7));
@@ -57,7 +57,9 @@ fn a_state_stays_for_the_next_count_and_for_releases_and_digests_stay_with_their
     world.close(1, hours(2, 24), frozen(8));
     (2..24).for_each(|it| _ = world.charge(hours(it, it + 1), 1));
     assert_eq!(kept(&mut world, both, files(1, 8)), [true; 4]);
-    world.pass(48);
+    world.pass(191);
+    assert_eq!(kept(&mut world, both, files(0, 7)), [false, true, true, true]);
+    world.pass(192);
     assert_eq!(kept(&mut world, both, files(0, 7)), [false, false, true, false]);
     assert_eq!(kept(&mut world, both, files(1, 8)), [true, false, true, true]);
     world.charge(hours(0, 48), 1);
