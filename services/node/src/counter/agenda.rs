@@ -140,6 +140,14 @@ impl Agenda {
             let task = next.plan_closes(catalog, segments, shard, &keys);
             next.tasks.extend(task.into_iter().filter(|_| configuration.document.is_shard(shard)));
         }
+        // Digests outlast their key, which is settled by then.
+        let recent =
+            catalog.keys().filter(|key| digests::are_kept(key.slots.start.day(), catalog.position().time()));
+        for key in recent.filter(|key| may_be_shard(configuration, key.group)) {
+            for root in key.slots.iter().filter_map(|slot| root_at(catalog, key, slot)) {
+                next.keep(root, Needs::OF_A_LATE_RETRY);
+            }
+        }
         for (id, logged) in catalog.jobs() {
             let start = self.jobs_settled_below.get(id).copied().unwrap_or(Slot(0));
             next.plan_releases(catalog, configuration, logged, Slots { start, end: finished_below });
@@ -172,11 +180,6 @@ impl Agenda {
 
     fn keep_checkpoints_of(&mut self, catalog: &Catalog, keys: &[&CheckedKey]) {
         for key in keys {
-            if digests::are_kept(key.slots.start.day(), catalog.position().time()) {
-                for root in key.slots.iter().filter_map(|slot| root_at(catalog, key, slot)) {
-                    self.keep(root, Needs::OF_A_LATE_RETRY);
-                }
-            }
             if let Some(open) = open_slots(catalog, key).next() {
                 self.keys_settled_below = self.keys_settled_below.min(open);
             }
