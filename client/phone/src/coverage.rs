@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use protocol::{Day, Slot};
+use protocol::{Day, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use crate::HOURS_TO_ACT;
@@ -41,6 +41,8 @@ pub(crate) struct Moment {
     pub takes_rows: bool,
     /// If so, a day that has ended does not wait for actions. See [`Coverage::is_hurried`].
     pub is_hurried: bool,
+    /// The hours whose events wait for a later upload. See [`Covered::backlog_after`].
+    pub backlog: Option<Slots>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -126,7 +128,8 @@ impl Coverage {
 
     pub fn note_attempt(&mut self, now: Slot) {
         if !self.has_attempt(now) {
-            let owed_from = self.timed_until().map(Slot::day);
+            // A backlog may be of any earlier day.
+            let owed_from = self.timed_until().filter(|it| Some(*it) >= self.counted_until).map(Slot::day);
             let days_kept = |day| if owed_from <= Some(day) { MAX_DAYS_OWED } else { MAX_HOURS_COVERED / 24 };
             self.attempts.retain(|it| it.day().0.abs_diff(now.day().0) <= days_kept(it.day()));
             self.attempts.insert(now);
@@ -177,6 +180,18 @@ impl Coverage {
 impl Covered<'_> {
     pub fn hours(&self) -> u32 {
         self.owed_hours().take(MAX_HOURS_COVERED as usize).count() as u32
+    }
+
+    /// The hours whose events must wait, so that the upload has the events of as many hours as it covers. They are the oldest,
+    /// which no job can tell apart by their ages. `earlier` is what the last upload left.
+    ///
+    /// A backlog that does not shrink never will. It is then empty, and stays so while hours are owed.
+    pub fn backlog_after(&self, earlier: Option<Slots>) -> Option<Slots> {
+        let place_of_last = self.owed_hours().count().checked_sub(MAX_HOURS_COVERED as usize + 1)?;
+        let within = earlier.unwrap_or(Slots { start: self.owed_hours().next()?, end: self.moment.now });
+        let last = within.iter().filter(|hour| has_day(&self.signs, hour.day())).nth(place_of_last);
+        let end = last.map(|hour| hour.plus(1)).filter(|end| *end < within.end);
+        Some(Slots { end: end.unwrap_or(within.start), ..within })
     }
 
     /// They end where the events do, at the phone's own hour, though witnessed time may have stood still.

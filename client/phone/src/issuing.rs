@@ -1,10 +1,13 @@
 //! Asking the issuer for tokens.
 //!
-//! A phone does not know which account is signed in, and two accounts must never send the same request. So each request is made from
+//! A phone may not know which account is signed in, and two accounts must never send the same request. So each request is made from
 //! a new [`Secret`]. Only if the issuer says that the account has had its token does the phone try the device's earlier secrets.
+//! Those may be another account's. They give other requests than they gave it only if the app names its accounts.
 
 use bytes::Bytes;
 use protocol::{Day, IssuerKey, OfferError};
+use tlog::Hash;
+use zeroize::Zeroizing;
 
 use crate::{
     Blinding, Outcome, Phone, Refusal, Request, Response, Storage, random, tokens::Progress, vault::Secret,
@@ -39,6 +42,11 @@ impl TokenOrder {
 }
 
 impl<S: Storage> Phone<S> {
+    /// Says which account is signed in, until the phone is closed. The name never leaves the phone, and must never change.
+    pub fn name_account(&mut self, name: &str) {
+        self.account = Some(Hash::of(name.as_bytes()));
+    }
+
     /// Begins a fetch of tokens that can go on beside a check-in, so that neither waits for the other's server. It asks for nothing
     /// if it would have to read the ledger first. The issuer learns roughly when that check-in was, so prefer
     /// [`fetch_tokens`](Self::fetch_tokens) at another time.
@@ -129,6 +137,8 @@ impl<S: Storage> Phone<S> {
     }
 
     fn blinding(&self, secret: &[u8; 32], key: &IssuerKey, run: Day) -> Result<Blinding, OfferError> {
-        Blinding::derive(secret, key, self.config.digest(), run).ok_or(OfferError::Issuers)
+        let for_account = |account: Hash| Hash::of_parts(&[b"tally account v1\n", secret, &account.0]).0;
+        let secret = Zeroizing::new(self.account.map_or(*secret, for_account));
+        Blinding::derive(&secret, key, self.config.digest(), run).ok_or(OfferError::Issuers)
     }
 }

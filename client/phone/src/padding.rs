@@ -19,8 +19,14 @@ pub(crate) fn pad(value: &impl Serialize, room: usize) -> Bytes {
 }
 
 pub(crate) fn unpad<T: Serialize + DeserializeOwned>(padded: &[u8]) -> Option<T> {
+    unpad_with_zeros(padded, 0)
+}
+
+/// The same, as if so many `zeros` followed the encoding.
+pub(crate) fn unpad_with_zeros<T: Serialize + DeserializeOwned>(padded: &[u8], zeros: usize) -> Option<T> {
     let (length, rest) = padded.split_first_chunk()?;
-    decode(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()
+    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    decode(&Zeroizing::new([body, &vec![0; zeros]].concat())).ok()
 }
 
 pub(crate) fn encoded_len(value: &impl Serialize) -> usize {

@@ -8,7 +8,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use protocol::{Day, Receipt, Slot};
-use tlog::Checkpoint;
+use tlog::{Checkpoint, Hash};
 
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
@@ -42,6 +42,8 @@ pub struct Phone<S> {
     pub(crate) known: Arc<Known>,
     pub(crate) waiting: Option<Box<Waiting>>,
     pub(crate) fates: Vec<(Slot, Fate)>,
+    /// The hash of the account's name, if the app has given that.
+    pub(crate) account: Option<Hash>,
 }
 
 impl<S: Storage> Phone<S> {
@@ -85,6 +87,7 @@ impl<S: Storage> Phone<S> {
             known,
             waiting: None,
             fates: Vec::new(),
+            account: None,
         };
         let is_updated = phone.state.adopt_schema(&phone.config);
         phone.agree_with(mark);
@@ -170,9 +173,12 @@ impl<S: Storage> Phone<S> {
         if !self.state.names_domains {
             changes.iter_mut().for_each(|change| change.wipe_domains(&self.config));
         }
-        if let Some((offset, block)) = self.free_blocks.block_for(&changes) {
-            File::State.overwrite(&mut self.storage, offset, block)?;
-            self.free_blocks.use_first();
+        if let Some(block) = self.free_blocks.block_for(&changes) {
+            if self.free_blocks.needs_sync {
+                File::State.overwrite(&mut self.storage, 0, Bytes::new())?;
+            }
+            File::State.overwrite(&mut self.storage, block.offset, block.bytes.clone())?;
+            self.free_blocks.add(block);
             self.state.apply(changes, &self.config);
         } else {
             let config = self.config.clone();
@@ -503,6 +509,7 @@ impl Clone for Phone<MemoryStorage> {
             known: self.known.clone(),
             waiting: None,
             fates: self.fates.clone(),
+            account: self.account,
         }
     }
 }

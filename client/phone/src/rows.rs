@@ -25,8 +25,6 @@ use crate::{
 pub const HOURS_TO_ACT: u32 = 3;
 /// How many later uploads may carry a row, so that a host which refuses them all cannot draw it into every one.
 const MAX_CARRIES: usize = 2;
-/// For how many days after the first upload that held a row they may do so.
-const MAX_DAYS_CARRIED: u32 = 7;
 
 /// When a job sees a row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,6 +156,7 @@ impl Row {
         let is_fresh =
             |hour: Slot| self.takes_late_actions() && hour.0.abs_diff(moment.now.0) <= HOURS_TO_ACT;
         let must_wait = |hour: Slot| match cursor {
+            Cursor::Prompt | Cursor::Settled if moment.backlog.is_some_and(|it| it.contains(hour)) => true,
             Cursor::Prompt => false,
             Cursor::Settled => is_fresh(hour),
             Cursor::SettledDay if is_fresh(hour) => true,
@@ -313,16 +312,8 @@ impl Rows {
         self.abandon(self.uploads.len().saturating_sub(MAX_CARRIES));
     }
 
-    /// How many of the uploads are too old for one in `slot` to carry their rows.
-    pub fn overdue(&self, slot: Slot) -> usize {
-        self.uploads
-            .iter()
-            .take_while(|it| it.day().0.saturating_add(MAX_DAYS_CARRIED) < slot.day().0)
-            .count()
-    }
-
     /// Erases the rows that were first in one of the `oldest` uploads.
-    pub fn abandon(&mut self, oldest: usize) {
+    fn abandon(&mut self, oldest: usize) {
         let abandoned = &self.uploads[..oldest];
         self.rows.retain(|row| row.first_upload.is_none_or(|slot| !abandoned.contains(&slot)));
         self.uploads.drain(..oldest).for_each(|slot| self.coverage.abandon(slot));

@@ -4,7 +4,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use protocol::{Day, Receipt, Slot, Verdict};
+use protocol::{Day, Receipt, Slot, Slots, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -13,10 +13,10 @@ use crate::{
     change_log::{BLOCK_BYTES, FreeBlocks, LOG_BYTES},
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
-    migration::{Pending1, State1, State2},
+    migration::{FIELDS_SINCE_FORMAT_3, Pending1, State1, State2},
     outline::Outline,
     pace::STATE_TIME,
-    padding::{pad, unpad},
+    padding::{pad, unpad_with_zeros},
     parity,
     recovery::Recovery,
     rows::Rows,
@@ -70,6 +70,10 @@ pub(crate) struct State {
     pub lost_uploads: u32,
     /// Of the app's last few schemas, the smallest first. The last is its present one.
     pub outlines: Vec<Outline>,
+    /// The hours whose events the last upload left for later ones, since it could not cover them.
+    pub backlog: Option<Slots>,
+    /// The same, if the pending upload counts.
+    pub sealed_backlog: Option<Slots>,
 }
 
 impl State {
@@ -101,13 +105,14 @@ impl State {
             state.has_tail = state.receipt.is_some();
             free
         };
-        Self::decode::<Self, Pending>(body, config, log)
-            .or_else(|_| Self::decode::<State2, Pending>(body, config, log))
-            .or_else(|_| Self::decode::<State1, Pending1>(body, config, log))
+        Self::decode::<Self, Pending>(body, FIELDS_SINCE_FORMAT_3, config, log)
+            .or_else(|_| Self::decode::<State2, Pending>(body, 0, config, log))
+            .or_else(|_| Self::decode::<State1, Pending1>(body, 0, config, log))
     }
 
     fn decode<S, P>(
         body: &[u8],
+        later_fields: usize,
         config: &Config,
         replay: impl FnOnce(&mut Self) -> FreeBlocks,
     ) -> Result<(Self, FreeBlocks), StorageError>
@@ -118,7 +123,8 @@ impl State {
         let (padded, pending) = File::State.decode::<(Bytes, Option<P>)>(body)?;
         let padded = Zeroizing::new(Vec::from(padded));
         config.in_fixed_time(STATE_TIME, |_| {
-            let state = unpad::<S>(&padded).ok_or(StorageError::UnknownFormat(File::State))?;
+            let state = unpad_with_zeros::<S>(&padded, 0).or_else(|| unpad_with_zeros(&padded, later_fields));
+            let state = state.ok_or(StorageError::UnknownFormat(File::State))?;
             let mut state = Self { pending: pending.map(P::into), ..state.into() };
             let free = replay(&mut state);
             Ok((state, free))
@@ -196,6 +202,7 @@ impl State {
         if fate.carries() {
             self.rows.carry_sealed()
         } else {
+            self.backlog = self.sealed_backlog;
             self.rows.erase_sealed()
         }
         if fate != Fate::Answered(Verdict::Saved) {

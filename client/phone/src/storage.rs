@@ -134,7 +134,7 @@ impl File {
     /// The checksum leaves it out, so a reader goes by the body alone: **no format's body may decode as an earlier one's**.
     fn format(self) -> u8 {
         match self {
-            Self::State => 3,
+            Self::State => 4,
             Self::Entries | Self::Secret => 2,
             _ => 1,
         }

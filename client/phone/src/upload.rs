@@ -118,7 +118,6 @@ impl<S: Storage> Phone<S> {
         if self.state.last_day >= Some(slot.day()) {
             return Err(Refusal::DayUsed);
         }
-        self.abandon_overdue(slot)?;
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let gateway = verified.offer.offer().gateway;
         let key = verified.offer.keys().first().ok_or(Refusal::NoGroup)?;
@@ -133,8 +132,11 @@ impl<S: Storage> Phone<S> {
             // Jobs miss the day of installation only if that is truly the phone's first, and a newer job wants its rows.
             let takes_rows = !has_job_for_tomorrow
                 || !agenda.answered.is_empty() && !self.state.rows.has_run_before(now.day());
-            let moment =
-                Moment { slot, now, takes_rows, is_hurried: self.state.rows.coverage.is_hurried(now) };
+            let is_hurried = self.state.rows.coverage.is_hurried(now);
+            let mut moment = Moment { slot, now, takes_rows, is_hurried, backlog: self.state.backlog };
+            if takes_rows {
+                moment.backlog = self.state.rows.covered(moment).backlog_after(moment.backlog);
+            }
             let tables = Tables::of(&self.state, moment, &self.config);
             let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
@@ -168,6 +170,7 @@ impl<S: Storage> Phone<S> {
             |state| {
                 (state.last_day, state.pending) = (Some(slot.day()), Some(pending));
                 state.rows.seal(moment);
+                state.sealed_backlog = moment.backlog;
                 (state.meter, state.may_send_domains) = (meter, may_send_domains);
                 state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
             },
@@ -248,19 +251,6 @@ impl<S: Storage> Phone<S> {
             held.retain(|it| *it != slot);
             // An upload of format 1 has no rows to carry.
             held.extend(fate.carries().then_some(slot));
-            self.note_abandoned(held);
-        }
-        Ok(())
-    }
-
-    fn abandon_overdue(&mut self, slot: Slot) -> Result<(), StorageError> {
-        let overdue = self.state.rows.overdue(slot);
-        if overdue > 0 {
-            let held = self.held_uploads().to_vec();
-            self.commit(|state| {
-                state.rows.abandon(overdue);
-                state.lost_uploads += overdue as u32;
-            })?;
             self.note_abandoned(held);
         }
         Ok(())

@@ -36,7 +36,7 @@ pub enum Outcome {
     /// Schedule tomorrow's.
     Done,
     /// Call again after a pause. Nothing will be counted twice. An upload that is sealed already can get its verdict only
-    /// until the end of the next UTC day.
+    /// for seven days.
     Retry,
     /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
     /// any evidence, and schedule tomorrow's.
@@ -58,6 +58,12 @@ impl Tally {
         let check_in = self.upload(&session, |_| false);
         self.note_reported(&check_in);
         check_in
+    }
+
+    /// Says which account is signed in, by any name of it that never changes. Call it after each opening, before any task.
+    /// The name never leaves the phone. Without it, the issuer can learn which accounts share this device.
+    pub fn name_account(&self, name: String) {
+        self.store.phone().name_account(&name);
     }
 
     /// Fetches the anonymous token that pays for the next run of days, if it is due. Call it every day, at a time that

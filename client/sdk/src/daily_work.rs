@@ -127,7 +127,21 @@ impl Tally {
         {
             self.download_task(session, run, work)?;
         }
-        Ok(self.timetable(session).next_run(standing, now()))
+        let is_done =
+            work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done) && !standing.is_opted_out;
+        let timetable = self.timetable(session);
+        let wait =
+            if is_done && timetable.done_through < now() / DAY { self.until_ledgers_midnight() } else { 0 };
+        Ok(timetable.next_run(standing, now() + wait))
+    }
+
+    /// How long a check-in would be in vain, because the ledger is still in the day of the last upload. Its time may be standing
+    /// still, and then leap, so this leaves half of the phone's day for more tries.
+    fn until_ledgers_midnight(&self) -> u64 {
+        let phone = self.phone_in_fixed_time();
+        let used_until = phone.last_day().map_or(0, |day| day.slots().end.time());
+        let wait = phone.checkpoint().map_or(0, |(_, time)| used_until.saturating_sub(time));
+        wait.min((DAY - now() % DAY) / 2)
     }
 
     fn standing(&self, run: Run) -> Standing {

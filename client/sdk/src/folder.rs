@@ -1,6 +1,6 @@
 //! Durable files in a folder that one phone has to itself.
 //!
-//! Every change to the meter makes a new state file, and a new *stamp* beside it. The file ends with that stamp's [`Identity`], which the
+//! Every change to the meter makes a new state file, and a new *stamp* beside it. The file ends with two copies of that stamp's [`Identity`], which the
 //! phone does not see. A state is believed only while its very stamp exists. That keeps two rules, which `restores` checks:
 //!
 //! 1. Once a write of the state has returned, no earlier state is believed, whatever is put back from copies or hard links of any age.
@@ -39,6 +39,11 @@ use crate::{TallyError, Vault};
 /// How the name of a file ends until it is whole.
 const DRAFT: &str = ".new";
 const IDENTITY_BYTES: usize = 24;
+/// What comes before each copy of an identity. Before format 4 there was one copy, with no label.
+const LABEL: [u8; 8] = *b"identity";
+/// The copies are a block apart, so that no one damaged block has both.
+const COPIES_APART: usize = 4096;
+const TRAILER_BYTES: usize = COPIES_APART + LABEL.len() + IDENTITY_BYTES;
 /// How the name of a stamp begins. A random number follows, so that a copy is never put back into a later state's stamp.
 const STAMP: &str = "stamp-";
 /// The space that is reserved for a stamp, in bytes.
@@ -145,10 +150,23 @@ impl Folder {
         self.handle.0.sync_all().map_err(io::Error::other)
     }
 
-    /// The same, unless that would leave less than `spare` bytes free.
-    pub fn replace_sparing(&self, spare: u64, name: &str, bytes: &[u8]) -> io::Result<()> {
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        #[cfg(test)]
+        if let Ok(quota) = fs::read_to_string(self.path.with_extension("quota")) {
+            return Ok(quota.parse::<u64>().unwrap().saturating_sub(self.bytes_in(|_| true)?));
+        }
         let disk = fstatvfs(&self.handle.0)?;
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < spare.saturating_add(bytes.len() as u64) {
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// The size of all the files whose names are `wanted`.
+    pub fn bytes_in(&self, wanted: impl Fn(&str) -> bool) -> io::Result<u64> {
+        self.names(wanted)?.iter().map(|name| Ok(fs::metadata(self.path.join(name))?.len())).sum()
+    }
+
+    /// As [`Self::replace`], unless that would leave less than `spare` bytes free.
+    pub fn replace_sparing(&self, spare: u64, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if self.free_bytes()? < spare.saturating_add(bytes.len() as u64) {
             return Err(ErrorKind::StorageFull.into());
         }
         self.replace(name, bytes)
@@ -210,18 +228,48 @@ impl Folder {
         destroyed.and(self.handle.0.sync_all())
     }
 
-    /// The identity that the state file ends with, unless that is missing or too short for one.
-    fn read_identity(&self) -> io::Result<Option<Identity>> {
+    /// The identities that the state file ends with, unless that is missing or too short for one. They differ only if it is damaged.
+    fn read_identities(&self) -> io::Result<Option<[Identity; 2]>> {
         let file = match File::open(self.path.join(phone::File::State.name())) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             opened => opened?,
         };
-        let Some(offset) = file.metadata()?.len().checked_sub(IDENTITY_BYTES as u64) else { return Ok(None) };
-        let mut numbers = [[0; 8]; 3];
-        file.read_exact_at(numbers.as_flattened_mut(), offset)?;
-        let [inode, stamp, mark] = numbers.map(u64::from_le_bytes);
-        Ok(Some(Identity { inode, stamp, mark }))
+        let length = file.metadata()?.len();
+        let mut end = Zeroizing::new(vec![0; TRAILER_BYTES.min(length as usize)]);
+        file.read_exact_at(&mut end, length.saturating_sub(TRAILER_BYTES as u64))?;
+        let Some(last) = end.len().checked_sub(IDENTITY_BYTES) else { return Ok(None) };
+        let first = if trailer_bytes(&end) == TRAILER_BYTES { LABEL.len() } else { last };
+        Ok(Some([first, last].map(|start| {
+            let number = |place: usize| u64::from_le_bytes(end[start..].as_chunks().0[place]);
+            Identity { inode: number(0), stamp: number(1), mark: number(2) }
+        })))
     }
+
+    /// The number of the stamp that either of these describes, if that very stamp exists.
+    fn living_stamp(&self, identities: [Identity; 2]) -> io::Result<Option<u64>> {
+        for identity in identities {
+            if !self.is_gone(&identity)? {
+                return Ok(Some(identity.stamp));
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_gone(&self, &Identity { inode, stamp, mark }: &Identity) -> io::Result<bool> {
+        let stamp = match fs::metadata(self.path.join(stamp_name(stamp))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+            found => found?,
+        };
+        let has_mark = has_reserved_space(&stamp) || self.mark(&stamp).is_ok_and(|it| it == mark);
+        Ok(stamp.ino() != inode || !has_mark)
+    }
+}
+
+/// How many of the last bytes of a state `file` the phone does not see.
+fn trailer_bytes(file: &[u8]) -> usize {
+    let has_a_label =
+        |end: &[u8; TRAILER_BYTES]| end.starts_with(&LABEL) || end[COPIES_APART..].starts_with(&LABEL);
+    if file.last_chunk().is_some_and(has_a_label) { TRAILER_BYTES } else { IDENTITY_BYTES }
 }
 
 impl phone::Storage for Folder {
@@ -234,9 +282,9 @@ impl phone::Storage for Folder {
         if let Some(mark) = Mark::of(file) {
             return mark.read(self);
         }
-        let hidden = if file == phone::File::State { IDENTITY_BYTES } else { 0 };
+        let hidden = |bytes: &[u8]| if file == phone::File::State { trailer_bytes(bytes) } else { 0 };
         let bytes = Self::read(self, file.name())?.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
-        Ok(bytes.map(|bytes| bytes.slice(..bytes.len().saturating_sub(hidden))))
+        Ok(bytes.map(|bytes| bytes.slice(..bytes.len().saturating_sub(hidden(&bytes)))))
     }
 
     fn write(&mut self, file: phone::File, bytes: Bytes) -> io::Result<()> {
@@ -268,12 +316,14 @@ impl phone::Storage for Folder {
             }
             let Identity { inode, stamp, mark } = self.make_stamp(stamp)?;
             new.write_all(&bytes)?;
-            new.write_all([inode, stamp, mark].map(u64::to_le_bytes).as_flattened())
+            let copy = [LABEL, inode.to_le_bytes(), stamp.to_le_bytes(), mark.to_le_bytes()];
+            let copy = copy.as_flattened();
+            new.write_all(&[copy, &vec![0; COPIES_APART - copy.len()], copy].concat())
         });
         let written = written.or_else(or_remove);
         if written.is_err() {
             // A phone tries again and again on a full disk, so the new stamp must go, unless the new state is in place.
-            if self.read_identity().is_ok_and(|it| it.is_none_or(|identity| identity.stamp != stamp)) {
+            if self.read_identities().is_ok_and(|it| it.is_none_or(|[_, last]| last.stamp != stamp)) {
                 let path = self.path.join(stamp_name(stamp));
                 destroy(&path).or_else(|_| fs::remove_file(&path)).ok();
             }
@@ -285,18 +335,15 @@ impl phone::Storage for Folder {
 
     fn finish_writing_state(&mut self) -> io::Result<()> {
         self.sync()?;
-        self.destroy_stamps_but(self.read_identity()?.ok_or(ErrorKind::NotFound)?.stamp)
+        let identities = self.read_identities()?.ok_or(ErrorKind::NotFound)?;
+        let named = identities[1].stamp;
+        self.destroy_stamps_but(self.living_stamp(identities)?.unwrap_or(named))
     }
 
     fn holds_a_copy(&mut self) -> io::Result<bool> {
         // A file without an identity is damaged, which the phone sees for itself.
-        let Some(Identity { inode, stamp, mark }) = self.read_identity()? else { return Ok(false) };
-        let stamp = match fs::metadata(self.path.join(stamp_name(stamp))) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
-            found => found?,
-        };
-        let has_mark = has_reserved_space(&stamp) || self.mark(&stamp).is_ok_and(|it| it == mark);
-        Ok(stamp.ino() != inode || !has_mark)
+        let Some(identities) = self.read_identities()? else { return Ok(false) };
+        Ok(self.living_stamp(identities)?.is_none())
     }
 
     fn place(&self) -> phone::Place {
@@ -506,7 +553,7 @@ mod tests {
         folder.created = |_| Ok(UNIX_EPOCH);
         folder.write(phone::File::State, "old".into()).unwrap();
         assert!(!folder.holds_a_copy().unwrap());
-        let stamp = folder.path.join(stamp_name(folder.read_identity().unwrap().unwrap().stamp));
+        let stamp = folder.path.join(stamp_name(folder.read_identities().unwrap().unwrap()[0].stamp));
         fs::rename(&stamp, parent.path().join("original")).unwrap();
         fs::create_dir(&stamp).unwrap();
         assert!(folder.holds_a_copy().unwrap());
@@ -596,7 +643,7 @@ mod tests {
             assert!(!claim().holds_a_copy().unwrap(), "also once an update tells times of creation");
             for image in disk.take_crash_points() {
                 disk.restore(&image).unwrap();
-                let identity = claim().read_identity().unwrap().unwrap();
+                let [identity, _] = claim().read_identities().unwrap().unwrap();
                 assert!(path.join(stamp_name(identity.stamp)).exists());
             }
         }

@@ -3,8 +3,10 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, HashMap},
+    io::ErrorKind,
 };
 
+use bytes::Bytes;
 use phone::{CheckedModel, Phone, Request};
 use protocol::Hash;
 
@@ -78,9 +80,7 @@ impl Tally {
         let kept: BTreeSet<_> =
             offered.iter().chain(&attached).flat_map(|model| model.files.values()).map(file_name).collect();
         self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
-        for (name, hash) in &wanted.files {
-            self.download(session, name, hash)?;
-        }
+        self.download_whole(session, wanted)?;
         // Only so that its requests are those of an app that can run them. So a failure is no error.
         let mut others = attached.iter().flat_map(|model| &model.files);
         others.try_for_each(|(name, hash)| self.download(session, name, hash)).ok();
@@ -112,9 +112,44 @@ impl Tally {
         Err(TallyError::Model(obstacle))
     }
 
+    /// If only other models' files leave no room for it, they make way, but not before all of it has come.
+    fn download_whole(&self, session: &Session, model: &protocol::Model) -> Result<(), TallyError> {
+        let own: BTreeSet<_> = model.files.values().map(file_name).collect();
+        let is_anothers = |name: &str| name.starts_with(PREFIX) && !own.contains(name);
+        let (mut unstored, mut needed) = (Vec::new(), SPARE_BYTES);
+        for (name, hash) in &model.files {
+            let Some(file) = self.fetch_unless_held(session, name, hash)? else { continue };
+            match self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file) {
+                Err(why) if why.kind() == ErrorKind::StorageFull => {
+                    needed += file.len() as u64;
+                    if self.folder.free_bytes()? + self.folder.bytes_in(is_anothers)? < needed {
+                        return Err(why.into());
+                    }
+                    unstored.push((hash, file));
+                }
+                stored => stored?,
+            }
+        }
+        for (hash, file) in unstored {
+            self.folder.remove(is_anothers)?;
+            self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?;
+        }
+        Ok(())
+    }
+
     fn download(&self, session: &Session, name: &str, hash: &Hash) -> Result<(), TallyError> {
+        let Some(file) = self.fetch_unless_held(session, name, hash)? else { return Ok(()) };
+        Ok(self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?)
+    }
+
+    fn fetch_unless_held(
+        &self,
+        session: &Session,
+        name: &str,
+        hash: &Hash,
+    ) -> Result<Option<Bytes>, TallyError> {
         if self.folder.read(&file_name(hash)).ok().flatten().is_some_and(|held| Hash::of(&held) == *hash) {
-            return Ok(());
+            return Ok(None);
         }
         let request = Request::get(format!("/v1/blobs/{hash}"), MAX_FILE_BYTES);
         let file = session.send(&request).filter(|file| Hash::of(file) == *hash).ok_or_else(|| {
@@ -122,7 +157,7 @@ impl Tally {
                 format!("the front did not send the model's file {name} as it is logged; try again");
             TallyError::Model(session.explain(problem))
         })?;
-        Ok(self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?)
+        Ok(Some(file))
     }
 }
 

@@ -268,3 +268,28 @@ fn ph44_a_weekly_phone_too_gives_its_user_three_hours_to_act() {
     phone.record(Event::from(warning(1)).at(world.time - HOUR / 2)).unwrap();
     assert_eq!(counts(&mut world, &mut phone), [0]);
 }
+
+#[test]
+#[should_panic(expected = "its day is too old")]
+fn known_issue_jn18_a_day_that_waited_for_actions_is_counted_after_a_week_away() {
+    let question = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["none"]));
+    let by_day = job_with("by day", |job| job.question = Question { whole_days: true, ..question }.text());
+    let mut world = World::new([by_day]);
+    let mut phone = world.phone();
+    phone.record(Event::from(warning(1)).at(world.time)).unwrap();
+    let told = [15, 7 * 24].map(|hours| {
+        world.pass(hours);
+        counts(&mut world, &mut phone)[0]
+    });
+    assert_eq!(told.iter().sum::<u64>(), 1, "its day is too old");
+}
+
+#[test]
+#[should_panic(expected = "its age has shifted")]
+fn known_issue_h16_an_events_age_is_right_though_the_clock_is_set_before_the_check_in() {
+    let mut world = World::new([counting("recent", Expr::column("hours_ago").between(None, Some(1)))]);
+    let mut phone = world.phone();
+    phone.record(Event::from(warning(1)).at(world.time + 5 * HOUR)).unwrap();
+    world.pass(5);
+    assert_eq!(counts(&mut world, &mut phone), [0], "its age has shifted");
+}

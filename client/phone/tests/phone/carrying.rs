@@ -124,16 +124,33 @@ fn an_event_is_carried_at_most_twice() {
 }
 
 #[test]
-fn an_event_is_never_carried_past_seven_days() {
-    for (days, told) in [(7, vec![1, 2]), (8, vec![2])] {
+fn kd10_an_event_is_carried_however_long_the_phone_stays_away() {
+    for days in [7, 8, 20] {
         let mut world = World::new([job("a")]);
-        let (mut phone, first) = (warned(&world), Slot::at(world.time));
+        let mut phone = warned(&world);
         a_day(&mut world, &mut phone, Verdict::Refused);
         phone.record(warning(2)).unwrap();
         world.pass(24 * (days - 1));
-        assert_eq!(a_day(&mut world, &mut phone, Verdict::Saved), told);
-        assert_eq!(phone.fates().contains(&(first, Fate::Abandoned)), days == 8);
+        assert_eq!((a_day(&mut world, &mut phone, Verdict::Saved), phone.losses()), (vec![1, 2], 0));
+        assert!(a_day(&mut world, &mut phone, Verdict::Saved).is_empty());
     }
+}
+
+#[test]
+#[should_panic(expected = "the warning was given up")]
+fn known_issue_kd10_an_event_counts_though_three_uploads_in_a_row_were_refused() {
+    let mut world = World::new([job("a")]);
+    let mut phone = warned(&world);
+    (0..3).for_each(|_| drop(a_day(&mut world, &mut phone, Verdict::Refused)));
+    assert_eq!(a_day(&mut world, &mut phone, Verdict::Saved), [1], "the warning was given up");
+}
+
+#[test]
+#[should_panic(expected = "the oldest made way")]
+fn known_issue_kd11_a_phone_holds_any_number_of_different_rows() {
+    let mut phone = World::new([]).phone();
+    phone.record_all((0..1001).map(warning).collect()).unwrap();
+    assert_eq!(phone.events().count(), 1001, "the oldest made way");
 }
 
 #[test]

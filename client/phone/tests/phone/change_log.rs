@@ -136,14 +136,61 @@ fn jo4_no_flipped_bit_in_the_state_loses_a_warning() {
 }
 
 #[test]
-#[should_panic(expected = "the change log is full")]
-fn known_issue_k20e_a_full_disk_has_room_for_a_hundred_small_writes() {
+fn k20e_a_full_disk_keeps_a_thousand_small_writes_in_order_across_restarts() {
     let config = real(&World::new([job("a")]));
     let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
+    phone.record(warning(0)).unwrap();
+    for n in 1..1000 {
+        if n % 37 == 1 {
+            let full = Flash { lacks_room: Some(io::ErrorKind::StorageFull), ..phone.into_storage() };
+            phone = Phone::open(config.clone(), full).unwrap();
+        }
+        phone.record(warning(n)).unwrap();
+    }
+    let phone = Phone::open(config, phone.into_storage()).unwrap();
+    let numbers = phone.events().map(|event| event.columns.get("n").cloned());
+    assert!(numbers.eq((0..1000).map(|n| Some(phone::Value::Integer(n)))));
+}
+
+#[test]
+fn a_write_to_the_change_log_that_is_torn_loses_no_earlier_one() {
+    let config = real(&World::new([]));
+    let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+    let file =
+        |phone: &Phone<MemoryStorage>| phone.clone().into_storage().read(File::State).unwrap().unwrap();
+    let large = || Warning::new(Columns::default().name("note", &"x".repeat(500)));
+    phone.record(large()).unwrap();
+    for earlier in 1..12 {
+        let before = file(&phone);
+        phone.record(large()).unwrap();
+        let (mut torn, mut storage) = (file(&phone).to_vec(), phone.clone().into_storage());
+        let blocks = torn.chunks_mut(4096).zip(before.chunks(4096));
+        blocks.filter(|(new, old)| new != old).for_each(|(written, _)| written.fill(0xff));
+        storage.write(File::State, torn.into()).unwrap();
+        assert_eq!(Phone::open(config.clone(), storage).unwrap().events().count(), earlier);
+    }
+}
+
+#[test]
+fn ap41_a_verdict_that_an_old_file_on_a_full_disk_had_no_place_for_is_asked_for_again() {
+    let mut world = World::new([job("a")]);
+    let config = real(&world).inquiring();
+    let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
     phone.record(warning(1)).unwrap();
-    let full = Flash { lacks_room: Some(io::ErrorKind::StorageFull), ..phone.into_storage() };
-    let mut phone = Phone::open(config, full).unwrap();
-    assert!((0..100).all(|_| phone.record(warning(1)).is_ok()), "the change log is full");
+    world.verdict = phone::Verdict::Refused;
+    world.check_in_via(&mut phone, crate::world::drop_receipts).unwrap_err();
+    let (old, mut flash) = (phone.pending().cloned(), phone.into_storage());
+    // Format 2 ended with the change log.
+    let file = flash.read(File::State).unwrap().unwrap();
+    flash.write(File::State, file.slice(..file.len() - 2 * 4096)).unwrap();
+    let mut phone =
+        Phone::open(config.clone(), Flash { lacks_room: Some(io::ErrorKind::StorageFull), ..flash }).unwrap();
+    assert_eq!(world.check_in(&mut phone).unwrap_err().code(), "storage");
+    world.pass(72);
+    world.verdict = phone::Verdict::Saved;
+    let mut phone = Phone::open(config, Flash { lacks_room: None, ..phone.into_storage() }).unwrap();
+    phone.check_in_with(world.time, |it| (it.body != old).then(|| world.serve(it))?).unwrap();
+    assert_eq!(world.read(world.posts().last().unwrap()), [[(1, vec![1])]]);
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! The hours that uploads cover add up to those that the app lived.
 
-use phone::{CHECK_INS, Columns, Expr, MemoryStorage, Phone, Question, coverage::HOURS_COVERED};
+use phone::{
+    CHECK_INS, Columns, Event, Expr, MemoryStorage, Phone, Question, Verdict, coverage::HOURS_COVERED,
+};
 
-use crate::world::{HOUR, World, job_with};
+use crate::world::{HOUR, World, job_with, warning};
 
 /// A phone that has just made its first upload.
 fn start() -> (World, Phone<MemoryStorage>) {
@@ -49,11 +51,53 @@ fn ph15_an_upload_covers_the_hours_in_which_witnessed_time_stood_still() {
     assert_eq!(hours(&mut world, &mut phone, 0), 24);
 }
 
+/// The hours and the warnings in each upload of a phone that is warned once a day, and uploads after these `gaps` of days.
+/// The upload of that number is `refused`, and is left out.
+fn uploads_after(gaps: &[u64], refused: Option<usize>) -> Vec<[u64; 2]> {
+    let (mut world, mut phone) = start();
+    let warnings = world.log(protocol::Entry::Job(job_with("warnings", |job| job.counters[0].cap = 50)));
+    world.offer.jobs.push(warnings);
+    let upload = |(number, gap): (usize, &u64)| {
+        for _ in 0..*gap {
+            phone.record(Event::from(warning(1)).at(world.time + HOUR)).unwrap();
+            world.pass(24);
+            phone.note_running(world.time).unwrap();
+        }
+        phone = Phone::open(world.config(), phone.clone().into_storage()).unwrap();
+        world.verdict = if refused == Some(number) { Verdict::Refused } else { Verdict::Saved };
+        world.check_in(&mut phone).unwrap();
+        let told = world.read(world.posts().last().unwrap());
+        (refused != Some(number)).then(|| [0, 1].map(|job| told[job][0].1[0]))
+    };
+    gaps.iter().enumerate().filter_map(upload).collect()
+}
+
 #[test]
-#[should_panic(expected = "its events come before their hours")]
-fn known_issue_ph14_the_first_upload_after_a_long_wait_covers_all_of_it() {
-    let (mut world, mut phone) = after_waiting(14);
-    assert_eq!(hours(&mut world, &mut phone, 0), 14 * 24, "its events come before their hours");
+fn ph14_each_upload_after_a_long_wait_has_the_events_of_as_many_days_as_it_covers() {
+    let of_days = |days: u64| [24 * days, days];
+    assert_eq!(uploads_after(&[20, 1, 1, 1], None), [8, 8, 6, 1].map(of_days));
+    assert_eq!(uploads_after(&[20, 1, 1, 1, 1], Some(0)), [8, 8, 7, 1].map(of_days));
+    assert_eq!(uploads_after(&[20, 1, 1, 1, 1], Some(1)), [8, 8, 7, 1].map(of_days));
+}
+
+#[test]
+fn a_phone_that_can_never_cover_all_its_days_still_sends_all_its_events() {
+    assert!(uploads_after(&[9, 9, 9], None).iter().map(|[_, warnings]| *warnings).eq([8, 10, 9]));
+}
+
+#[test]
+#[should_panic(expected = "a quiet day is not covered")]
+fn known_issue_jn19_an_app_that_is_launched_only_to_record_covers_its_quiet_days_too() {
+    let (mut world, mut phone) = start();
+    phone.record(Event::from(warning(1)).at(world.time + 24 * HOUR)).unwrap();
+    world.pass(72);
+    assert_eq!(hours(&mut world, &mut phone, 0), 72, "a quiet day is not covered");
+}
+
+#[test]
+#[should_panic(expected = "it has more events than days")]
+fn known_issue_ph14b_a_phone_that_always_waits_nine_days_covers_them_all() {
+    assert_eq!(uploads_after(&[9, 9, 9], None)[2], [9 * 24, 9], "it has more events than days");
 }
 
 #[test]

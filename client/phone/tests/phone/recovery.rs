@@ -355,3 +355,41 @@ fn ap15_a_vault_that_seemed_empty_once_still_gives_a_reinstalled_app_its_token()
     vault.replace(kept);
     fetch(&mut world, &mut apps[1]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the account has had its token")]
+fn known_issue_kd12_a_new_handset_gets_a_token_at_once() {
+    let mut world = with_long_runs([]);
+    for mut handset in [(); 2].map(|()| install(&world, &Vault::default())) {
+        assert_eq!(fetch(&mut world, &mut handset), Ok(()), "the account has had its token");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the token is in two uploads")]
+fn known_issue_jn31_two_devices_with_copies_of_one_vault_do_not_both_upload_in_a_day() {
+    let (mut world, vault) = (with_long_runs([]), Vault::default());
+    let mut first = install(&world, &vault);
+    fetch(&mut world, &mut first).unwrap();
+    let mut second = install(&world, &Rc::new((*vault).clone()));
+    fetch(&mut world, &mut second).unwrap();
+    world.pass(48);
+    world.collect(&mut first);
+    assert!(world.check_in(&mut second).is_err(), "the token is in two uploads");
+}
+
+#[test]
+fn ph30_accounts_that_are_named_share_no_request_and_a_reinstall_still_gets_its_token() {
+    let (mut alices, vault) = (with_long_runs([]), Vault::default());
+    let mut bobs = alices.clone();
+    let sign_in = |world: &mut World, name, vault: &Vault| {
+        let mut app = install(world, vault);
+        app.name_account(name);
+        fetch(world, &mut app)
+    };
+    sign_in(&mut alices, "alice", &vault).unwrap();
+    sign_in(&mut bobs, "bob", &Vault::default()).unwrap();
+    assert_eq!(sign_in(&mut bobs, "bob", &vault), Err("unissued"));
+    assert!(bobs.requests.iter().all(|it| it.body.is_none() || !alices.requests.contains(it)));
+    sign_in(&mut alices, "alice", &vault).unwrap();
+}

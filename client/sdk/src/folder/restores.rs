@@ -135,12 +135,14 @@ impl Run {
 
     /// Has the state name its stamp's present inode number, as if a copy of the stamp had got the old one.
     fn reuse_the_number(&self) {
-        let Some(identity) = self.claim().read_identity().unwrap() else { return };
+        let Some([identity, _]) = self.claim().read_identities().unwrap() else { return };
         let Ok(stamp) = fs::metadata(self.path("tally").join(stamp_name(identity.stamp))) else { return };
         let path = self.path("tally/state");
         let mut state = fs::read(&path).unwrap();
         let at = state.len() - IDENTITY_BYTES;
-        state[at..][..8].copy_from_slice(&stamp.ino().to_le_bytes());
+        for at in [at - COPIES_APART, at] {
+            state[at..][..8].copy_from_slice(&stamp.ino().to_le_bytes());
+        }
         fs::remove_file(&path).and_then(|()| fs::write(&path, state)).unwrap();
     }
 
@@ -164,8 +166,8 @@ impl Run {
                 for state in named("state") {
                     // One that is not whole yet is in a later backup too, if it ever was.
                     let bytes = fs::read(self.path(format!("copy-{backup}-{state}"))).unwrap();
-                    if bytes.len() <= IDENTITY_BYTES
-                        || bytes[..bytes.len() - IDENTITY_BYTES] == *last.as_bytes()
+                    if bytes.len() <= TRAILER_BYTES
+                        || bytes[..bytes.len() - TRAILER_BYTES] == *last.as_bytes()
                     {
                         continue;
                     }
@@ -252,4 +254,19 @@ fn no_kill_or_failed_call_makes_a_state_look_restored_or_stops_the_next_write() 
         let left = names(&run.path("tally"));
         if goes_on && left.len() == 2 { Vec::new() } else { vec![format!("the next write leaves {left:?}")] }
     });
+}
+
+#[test]
+#[should_panic(expected = "it passes for a restore")]
+fn known_issue_k4f_a_change_of_mode_is_harmless_where_a_stamp_has_only_its_time_of_last_change() {
+    let run = Run::new(System::DoesNeither, false);
+    assert!(run.write("state", None));
+    let stamp = names(&run.path("tally")).into_iter().find(|name| name.starts_with(STAMP)).unwrap();
+    let stamp = run.path("tally").join(stamp);
+    let changed = || last_changed(&fs::metadata(&stamp).unwrap());
+    let made = changed();
+    while changed() == made {
+        fs::set_permissions(&stamp, Permissions::from_mode(0o600)).unwrap();
+    }
+    assert!(run.believed().is_some(), "it passes for a restore");
 }

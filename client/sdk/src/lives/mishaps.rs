@@ -169,7 +169,11 @@ fn h15_an_upload_that_may_name_a_domain_is_never_sent_again_and_its_warnings_cou
         assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 4));
         assert_eq!(life.times_of("/v1/upload").len(), sent + 1);
         let world = &lock(&life.servers).world;
-        assert_eq!(world.read(world.posts().last().unwrap())[2], []);
+        assert_eq!(
+            world.read(world.posts().last().unwrap())[2][0].1,
+            [2],
+            "only the two new warnings name theirs"
+        );
     }
 }
 
@@ -190,4 +194,48 @@ fn ap31_a_shared_run_downloads_the_model_too() {
     publish_model(&life, 1);
     assert!(life.run_at(at(12, 9)).is_some_and(|work| work.tokens.is_some() && work.check_in.is_some()));
     assert_eq!(life.open().load_model(None).unwrap().version, 1);
+}
+
+#[test]
+fn ap40_no_damage_to_the_end_of_the_state_passes_for_a_restore() {
+    let mut life = Life::new();
+    for (day, from_end) in (1..).zip([5, 12, 20, 28, 4120]) {
+        life.run_at(at(day, 8));
+        let mut file = fs::read(life.path("app/state")).unwrap();
+        *file.iter_mut().nth_back(from_end).unwrap() ^= 4;
+        fs::write(life.path("app/state"), file).unwrap();
+        assert!(life.open().store.phone().token_stock(at(day, 9)).days > 0, "{from_end}");
+    }
+    assert_eq!((code(life.run_at(at(6, 8))), life.totals()[0]), ("saved".into(), 7));
+}
+
+#[test]
+#[should_panic(expected = "the run outlasted its time")]
+fn known_issue_kd25_a_run_begins_no_request_once_its_spare_seconds_are_used_up() {
+    let (mut life, mut time) = (Life::new(), at(1, 8));
+    life.set_network(move |_| {
+        time += 25;
+        set_clock(time);
+        None
+    });
+    life.run_at(at(1, 8));
+    assert_eq!(crate::schedule::now(), at(1, 8) + 25, "the run outlasted its time");
+}
+
+#[test]
+fn ap16_an_older_model_makes_way_once_all_of_a_newer_one_that_then_fits_has_come() {
+    let mut life = Life::new();
+    fs::write(life.path("app.quota"), (7 << 20).to_string()).unwrap();
+    for (version, megabytes, mishap, runs) in
+        [(1, 2, None, 1), (2, 2, Some(LostResponse), 1), (3, 2, None, 3), (4, 4, None, 3)]
+    {
+        {
+            let world = &mut lock(&life.servers).world;
+            let model = world.log_model(version, &vec![version as u8; megabytes << 20]);
+            world.offer.models.push(model);
+        }
+        life.befall("/v1/blobs", mishap);
+        life.run_at(at(version.into(), 8));
+        assert_eq!(life.open().load_model(None).unwrap().version, runs);
+    }
 }

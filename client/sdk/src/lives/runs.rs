@@ -218,3 +218,22 @@ fn ph31_a_weekly_phone_skips_no_run_for_an_update_of_the_sdk_or_for_the_apps_own
         assert_eq!(life.times_of("/v1/upload").len(), 3, "{is_updated}, {fetches}");
     }
 }
+
+#[test]
+fn ph33_a_phone_whose_clock_is_hours_fast_waits_for_the_ledgers_midnight_without_polling() {
+    for hours in [2, 5, 10] {
+        let mut life = Life::new();
+        life.clock_error = (hours * HOUR) as i64;
+        life.run_at(at(1, 12));
+        let early = at(2, 0) - hours * HOUR + 60;
+        let wait = life.run_at(early).unwrap().seconds_until_next_run;
+        assert_eq!(life.run_at(early + wait).unwrap().check_in.unwrap().code, "saved", "{hours}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the issuer saw the account beside an upload")]
+fn known_issue_s10_a_phone_that_is_run_once_a_day_keeps_its_fetches_apart_from_its_uploads() {
+    let life = live((1..20).map(|day| at(day, 12)));
+    assert!(life.matches().is_empty(), "the issuer saw the account beside an upload");
+}

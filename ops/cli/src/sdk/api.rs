@@ -9,7 +9,7 @@ use super::syntax::{Case, comment, identifiers};
 /// A column with more names than this is given as a string. The JVM cannot load an enum of a few thousand.
 const MAX_CHOICES: usize = 1000;
 /// The types that the generated files declare or mention in any of the languages, and those that a language forbids.
-const RESERVED_TYPES: &str = "Action Any Array Bool Boolean CaseIterable Deployment Dictionary Equatable Events False File \
+const RESERVED_TYPES: &str = "Action Any Array Bool Boolean CaseIterable Companion Deployment Dictionary Equatable Events False File \
     Https Int Int64 List Literal Long Map None Optional Pair PathLike Protocol Row Self Sendable String Swift Tally TallyError True Type \
     UInt64 ULong Unit Value";
 
