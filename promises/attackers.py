@@ -27,6 +27,10 @@ def dial(site, address, protocol=None):
     plain = socket.create_connection((host, int(port)), timeout=3, source_address=(f"127.0.2.{random.randint(1, 8)}", 0))
     if not protocol:
         return plain
+    if protocol == "witness":
+        anyone = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        anyone.check_hostname, anyone.verify_mode = False, ssl.CERT_NONE
+        return anyone.wrap_socket(plain)
     context = site.__dict__.setdefault("contexts", {}).get(protocol)
     if not context:
         context = site.contexts[protocol] = ssl.create_default_context(cafile=site.deployment / "public/ca.pem")
@@ -129,7 +133,7 @@ def witness_bursts(site):
             note = link.makefile("rb").read().split(b"\r\n\r\n", 1)[1]
         body = b"old " + note.split(b"\n")[1] + b"\n\n" + note
         renewals[address] = b"POST /add-checkpoint HTTP/1.1\r\nHost: w\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
-    yield from crowd(site, struck, None, lambda to: random.choice([renewals[to], b"GET /readyz HTTP/1.1\r\nHost: w\r\n\r\n"]) * 4, 2000, 1)
+    yield from crowd(site, struck, "witness", lambda to: random.choice([renewals[to], b"GET /readyz HTTP/1.1\r\nHost: w\r\n\r\n"]) * 4, 2000, 1)
 
 
 def growing_sql(site):

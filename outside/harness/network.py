@@ -5,13 +5,14 @@ privileges. A cut holds bytes back and closes nothing, so what was in flight arr
 """
 
 import asyncio
-import ssl
 import threading
 import time
 from collections import Counter, deque
 from functools import partial
 
 import uvloop
+
+from . import taps
 
 
 class Network:
@@ -57,14 +58,16 @@ class Network:
         asyncio.run_coroutine_threadsafe(asyncio.sleep(0), self.loop).result()
         return time.monotonic() - began
 
-    def tls(self, caller: object, callee: object) -> tuple[ssl.SSLContext | None, ssl.SSLContext | None]:
-        """The two ends of a proxy that sees inside this link. With neither, it passes on the encrypted bytes."""
-        return None, None
+    def sees_inside(self, caller, callee):
+        """Whether it opens the TLS of these calls, to look for the secret. Any others' bytes pass encrypted."""
+        return "aggregator" in (caller.role, callee.role) and callee.role not in ("front", "relay", "issuer")
 
     def proxy(self, caller, callee, port):
         link = caller.name, callee.name, port
         if link not in self.proxies:
-            as_server, as_client = self.tls(caller, callee)
+            as_server = as_client = None
+            if port == callee.ports[0] and self.sees_inside(caller, callee):
+                as_server, as_client = taps.posing_as(callee.folder, callee.role), taps.trusting_anyone()
             dial = dict(host=callee.address, port=port, ssl=as_client)
             accept = partial(End, self, caller.name, callee.name, dial=dial)
             starting = self.loop.create_server(accept, callee.address, 0, ssl=as_server)

@@ -49,7 +49,7 @@ async fn asking_again_for_a_key_that_cannot_be_committed_draws_no_other() {
     let all = stage.aggregators().await;
     stage.block(&all, all.iter().map(|it| it.node().address(Service::Partials)));
     let token = stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator);
-    let (client, address) = (Client::plain().with_token(token), all[0].node().address(Service::Main));
+    let (client, address) = (Client::holding(token), all[0].node().address(Service::Main));
     let request = encode(&KeyRequest { slots: hours(72, 24), readers: Default::default() });
     let keyring_bytes = || std::fs::metadata(all[0].data_folder().join("keyring")).unwrap().len();
     let before = keyring_bytes();

@@ -243,9 +243,14 @@ fn amid_retries<T>(operator: &Operator, path: &str, retry: Bytes, watch: impl Fn
 
 /// The value of one of the metrics of the first node in `role`.
 fn metric(operator: &Operator, role: Role, name: &str) -> u64 {
-    let client = Client::holding(operator.cluster.deployment().operator_token().unwrap().for_metrics());
-    let address =
-        operator.cluster.with_role(role).next().unwrap().node().address(deployment::Service::Status);
+    let (deployment, node) =
+        (operator.cluster.deployment(), operator.cluster.with_role(role).next().unwrap().node());
+    let client = deployment
+        .identity(node)
+        .unwrap()
+        .client()
+        .with_token(deployment.operator_token().unwrap().for_metrics());
+    let address = node.address(deployment::Service::Status);
     let page = wait(client.call(Method::GET, &address, "/metrics", Bytes::new(), TIMEOUT)).unwrap().body;
     let value = str::from_utf8(&page).unwrap().lines().find_map(|line| line.strip_prefix(name));
     value.map_or(0, |value| value.trim().parse().unwrap())

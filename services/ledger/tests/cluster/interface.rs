@@ -87,7 +87,20 @@ async fn bad_requests_are_refused_and_change_nothing() {
     let beyond = cluster.call(0, Method::GET, &format!("/v1/follow/{0}/{0}", u64::MAX), Vec::new()).await;
     assert_eq!(beyond.unwrap().status, StatusCode::SERVICE_UNAVAILABLE);
     let stranger = Ledger::new(vec![cluster.config(0).listen], &RoleToken::generate());
-    assert!(stranger.append(&entries([2])).await.unwrap_err().to_string().contains("401"));
+    assert!(
+        stranger.append(&entries([2])).await.unwrap_err().to_string().contains("does not know this token")
+    );
+    // One that does not care whom it has reached.
+    let stranger = cluster.identity(Party::Ledger).client().with_token(transport::BearerToken::generate());
+    let (address, body) = (cluster.config(0).listen, encode(&vec![encode(&entries([2])[0])]));
+    let answer = stranger.call(
+        Method::POST,
+        &address,
+        "/v1/entries",
+        body.into(),
+        std::time::Duration::from_secs(120),
+    );
+    assert_eq!(answer.await.unwrap().status, StatusCode::UNAUTHORIZED);
 
     cluster.append(&entries([3])).await;
     cluster.assert_serves(0, &entries([0, 3])).await;
