@@ -11,7 +11,9 @@ use crate::{
 };
 
 /// How many of a segment's votes may be on their way to one keeper. Votes with entries go one at a time, and gather meanwhile.
-const SEGMENT_WINDOW: u8 = 32;
+///
+/// Each takes a connection, and so a handshake just when the keeper is behind. It has room for 1,024 from all writers together.
+const SEGMENT_WINDOW: u8 = 8;
 
 /// Commits ever longer ends under one ballot. It goes on calling until every keeper has the latest.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -143,3 +143,17 @@ fn a_leader_may_begin_with_another_list_and_refills_empty_keepers_by_confirming_
     bench.run(&mut second, ALL);
     assert_eq!(*bench.lead(Name::Log, ALL).machine.list(), list);
 }
+
+/// Each vote on its way takes one of the keeper's 1,024 connections. Past those it sheds some, and does little but handshakes.
+#[test]
+fn a_hundred_writers_do_not_outgrow_a_slow_keepers_connections_and_their_last_ends_still_commit() {
+    let mut bench = Bench::new(Seats::Four);
+    let (mut writer, mut on_their_way) = (bench.writer(), Vec::new());
+    for length in 2..100 {
+        writer.machine.propose(end(length));
+        on_their_way.extend(std::iter::from_fn(|| writer.take(&[0])));
+    }
+    assert!(100 * on_their_way.len() < 1024, "{} are on their way", on_their_way.len());
+    bench.run(&mut writer, &[1, 2, 3]);
+    assert_eq!(writer.machine.committed(), Some(end(99)));
+}
