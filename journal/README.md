@@ -680,6 +680,12 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [LG30: one leader's full disk took a sound job off the offers](bug-lg30-a-full-disk-took-a-job-off-the-offers.md)
 - [LG4: a flipped bit at the issuer ended the refilling of its copies](bug-lg4-a-flipped-bit-ended-the-refilling.md)
 - [LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back](bug-lg7-old-role-tokens-came-back.md)
+- [RS6, JN12, KD8, JN13: revocations waited for the log](bug-rs6-kd8-revocations-waited-for-the-log.md)
+- [KD1, JO1, JN3: links between servers were plain HTTP](bug-kd1-links-were-plain-http.md)
+- [KD30, JN24, JO6, A35: smaller gaps in privacy](bug-kd30-jn24-jo6-a35-smaller-gaps-in-privacy.md)
+- [ED9, JO10: strangers' connections](bug-ed9-jo10-strangers-connections.md)
+- [RS14: an old `admin/` dropped the marks of lost machines](bug-rs14-an-old-folder-dropped-marks.md)
+- [CN12, CN13, CN16: other people's caches, proxies and clients](bug-cn12-caches-proxies-and-binary-http.md)
 - [ND1: a node on an empty disk was ready without what it had confirmed](bug-nd1-an-empty-disk-vouched-for-itself.md)
 - [ND2: replacing a triple's machines one by one lost the open hours](bug-nd2-replacements-lost-the-open-hours.md)
 - [ND3: a node whose disk hung stayed ready](bug-nd3-a-hung-disk-stayed-ready.md)

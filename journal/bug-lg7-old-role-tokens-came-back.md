@@ -21,5 +21,5 @@ Two folders cannot show by their tokens which is the newer: a machine that has m
 
 **Cost.** A rotation logs 21 entries, and not one. After a restore from before a rotation, fronts and aggregators cannot follow the ledger until the tokens are rotated again, where they used to go on with the retired ones.
 
-**What it does not cover.** A machine whose file and disk are both from before the rotation accepts the old tokens until it has read the revocation, and a front, an issuer or a node then never reads it, since the ledger refuses its own token.
+**What it does not cover.** A machine whose file and disk are both from before the rotation accepts the old tokens until it has read the revocation, and a front, an issuer or a node then never reads it, since the ledger refuses its own token. [That was mended later](bug-rs6-kd8-revocations-waited-for-the-log.md).
 A rotation that `0a02a54c` retired has revoked only the operator's token, and only at the ledger.

@@ -75,5 +75,38 @@ fn encode(mut message: Message, content: &[u8]) -> Vec<u8> {
 }
 
 fn decode(bytes: &[u8]) -> Option<Message> {
-    Message::read_bhttp::<_, Cursor<&[u8]>>(&mut Cursor::new(bytes)).ok()
+    let read = |bytes: &[u8]| {
+        let mut cursor = Cursor::new(bytes);
+        Some((Message::read_bhttp::<_, Cursor<&[u8]>>(&mut cursor).ok()?, cursor.position() as usize))
+    };
+    if let Some((message, _)) = read(bytes) {
+        return Some(message);
+    }
+    // Empty sections at the end may be left off (RFC 9292, 3.8), which the library allows only at a known length. Each would
+    // have been one zero. A zero that ends anything else would hide that the message was cut short.
+    let (message, end) = read(&[bytes, &[0; 3]].concat())?;
+    let are_empty = [
+        message.trailer().fields().is_empty(),
+        message.content().is_empty(),
+        message.header().fields().is_empty(),
+    ];
+    are_empty.iter().take(end.saturating_sub(bytes.len())).all(|it| *it).then_some(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_of_indeterminate_length_may_leave_off_only_its_empty_sections() {
+        let head = |method: &[u8]| [b"\x02", method, b"\x05https\x01t\x02/p\x01a\x01b\0"].concat();
+        let (get, post) = (head(b"\x03GET"), [&head(b"\x04POST")[..], b"\x02hi\0"].concat());
+        for zeros in 0..4 {
+            let body = |start: &[u8]| Request::decode(&[start, &vec![0; zeros]].concat()).unwrap().body;
+            assert_eq!((body(&get), body(&post)), (None, Some("hi".into())));
+        }
+        for cut in [&get[..get.len() - 1], &post[..post.len() - 1], &post[..post.len() - 2]] {
+            assert_eq!(Request::decode(cut), None);
+        }
+    }
 }

@@ -18,7 +18,10 @@ use witness_client::{StockWitness, Witness};
 use crate::Error;
 
 /// The witnesses that an auditor can dial, each at most once.
-pub(crate) struct Witnesses(Vec<Witness>);
+///
+/// The second list has those that a proxy may forward to in plain HTTP, if it will not tunnel to their ports. An auditor sends no
+/// secret, and the answers are public and signed.
+pub(crate) struct Witnesses(Vec<Witness>, Vec<Witness>);
 
 /// What one witness said.
 #[derive(Clone, Debug, Serialize)]
@@ -27,7 +30,7 @@ pub struct WitnessAnswer {
     pub name: String,
     /// The size of the last checkpoint that it cosigned, or 0. `None` if it gave no valid answer.
     pub size: Option<u64>,
-    /// Why a stock witness's answer does not count, if it does not.
+    /// Why its answer does not count, if it does not.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
     #[serde(skip)]
@@ -42,7 +45,11 @@ impl Witnesses {
             let client = Client::to(key.public_key(), plain_text).heeding_proxy();
             Witness::new(client, address, key.clone(), policy.log.clone())
         };
-        Self(reachable.map(client).collect())
+        let is_proxied = |address: &str| address.split('/').next().is_some_and(transport::has_plain_proxy);
+        let forwarded = reachable.clone().filter(|(_, address)| is_proxied(address)).map(|(key, address)| {
+            Witness::new(Client::plain().heeding_proxy(), address, key.clone(), policy.log.clone())
+        });
+        Self(reachable.map(client).collect(), forwarded.collect())
     }
 
     /// Adds the witnesses of `policy` that are in `stock`, and have no address yet.
@@ -63,10 +70,23 @@ impl Witnesses {
     /// Asks them all at once. The stock ones are left without an answer.
     pub async fn ask(&self) -> Vec<WitnessAnswer> {
         join_all(self.0.iter().map(|witness| async move {
-            let answer = if witness.is_stock() { None } else { witness.last_cosigned().await.ok() };
+            let forwarded = self.1.iter().filter(|it| it.key() == witness.key());
+            let (mut answer, mut doubt) = (None, None);
+            for way in Vec::from_iter([witness].into_iter().chain(forwarded).filter(|it| !it.is_stock())) {
+                match way.last_cosigned().await {
+                    Ok(last) => {
+                        (answer, doubt) = (Some(last), None);
+                        break;
+                    }
+                    Err(why) => {
+                        _ = doubt
+                            .get_or_insert(format!("{:.200}", why.to_string().escape_debug().to_string()))
+                    }
+                }
+            }
             let size = answer.as_ref().map(|last| last.as_ref().map_or(0, |last| last.checkpoint().size));
             let name = witness.key().name().to_owned();
-            WitnessAnswer { name, size, doubt: None, checkpoint: answer.flatten() }
+            WitnessAnswer { name, size, doubt, checkpoint: answer.flatten() }
         }))
         .await
     }

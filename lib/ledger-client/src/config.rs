@@ -42,6 +42,11 @@ impl Ledger {
         Ok(reading.configuration)
     }
 
+    /// Some replica's copy, with no wait for the keepers. It may be old. Only the operator may ask.
+    pub async fn held_configuration(&self) -> Result<Configuration, LedgerError> {
+        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config/held", Vec::new()).await?)?)
+    }
+
     /// Returns true once `swap` is witnessed. False, and nothing has changed, if another version came first. After an
     /// error it may have taken effect or not, and a repeat says which. Only the operator may.
     pub async fn swap(&self, swap: &Swap) -> Result<bool, LedgerError> {

@@ -1,6 +1,6 @@
 //! The ledger's private interface, as its followers and writers use it. Nothing that it answers is trusted.
 //!
-//! Every request carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
+//! Every request but one carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
 //! A front's writes have daily quotas (`ledger/src/quotas.rs`), past which the answer is 429.
 //! A replica that cannot answer says 503, and the next is tried. So it is after any refusal that may be that replica's alone.
 //!
@@ -19,6 +19,9 @@
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
 //! | `GET /v1/config` | A [`Reading`] of the configuration |
+//! | `GET /v1/config/held` | For the operator: this replica's copy of it, which may be old |
+//! | `GET /v1/revocations/{hash}` | With no token: the [ids](transport::Revoked::id) of the revoked tokens, or nothing if that answer has this hash |
+//! | `POST /v1/revocations` | From the operator: the hashes of tokens that this replica is to shut out at once, and log when it can |
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
 //! | `POST /v1/directory/copies` | The body is a front's [copy](configuration::v0_1::DirectoryCopy) of release 0.1's settings, for the import |
@@ -27,6 +30,7 @@
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
 mod config;
+mod revocations;
 mod segments;
 
 use std::time::Duration;
@@ -41,7 +45,11 @@ use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::{config::Reading, segments::SEGMENTS_PATH};
+pub use crate::{
+    config::Reading,
+    revocations::{REVOCATIONS_PATH, REVOCATIONS_TIMEOUT, heed_revocations},
+    segments::SEGMENTS_PATH,
+};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);

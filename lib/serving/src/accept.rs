@@ -89,7 +89,7 @@ pub(crate) async fn accept(
                 let (mut connections, start) = (shared.0.lock().expect("no holder panics"), &shared.1);
                 for socket in sockets {
                     let activity = connections.new_activity();
-                    connections.admit(activity.clone(), start(socket, activity));
+                    connections.admit(activity.clone(), start(socket, activity), None);
                 }
             });
         }

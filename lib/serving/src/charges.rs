@@ -48,6 +48,8 @@ pub(crate) struct Tab {
     /// A stream that is cancelled stays in the library's queues until its turn comes, which the client can prevent.
     cancelled: usize,
     begun_while_blocked: usize,
+    /// The library may have held them all at once, though they are answered before the turn ends.
+    begun_in_turn: usize,
     most_streams: usize,
 }
 
@@ -88,12 +90,23 @@ impl Buf for Outgoing {
 impl Tab {
     pub fn new(activity: Arc<Activity>, idle_timeout: Duration) -> Self {
         let (input, unread, answers, cancelled, begun_while_blocked, most_streams) = Default::default();
-        Self { activity, idle_timeout, input, unread, answers, cancelled, begun_while_blocked, most_streams }
+        Self {
+            activity,
+            idle_timeout,
+            input,
+            unread,
+            answers,
+            cancelled,
+            begun_while_blocked,
+            begun_in_turn: 0,
+            most_streams,
+        }
     }
 
     /// Notes a new request, and returns the mark that its body holds until it has been read.
     pub fn begin(&mut self) -> Arc<()> {
         self.begun_while_blocked = if self.activity.is_blocked() { self.begun_while_blocked + 1 } else { 0 };
+        self.begun_in_turn += 1;
         self.unread.clone()
     }
 
@@ -117,6 +130,7 @@ impl Tab {
 
         let streams =
             in_hand + self.answers.len() + self.cancelled + self.begun_while_blocked + self.input.len();
+        let streams = streams.max(std::mem::take(&mut self.begun_in_turn));
         if streams > self.most_streams {
             self.activity.grow_buffers((streams - self.most_streams) * STREAM_BYTES);
             self.most_streams = streams;

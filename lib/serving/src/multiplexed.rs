@@ -158,7 +158,7 @@ fn send(answer: Response<Outgoing>, is_head: bool, mut reply: SendResponse<Outgo
     let (mut head, length) = (Response::from_parts(head, ()), body.remaining());
     let closes = head.headers_mut().remove(CONNECTION).is_some();
     // Caches reckon an answer's age from it.
-    if head.headers().contains_key(CACHE_CONTROL) {
+    if head.headers().get(CACHE_CONTROL).is_some_and(|it| it != "no-store") {
         head.headers_mut().insert(DATE, date());
     }
     // The stream's end says where a body ends. The length is for a download's progress, or is what was asked for.

@@ -493,3 +493,38 @@ async fn a_client_that_dials_an_address_gets_the_deployments_certificate_whateve
         tokio::join!(connecting, acceptor.accept(far)).0.unwrap();
     }
 }
+
+/// Each is answered in the turn in which it came, with no body. The library's tables stay as large as the burst made them.
+#[tokio::test]
+async fn bursts_that_are_answered_at_once_count_towards_the_bound_on_memory() {
+    let server = Server::within(Limits { memory: 1 << 20, ..CRAMPED }).await;
+    let (mut senders, mut connections) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        let (mut sender, connection) = server.by_hand(1 << 20).await;
+        let ask =
+            |_| sender.send_request(Request::head("https://localhost/").body(()).unwrap(), true).unwrap().0;
+        join_all(Vec::from_iter((0..250).map(ask))).await;
+        senders.push(sender);
+        connections.push(connection);
+    }
+    let one_ends = futures_util::future::select_all(connections);
+    assert!(timeout(PATIENCE, one_ends).await.is_ok(), "they hold 4 MiB, and all stay open");
+}
+
+/// A public port never asks for a caller's address, so it cannot tell whose connections are whose.
+#[tokio::test]
+#[should_panic(expected = "the phone was shed")]
+async fn known_issue_jo10_one_address_can_shed_the_connections_of_all_others() {
+    let server = Server::within(Limits { connections: 32, ..CRAMPED }).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+    let socket = socket.connect(server.address.parse().unwrap()).await.unwrap();
+    let tls = TlsConnector::from(server.client(&[X25519]));
+    let (_phone, connection) =
+        multiplex(tls.connect("localhost".try_into().unwrap(), socket).await.unwrap()).await;
+    let mut flood = Vec::new();
+    while flood.len() < 500 && !connection.is_finished() {
+        flood.push(server.try_connect(&[X25519]).await);
+    }
+    assert!(timeout(PATIENCE, connection).await.is_err(), "the phone was shed");
+}

@@ -22,7 +22,9 @@ use crate::{
     BearerToken, Dialer, PeerCertificate, PlainText, Problem, ServerKey,
     lingering::{Lingering, MAX_LINGERING},
     link::{Failure, Link},
+    proxy,
     tls::Stranger,
+    whereabouts,
 };
 
 const DEFAULT_RESPONSE_LIMIT: usize = 64 << 20;
@@ -168,6 +170,13 @@ impl Client {
         request.headers_mut().entry(HOST).or_insert(host);
         for (name, value) in &self.headers {
             request.headers_mut().insert(name, value.clone());
+        }
+        if self.dialer.heeds_proxy {
+            let now = whereabouts(address);
+            let readdress =
+                |proxy: Option<_>| proxy.map_or(Ok(()), |it| proxy::readdress(&mut request, &it, &now));
+            let unreachable = |why| CallError::Unreachable { address: address.to_owned(), cause: root(&why) };
+            self.dialer.forwarder(&now).and_then(readdress).map_err(unreachable)?;
         }
         let (received, mut left) = (Arc::new(AtomicUsize::new(0)), timeout);
         let mut delivery = std::pin::pin!(self.deliver(address, request, &received));

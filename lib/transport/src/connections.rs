@@ -2,6 +2,8 @@
 
 use std::{
     cmp::Reverse,
+    collections::BTreeMap,
+    net::{IpAddr, Ipv6Addr},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -69,6 +71,8 @@ pub struct Connections {
 struct Connection {
     activity: Arc<Activity>,
     task: JoinHandle<()>,
+    /// The caller's address, or its /64. Public ports do not ask.
+    source: Option<IpAddr>,
 }
 
 impl Connections {
@@ -114,19 +118,23 @@ impl Connections {
     }
 
     /// Takes charge of a new connection, making room for it if need be.
-    pub fn admit(&mut self, activity: Arc<Activity>, task: JoinHandle<()>) {
+    pub fn admit(&mut self, activity: Arc<Activity>, task: JoinHandle<()>, caller: Option<IpAddr>) {
         let cap = self.limits.connections;
         if self.open.len() >= self.tidy_at.min(cap) {
             self.sweep();
             self.shed_to(cap.saturating_sub(cap.div_ceil(SHED_ONE_IN)));
         }
-        self.open.push(Connection { activity, task });
+        let source = caller.map(|caller| match caller.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        });
+        self.open.push(Connection { activity, task, source });
     }
 
     /// Forgets the connections that have ended, and closes those that have timed out.
     pub fn sweep(&mut self) {
         let (now, limits) = (Instant::now(), self.limits);
-        self.open.retain(|Connection { activity, task }| {
+        self.open.retain(|Connection { activity, task, .. }| {
             let timeout = if activity.is(Turn::Idle) { limits.idle_timeout } else { limits.request_timeout };
             !task.is_finished() && (activity.is(Turn::Handler) || activity.waited(now) < timeout)
         });
@@ -139,13 +147,21 @@ impl Connections {
         self.shed_to(self.open.len() - self.open.len().div_ceil(SHED_ONE_IN));
     }
 
-    /// Keeps those that wait for us, and then those that we have waited for least.
+    /// Keeps those that wait for us, and then those that we have waited for least. But an address that has more than
+    /// half of all pays first, so that a flood from one place sheds nobody else.
     fn shed_to(&mut self, keep: usize) {
         if self.open.len() > keep {
             let now = Instant::now();
+            let mut counts = BTreeMap::<_, usize>::new();
+            self.open.iter().filter_map(|it| it.source).for_each(|it| *counts.entry(it).or_default() += 1);
+            counts.retain(|_, count| 2 * *count > self.open.len());
             // Cached, because the connections go on changing while we sort.
-            self.open.sort_by_cached_key(|Connection { activity, .. }| {
-                (Reverse(activity.is(Turn::Handler)), activity.waited(now))
+            self.open.sort_by_cached_key(|Connection { activity, source, .. }| {
+                (
+                    source.is_some_and(|it| counts.contains_key(&it)),
+                    Reverse(activity.is(Turn::Handler)),
+                    activity.waited(now),
+                )
             });
             self.open.truncate(keep);
         }

@@ -20,6 +20,7 @@ mod moves;
 mod problem;
 mod proxy;
 mod replicas;
+mod revoked;
 mod roles;
 mod server;
 mod tls;
@@ -36,7 +37,9 @@ pub use listen::{ListenError, listen, raise_file_limit};
 pub use memory::{Claim, Memory};
 pub use moves::{MOVES_FILE, WRITTEN_OFF, Whereabouts, connect, heed_moves, whereabouts};
 pub use problem::Problem;
+pub use proxy::has_plain_proxy;
 pub use replicas::Replicas;
+pub use revoked::Revoked;
 pub use roles::{Callers, Party, RoleToken};
 pub use server::{
     Handler, accept, converse, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,

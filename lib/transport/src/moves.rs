@@ -37,9 +37,12 @@ pub fn whereabouts(address: &str) -> String {
 
 /// The [`MOVES_FILE`], as it was at one moment.
 #[derive(Clone, Default)]
-pub struct Whereabouts(Vec<(String, String)>);
+pub struct Whereabouts(Vec<(String, String)>, u64);
 
 impl Whereabouts {
+    /// Begins the comment that gives [`Self::serial`].
+    pub const SERIAL: &str = "# serial ";
+
     /// It is empty if there is none to heed. While the file cannot be used, it is as it last could be.
     pub fn read() -> Self {
         let Some(last) = HEEDED.get() else { return Self::default() };
@@ -77,7 +80,13 @@ impl Whereabouts {
                 }
             }
         }
-        Ok(Self(moves))
+        let serial = text.lines().find_map(|line| line.strip_prefix(Self::SERIAL)?.trim().parse().ok());
+        Ok(Self(moves, serial.unwrap_or(0)))
+    }
+
+    /// A number that rises whenever a machine is declared lost, or ceases to be, so that the older of two copies can be told.
+    pub fn serial(&self) -> u64 {
+        self.1
     }
 
     /// Whether the machine that is dialled for `address` was declared lost.

@@ -29,6 +29,10 @@ pub(crate) fn for_address(address: &str, is_tls: bool) -> io::Result<Option<Inte
         return Ok(None);
     };
     let exempt = setting("NO_PROXY").unwrap_or_default();
+    // The matcher knows no ports.
+    if exempt.split(',').any(|it| it.trim().eq_ignore_ascii_case(address)) {
+        return Ok(None);
+    }
     let through = |url: &str| Matcher::builder().all(url).no(&exempt).build_lossy().intercept(&uri);
     // The matcher takes a URL that it cannot use for none, and we would then go round the proxy.
     match through(&url) {
@@ -39,14 +43,36 @@ pub(crate) fn for_address(address: &str, is_tls: bool) -> io::Result<Option<Inte
     }
 }
 
+/// Whether plain HTTP to `address` would go through a proxy.
+pub fn has_plain_proxy(address: &str) -> bool {
+    for_address(address, false).is_ok_and(|proxy| proxy.is_some())
+}
+
+/// Makes `request` one that `proxy` forwards to `address` (RFC 9112, 3.2.2). Most proxies tunnel only to the port of HTTPS.
+pub(crate) fn readdress(request: &mut Request<Bytes>, proxy: &Intercept, address: &str) -> io::Result<()> {
+    *request.uri_mut() = format!("http://{address}{}", request.uri()).parse().map_err(io::Error::other)?;
+    request.headers_mut().extend(proxy.basic_auth().map(|it| (PROXY_AUTHORIZATION, it.clone())));
+    Ok(())
+}
+
+/// A connection to the proxy itself.
+pub(crate) async fn connect(proxy: &Intercept) -> io::Result<TcpStream> {
+    let uri = proxy.uri();
+    let host = uri.host().filter(|_| uri.scheme_str() == Some("http"));
+    let host =
+        host.ok_or_else(|| failure(proxy, &"only a proxy whose URL begins with http:// can be used"))?;
+    let socket = TcpStream::connect(format!("{host}:{}", uri.port_u16().unwrap_or(80))).await;
+    socket.map_err(|why| failure(proxy, &why))
+}
+
+fn failure(proxy: &Intercept, why: &dyn std::fmt::Display) -> io::Error {
+    io::Error::other(format!("the proxy {}: {why}", proxy.uri()))
+}
+
 /// A connection to `address`, by `CONNECT`. The proxy looks the name up.
 pub(crate) async fn tunnel(proxy: &Intercept, address: &str) -> io::Result<TokioIo<Upgraded>> {
-    let uri = proxy.uri();
-    let failed = |why: &dyn std::fmt::Display| io::Error::other(format!("the proxy {uri}: {why}"));
-    let host = uri.host().filter(|_| uri.scheme_str() == Some("http"));
-    let host = host.ok_or_else(|| failed(&"only a proxy whose URL begins with http:// can be used"))?;
-    let socket = TcpStream::connect(format!("{host}:{}", uri.port_u16().unwrap_or(80))).await;
-    let socket = TokioIo::new(socket.map_err(|why| failed(&why))?);
+    let failed = |why: &dyn std::fmt::Display| failure(proxy, why);
+    let socket = TokioIo::new(connect(proxy).await?);
     let (mut sender, driver) = handshake(socket).await.map_err(|why| failed(&why))?;
     let mut request = Request::connect(address).header(HOST, address);
     if let Some(credentials) = proxy.basic_auth() {

@@ -8,11 +8,11 @@
 //! tokens authenticate both ends, and to rotate them rotates those keys too.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt,
     pin::Pin,
     str::FromStr,
-    sync::{Arc, RwLock},
+    sync::Arc,
     task::{Context, Poll},
 };
 
@@ -31,7 +31,7 @@ use http::{
 use hyper::body::{Frame, SizeHint};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use crate::{BearerToken, Identity, NotABearerToken, PlainText, Problem, ServerKey, shown_bearer};
+use crate::{BearerToken, Identity, NotABearerToken, PlainText, Problem, Revoked, ServerKey, shown_bearer};
 
 /// Begins every token that is never to be sent in plain text, which is all but those made by a release without TLS.
 const TLS_ONLY: &str = "tls-";
@@ -66,15 +66,14 @@ pub struct RoleToken(BearerToken);
 pub struct Callers {
     #[serde(deserialize_with = "not_empty")]
     known: BTreeMap<String, Party>,
-    /// Those that the log has revoked. Clones share it.
     #[serde(skip)]
-    revoked: Arc<RwLock<BTreeSet<String>>>,
+    revoked: Revoked,
 }
 
 struct Revocable {
     body: Body,
     hash: String,
-    revoked: Arc<RwLock<BTreeSet<String>>>,
+    revoked: Revoked,
 }
 
 impl RoleToken {
@@ -118,7 +117,7 @@ impl RoleToken {
             .map(|role| (role, self.for_role(role).shown_to(server)));
         let shown = shown.into_iter().chain([(Monitor, self.for_metrics())]);
         let known = shown.map(|(party, token)| (fingerprint(token.reveal().as_bytes()), party)).collect();
-        Callers { known, revoked: Arc::default() }
+        Callers { known, revoked: Revoked::default() }
     }
 
     fn derive(&self, purpose: &str) -> BearerToken {
@@ -140,7 +139,13 @@ impl BearerToken {
 impl Callers {
     /// Their server's keys: one for each of them.
     pub fn identity(&self, plain_text: PlainText) -> Identity {
-        Identity::with_keys(&Vec::from_iter(self.known.keys().map(|hash| server_seed(hash))), plain_text)
+        self.identity_with(None, plain_text)
+    }
+
+    /// The same, with the secret of a key that no rotation changes.
+    pub fn identity_with(&self, lasting: Option<[u8; 32]>, plain_text: PlainText) -> Identity {
+        let seeds = self.known.keys().map(|hash| server_seed(hash));
+        Identity::with_keys(&Vec::from_iter(seeds.chain(lasting)), plain_text)
     }
 
     /// Recognises `others` too, as a server must while tokens are being rotated.
@@ -151,14 +156,13 @@ impl Callers {
     /// Has every guard refuse, for good, each token whose hash `is_revoked`. A server's file may be an old copy, so it calls this
     /// whenever it learns more of the log.
     pub fn revoke<H: FromStr>(&self, is_revoked: impl Fn(H) -> bool) {
-        let hashes =
-            Vec::from_iter(self.known.keys().filter(|hash| hash.parse().is_ok_and(&is_revoked)).cloned());
-        self.revoked.write().expect("no holder panics").extend(hashes);
+        let hashes = self.hashes().filter(|hash| hash.parse().is_ok_and(&is_revoked));
+        self.revoked.extend(Vec::from_iter(hashes.map(Revoked::id)));
     }
 
-    /// Whether it has been told that `token`, which it knows, is revoked.
-    pub fn has_revoked(&self, token: &BearerToken) -> bool {
-        self.revoked.read().expect("no holder panics").contains(&fingerprint(token.reveal().as_bytes()))
+    /// The tokens that every guard refuses, whatever the server's file says.
+    pub fn revoked(&self) -> &Revoked {
+        &self.revoked
     }
 
     /// The hashes by which it knows anyone.
@@ -182,6 +186,7 @@ impl Callers {
         router.route_layer(from_fn(move |mut request: Request, next: Next| {
             let callers = callers.clone();
             async move {
+                callers.revoked.until_asked().await;
                 match callers.identify(request.headers()) {
                     Ok(caller) if caller == Party::Operator || allowed.contains(&caller) => {
                         request.extensions_mut().insert(caller);
@@ -210,7 +215,7 @@ impl Callers {
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
         // Hashes are compared, so the time taken says nothing of use about a token.
         let hash = fingerprint(shown.as_bytes());
-        if self.revoked.read().expect("no holder panics").contains(&hash) {
+        if self.revoked.has_hash(&hash) {
             return Err(refuse(
                 "revoked_token",
                 "that token was rotated away; use the newest copy of `admin/`",
@@ -230,7 +235,7 @@ impl HttpBody for Revocable {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        if self.revoked.read().expect("no holder panics").contains(&self.hash) {
+        if self.revoked.has_hash(&self.hash) {
             return Poll::Ready(Some(Err(axum::Error::new("its token was revoked"))));
         }
         Pin::new(&mut self.body).poll_frame(cx)
@@ -284,6 +289,6 @@ fn server_seed(hash: &str) -> [u8; 32] {
     seed.as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
-fn fingerprint(token: &[u8]) -> String {
+pub(crate) fn fingerprint(token: &[u8]) -> String {
     hex::encode(digest(&SHA256, token))
 }

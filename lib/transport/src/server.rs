@@ -160,10 +160,10 @@ pub async fn accept(
             _ = sweeps.tick() => connections.sweep(),
             () = memory.exceeded() => connections.make_room(),
             accepted = listener.accept() => match accepted {
-                Ok((socket, _)) => {
+                Ok((socket, caller)) => {
                     let activity = connections.new_activity();
                     let task = start(Watched::new(socket, activity.clone()), activity.clone());
-                    connections.admit(activity, task);
+                    connections.admit(activity, task, Some(caller.ip()));
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 // Out of descriptors or memory.

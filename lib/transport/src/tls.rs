@@ -6,6 +6,7 @@
 use std::{io, sync::Arc};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
+use hyper_util::client::proxy::matcher::Intercept;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair,
     KeyUsagePurpose, PublicKeyData, SignatureAlgorithm,
@@ -246,7 +247,15 @@ impl Dialer {
         }
     }
 
+    /// The proxy that is to forward each request to `address`, as it does for plain HTTP.
+    pub(crate) fn forwarder(&self, address: &str) -> io::Result<Option<Intercept>> {
+        if self.heeds_proxy && self.tls.is_none() { proxy::for_address(address, false) } else { Ok(None) }
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Stream> {
+        if let Some(proxy) = self.forwarder(address)? {
+            return Ok(Box::new(proxy::connect(&proxy).await?));
+        }
         if self.heeds_proxy
             && let Some(proxy) = proxy::for_address(address, self.tls.is_some())?
         {

@@ -33,7 +33,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Retire(folder) => {
             retire_role_tokens(&folder.open()?).await?;
             say!(
-                "The old tokens are revoked, and every node that follows the log refuses them.\n{ROLL_OUT}."
+                "The old tokens are revoked, and every node that reaches the ledger refuses them.\n{ROLL_OUT}."
             );
         }
     }

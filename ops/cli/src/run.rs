@@ -55,10 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Role::Ledger => {
             let config: ledger::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen, || {
-                config.callers.identity(config.token.plain_text())
-            })
-            .await?;
+            wait_for_room(&config.folder, &config.listen, || config.identity()).await?;
             ledger::run(config, platform::shutdown_signal()).await
         }
         Role::Issuer => {

@@ -119,6 +119,13 @@ pub async fn run(args: Args) -> Result<()> {
             say!(
                 "\nThe roles' tokens are from an earlier release, so links may do without TLS: rotate them with `tally role-tokens`."
             );
+        } else {
+            for (node, _) in up.iter().filter(|(_, it)| it.plain_text.is_some_and(|it| it.is_tolerated())) {
+                say!(
+                    "\n{} still takes tokens without TLS: after `tally role-tokens retire`, update and restart it. Another party does that by `tally witness join`, with the new public/.",
+                    node.name
+                );
+            }
         }
         for machine in back {
             say!(

@@ -112,16 +112,16 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Revoke { token, .. } => {
             let is_meant =
                 |it: &Listed| [&it.name, &it.sha256.short(), &it.sha256.to_string()].contains(&&token);
-            let revoke = |config: &mut Configuration| {
-                let meant = Vec::from_iter(list(config).into_iter().filter(is_meant).map(|it| it.sha256));
+            let choose = |config: &Configuration| {
+                let meant =
+                    BTreeSet::from_iter(list(config).into_iter().filter(is_meant).map(|it| it.sha256));
                 ensure!(
                     !meant.is_empty(),
                     "no token is named {token} or has that id; `tally token list` shows them"
                 );
-                config.revoked.extend(meant);
-                Ok(())
+                Ok(meant)
             };
-            deployment.configure(revoke).await?;
+            deployment.revoke(choose).await?;
             say!("Revoked. Fronts refuse it within about a second, or a minute if cut off from the ledger.");
         }
     }

@@ -1,6 +1,8 @@
 //! Changing the configuration of a running deployment.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
 use configuration::Configuration;
 use protocol::Hash;
 
@@ -24,6 +26,24 @@ impl Deployment {
                 return Ok(outcome);
             }
         }
+    }
+
+    /// Revokes the tokens whose hashes `choose` gives, and returns once that is witnessed. First it has each of the ledger's
+    /// replicas shut them out, which needs no witness.
+    pub async fn revoke(&self, choose: impl Fn(&Configuration) -> Result<BTreeSet<Hash>>) -> Result<()> {
+        let ledger = self.ledger()?;
+        let told = match ledger.held_configuration().await.map(|held| choose(&held)) {
+            Ok(Ok(hashes)) => ledger.shut_out(&hashes).await,
+            _ => 0,
+        };
+        let logged =
+            self.configure(|config| choose(config).map(|hashes| config.revoked.extend(hashes))).await;
+        if told == 0 {
+            return logged;
+        }
+        logged.with_context(|| {
+            format!("the revocation is in effect, but is not logged yet, so it rests on {told} of the ledger's disks")
+        })
     }
 
     /// False, and nothing has changed, if `read` is no longer the current version.

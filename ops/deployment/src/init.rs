@@ -200,6 +200,9 @@ impl Secrets {
         let refused = PlainText::Refused;
         match (node.role, node.role.party()) {
             _ if service == Service::Partials => Pass::of(&self.aggregator_peers, refused).identity().clone(),
+            (Role::Ledger, Some(party)) => {
+                self.operator.callers_of(party).identity_with(Some(*self.log.bytes()), refused)
+            }
             (_, Some(party)) => self.operator.callers_of(party).identity(refused),
             (Role::Witness, _) => Identity::of(self.witnesses[&node.machine].bytes(), refused),
             (Role::Keeper, _) => Identity::of(self.keepers[&node.machine].bytes(), refused),
@@ -444,6 +447,7 @@ impl<'a> Writer<'a, '_> {
             witnesses: witnesses.collect(),
             keepers: keepers.collect(),
             keeper_credentials: keeper_credentials(&self.secrets.log, &self.secrets.trust.ledger, &seats),
+            old_tags_before: Some(protocol::Day(0)),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),

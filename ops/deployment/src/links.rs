@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use issuer::KeeperCredential;
 use platform::{Seed, replace_file};
-use protocol::Hash;
+use protocol::{Day, Hash};
 use serde::Deserialize;
 use tlog::{Policy, VerifierKey};
 use transport::{Callers, Identity, PlainText, RoleToken, ServerKey};
@@ -75,6 +75,17 @@ impl Deployment {
         })
     }
 
+    /// Has the issuer refuse the tags that follow from its first tokens, for every run that it cannot have opened by tomorrow.
+    pub(crate) fn end_old_tags(&self, topology: &Topology, today: Day) -> Result<()> {
+        topology.nodes().iter().filter(|node| node.role == Role::Issuer).try_for_each(|node| {
+            edit(&self.machine(&node.machine).config(node.role), |mut config: issuer::Config| {
+                let unopened = Day(today.0 + issuer::days_published_ahead(config.trust.days_per_token));
+                config.old_tags_before.get_or_insert(unopened);
+                Ok(config)
+            })
+        })
+    }
+
     /// Has witnesses and keepers refuse plain text, and the tokens that travelled so. Other parties' learn it from `public/`.
     pub(crate) fn refuse_plain_text(&self, topology: &Topology) -> Result<()> {
         let plain_text = PlainText::Refused;
@@ -113,7 +124,8 @@ impl Deployment {
             Role::Keeper => read_toml::<keeper::Config>(&path)?.identity(),
             Role::Relay => read_toml::<relay::Config>(&path)?.identity().context("this relay has no key")?,
             Role::Aggregator => of(folder.read_host()?),
-            Role::Ledger | Role::Front | Role::Issuer => of(read_toml(&path)?),
+            Role::Ledger => read_toml::<ledger::Config>(&path)?.identity(),
+            Role::Front | Role::Issuer => of(read_toml(&path)?),
         })
     }
 }

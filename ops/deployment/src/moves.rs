@@ -21,8 +21,8 @@ use crate::{
     init::public_addresses,
 };
 
-/// Each `host:port` that was left, and where its service is now.
-pub(crate) struct Moves(BTreeMap<String, String>);
+/// Each `host:port` that was left, and where its service is now. Then their [serial](Whereabouts::serial).
+pub(crate) struct Moves(BTreeMap<String, String>, u64);
 
 /// Has the machine `name` listen at `address`, on the same ports, and writes the move into every machine's folder.
 pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Result<()> {
@@ -80,6 +80,7 @@ pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool
     }
     let is_news = moves.text() != before;
     if is_news {
+        moves.1 = platform::real_ms().max(moves.1.saturating_add(1));
         moves.write(deployment, &editing.topology)?;
     }
     Ok(is_news)
@@ -132,6 +133,21 @@ impl Moves {
         answers: &[Result<NodeStatus>],
     ) -> Result<()> {
         let own = Self::at(&deployment.machine(&node.machine).path().join(MOVES_FILE))?;
+        let peers = if node.role.is_replicated() && !node.writes_segments() {
+            node.address(Service::Peers)
+        } else {
+            String::new()
+        };
+        let is_lost =
+            |moves: &BTreeMap<String, String>| moves.get(&peers).is_some_and(|now| now == WRITTEN_OFF);
+        let mut copies =
+            answers.iter().flatten().map(|it| (&it.moves, it.moves_serial)).chain([(&own.0, own.1)]);
+        ensure!(
+            copies.all(|(moves, serial)| serial <= self.1 || is_lost(moves) == is_lost(&self.0)),
+            "{} has since been declared lost or replaced, so `admin/` is an old copy; use the newest, or copy a running \
+             machine's {MOVES_FILE} into admin/",
+            node.machine
+        );
         let files = answers.iter().flatten().map(|status| &status.moves).chain([&own.0]);
         // A machine that moves keeps its ports, so any other line leads to a proxy or a tunnel.
         let address = node.address(Service::Main);
@@ -165,11 +181,12 @@ impl Moves {
 
     fn at(path: &Path) -> Result<Self> {
         let lines = Whereabouts::load(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self(lines.lines().iter().cloned().collect()))
+        Ok(Self(lines.lines().iter().cloned().collect(), lines.serial()))
     }
 
     pub fn text(&self) -> String {
-        self.0.iter().map(|(old, new)| format!("{old} {new}\n")).collect()
+        let serial = (self.1 > 0).then(|| format!("{}{}\n", Whereabouts::SERIAL, self.1));
+        self.0.iter().map(|(old, new)| format!("{old} {new}\n")).chain(serial).collect()
     }
 
     /// Whether a call to one of `node`'s ports would be sent elsewhere.
@@ -232,7 +249,7 @@ mod tests {
 
     #[test]
     fn every_old_address_leads_to_the_newest_and_to_no_other_machine() {
-        let mut moves = Moves(BTreeMap::new());
+        let mut moves = Moves(BTreeMap::new(), 0);
         let mut add = |old: &str, new: &str| moves.add(old.into(), new.into()).map(|()| moves.text()).ok();
         add("a:1", "b:1");
         assert_eq!(add("b:1", "c:1").unwrap(), "a:1 c:1\nb:1 c:1\n");

@@ -56,7 +56,13 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     // After a restore, the present token may be one that the log has revoked.
     let tokens = [deployment.operator_token()?].into_iter().chain(new.as_ref().ok().cloned());
     let ledgers = tokens.map(|token| deployment.ledger_with(&token)).collect::<Result<Vec<_>>>()?;
-    let (config, _) = persist(|| select_ok(ledgers.iter().map(|it| Box::pin(it.configuration())))).await?;
+    let config = match persist(|| select_ok(ledgers.iter().map(|it| Box::pin(it.configuration())))).await {
+        Ok((confirmed, _)) => confirmed,
+        // Stolen tokens must not stay good for as long as the witnesses are down.
+        Err(why) => {
+            select_ok(ledgers.iter().map(|it| Box::pin(it.held_configuration()))).await.or(Err(why))?.0
+        }
+    };
     // A group that this folder lacks was never given the new tokens. But it cannot be rebuilt with a revoked one.
     let (known, present) =
         (groups_of(&editing.topology), deployment.operator_token()?.callers_of(Party::Ledger));
@@ -116,19 +122,26 @@ pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
     let ledgers =
         Vec::from_iter(editing.topology.nodes().into_iter().filter(|node| node.role == Role::Ledger));
     let statuses = Operator::new(deployment)?.patient_statuses(&ledgers).await;
-    let revoke = |config: &mut Configuration| {
+    let choose = |config: &Configuration| {
         let mut operators = statuses.iter().flatten().flat_map(|status| &status.operators);
         let known = Vec::from_iter(
             accepted.iter().chain(&config.revoked).map(|it| Hash::of(it.to_string().as_bytes())),
         );
         let are_known = operators.all(|hash| known.contains(hash));
         ensure!(are_known, "the ledger accepts tokens of which this folder knows nothing, {OLD_COPY}");
-        config.revoked.extend(&accepted - &kept);
-        Ok(())
+        Ok(&accepted - &kept)
     };
-    deployment.configure(revoke).await?;
+    deployment.revoke(choose).await?;
     edit_all(deployment, &editing, |party, tokens| tokens.callers = own.callers_of(party))?;
-    if own.plain_text().is_tolerated() { Ok(()) } else { deployment.refuse_plain_text(&editing.topology) }
+    if own.plain_text().is_tolerated() {
+        return Ok(());
+    }
+    let ledger = deployment.ledger()?;
+    let witnessed =
+        || async { ledger.reading().await?.witnessed.context("the ledger has no witnessed time") };
+    let (_, time) = persist(witnessed).await?;
+    deployment.end_old_tags(&editing.topology, protocol::Slot::at(time).day())?;
+    deployment.refuse_plain_text(&editing.topology)
 }
 
 impl MachineFolder {

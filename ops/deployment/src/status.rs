@@ -73,10 +73,15 @@ pub struct NodeStatus {
     /// The lines of its `moves.txt`.
     #[serde(default)]
     pub moves: BTreeMap<String, String>,
+    /// That file's serial.
+    #[serde(default)]
+    pub moves_serial: u64,
     /// The log's size when a ledger replica last had nothing more to plan.
     pub planned_size: Option<u64>,
     /// The key by which a keeper knows segments.
     pub segments_key: Option<Hash>,
+    /// What a witness or a keeper does with tokens that come without TLS.
+    pub plain_text: Option<transport::PlainText>,
     /// Of a front.
     pub front: Option<FrontStatus>,
     /// Whether an aggregator with no leader gives receipts. It may do so before it is ready.

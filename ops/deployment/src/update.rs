@@ -16,10 +16,11 @@ use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
 const GATEWAY_SEEDS: &str = "gateway_seeds";
 /// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 7] = [
+const ROTATED: [&str; 8] = [
     "token",
     "callers",
     "keeper_credentials",
+    "old_tags_before",
     "plain_text",
     "status_seed",
     GATEWAY_SEEDS,

@@ -121,6 +121,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     });
     tracing::info!(group = %node.group, measurement = %node.measurement, "started");
 
+    tokio::spawn(node.ledger.heed_revocations(&node.trust.ledger, config.callers.revoked()));
     let health = health_routes(node.clone(), Some(&config.callers));
     let identity = config.callers.identity(config.token.plain_text());
     tokio::spawn(serve_as(

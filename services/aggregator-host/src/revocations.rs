@@ -19,7 +19,7 @@ pub(crate) async fn heed(node: Arc<Node>, callers: Callers, own: RoleToken) {
             })
         });
         // A follower calls nobody with its token, so it would otherwise find out only when it had to lead.
-        if callers.has_revoked(&own.shown_to(Party::Aggregator)) {
+        if callers.revoked().contains(own.shown_to(Party::Aggregator).reveal()) {
             _ = node.sends_revoked_token.set(());
         }
         sleep(LOOK_EVERY).await;

@@ -50,7 +50,9 @@ impl Gateway {
 
     /// A refusal is in the clear only if the request was not opened, and so was not passed on.
     pub async fn answer(&self, phones: &Phones, request: Request<RequestBody>) -> Result<Response, Problem> {
-        if request.headers().get(CONTENT_TYPE).is_none_or(|it| it != ohttp_codec::REQUEST_TYPE) {
+        let media_type =
+            request.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok()?.split(';').next());
+        if media_type.is_none_or(|it| !it.trim().eq_ignore_ascii_case(ohttp_codec::REQUEST_TYPE)) {
             let detail = format!("send Content-Type: {}", ohttp_codec::REQUEST_TYPE);
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "wrong_type", detail));
         }

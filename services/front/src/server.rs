@@ -25,15 +25,12 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     tokio::spawn(spares.clone().keep_claiming());
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, &config.token);
+    tokio::spawn(ledger.heed_revocations(&config.trust.ledger, config.callers.revoked()));
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
     let client = Client::holding(config.token.shown_to(Party::Aggregator));
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
     tokio::spawn(settings.clone().give_back(ledger.clone(), spares.clone()));
-    let (known, callers) = (settings.clone(), config.callers.clone());
-    tokio::spawn(async move {
-        known.watch(|| callers.revoke(|hash| known.current().revoked.contains(&hash))).await
-    });
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);

@@ -26,6 +26,8 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 pub struct Settings {
     held: watch::Sender<Held>,
     old_file: OldFile,
+    /// These include any that are not logged yet.
+    pub revoked: transport::Revoked,
 }
 
 #[derive(Default)]
@@ -50,7 +52,8 @@ impl Settings {
         let Config { powers, grants, endorsers, oidc, schema, .. } = config.clone();
         let grants = grants.unwrap_or_default();
         let access = Access { grants, endorsers: endorsers.unwrap_or_default(), oidc };
-        Self { old_file: OldFile { powers, access, schema: schema.unwrap_or_default() }, ..Self::default() }
+        let old_file = OldFile { powers, access, schema: schema.unwrap_or_default() };
+        Self { old_file, revoked: config.callers.revoked().clone(), ..Self::default() }
     }
 
     /// Runs for good.

@@ -113,15 +113,11 @@ impl Calendar {
         self.open_runs().is_some_and(|runs| runs.into_iter().all(|run| self.key(run).is_some()))
     }
 
-    pub async fn follow(&self, ledger: &Ledger, trust: &Trust, callers: &transport::Callers) -> Infallible {
+    pub async fn follow(&self, ledger: &Ledger, trust: &Trust) -> Infallible {
         let mut position = LogPosition::default();
         loop {
             match ledger.follow(position.clone(), &trust.ledger).await {
                 Ok((advance, _)) => {
-                    callers.revoke(|hash| {
-                        let revocation = protocol::Entry::Withdrawal(protocol::Withdrawal::Revoked(hash));
-                        advance.entries().contains(&protocol::encode(&revocation).into())
-                    });
                     position.pass(&advance);
                     self.position.send_replace(position.clone());
                 }

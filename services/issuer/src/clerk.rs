@@ -183,7 +183,13 @@ mod tests {
     /// It has no ledger, so only its own disk is waited for.
     fn clerk(folder: &tempfile::TempDir) -> Clerk {
         let nobody = transport::Replicas::new(transport::Client::plain(), Vec::new());
-        let copies = Copies::new(platform::IssuanceLog::open(folder.path()).unwrap(), &nobody, Vec::new(), 0);
+        let copies = Copies::new(
+            platform::IssuanceLog::open(folder.path()).unwrap(),
+            &nobody,
+            Vec::new(),
+            &crate::tags::Tags::new(&[], &[], None),
+            0,
+        );
         let (clerk, desk) = Clerk::new(DataFolder::claim(folder, "test").unwrap(), copies.into());
         std::thread::spawn(|| desk.work());
         clerk

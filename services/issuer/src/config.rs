@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use platform::Seed;
-use protocol::{Hash, Trust};
+use protocol::{Day, Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{BearerToken, Callers, Client, PlainText, RoleToken};
@@ -32,6 +32,10 @@ pub struct Config {
     /// them from `tally role-tokens switch`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keeper_credentials: Vec<KeeperCredential>,
+    /// Keepers' lines of runs before this day may bear tags from a release without TLS. Without it, all may.
+    /// `tally role-tokens retire` sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_tags_before: Option<Day>,
     /// The issuer's own token, for calling the ledger.
     pub token: RoleToken,
     /// Who may call `listen_status`.
@@ -57,7 +61,7 @@ pub struct Config {
 pub struct WitnessLink {
     /// `host:port`, or `host:port/prefix`.
     pub address: String,
-    /// It is sent only while there is no [`KeeperCredential`]. The lines' tags follow from it, so it must not change.
+    /// It is sent only while there is no [`KeeperCredential`]. Earlier lines' tags follow from it, so it must not change.
     pub token: BearerToken,
 }
 
@@ -67,7 +71,7 @@ pub struct WitnessLink {
 pub struct KeeperCredential {
     /// The Ed25519 key that the keeper must prove.
     pub key: Hash,
-    /// No other keeper accepts it.
+    /// No other keeper accepts it. The lines' tags follow from it, so it must not change.
     pub token: BearerToken,
 }
 

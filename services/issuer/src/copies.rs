@@ -124,12 +124,12 @@ impl Copies {
         files: IssuanceLog,
         replicas: &Replicas,
         witnesses: Vec<(&WitnessLink, Client)>,
+        tags: &Tags,
         quorum: usize,
     ) -> Self {
         let term = watch::Sender::new(FencingToken::default().next());
         let replica = |at: &String| Keeper::new(replicas.client().clone(), at, None, term.subscribe());
         let ledger = replicas.addresses().iter().map(replica);
-        let tags = Tags::new(&Vec::from_iter(witnesses.iter().map(|(link, _)| *link)));
         let witness = |(link, client): (&WitnessLink, Client)| {
             let client = client.with_response_limit(IssuanceLog::PAGE_BYTES);
             Keeper::new(client, &link.address, Some(tags.clone()), term.subscribe())

@@ -29,7 +29,13 @@ pub async fn run(config: Config) -> Result<()> {
     let ledger = Ledger::new(config.ledger.clone(), &config.token);
     let witnesses = config.keeper_clients()?;
     let files = IssuanceLog::open(folder.path()).with_context(unusable)?;
-    let copies = Arc::new(Copies::new(files, ledger.replicas(), witnesses, config.trust.ledger.quorum));
+    let tags = crate::tags::Tags::new(
+        &Vec::from_iter(witnesses.iter().map(|(link, _)| &link.token)),
+        &Vec::from_iter(config.keeper_credentials.iter().map(|it| &it.token)),
+        config.old_tags_before,
+    );
+    let copies =
+        Arc::new(Copies::new(files, ledger.replicas(), witnesses, &tags, config.trust.ledger.quorum));
     let (clerk, desk) = Clerk::new(folder, copies.clone());
     let hash = config.accounts.hash(config.accounts_revision);
     let accounts = AccountsId { hash, first: config.first_accounts };
@@ -59,6 +65,7 @@ pub async fn run(config: Config) -> Result<()> {
                 tokio::select! { never = supplying => match never {}, stopped = clerk_stopped => stopped?? };
         }
     };
+    tokio::spawn(ledger.heed_revocations(&config.trust.ledger, config.callers.revoked()));
     let health = health_routes(certificates.monitored_with(counter.clone()), Some(&config.callers));
     let status = config.callers.guard(&[], status(counter.clone(), copies.clone(), certificates));
     let identity = config.callers.identity(config.token.plain_text());
@@ -68,7 +75,7 @@ pub async fn run(config: Config) -> Result<()> {
 
     let mut recording = std::pin::pin!(recording);
     tokio::select! {
-        never = counter.calendar.follow(&ledger, &config.trust, &config.callers) => match never {},
+        never = counter.calendar.follow(&ledger, &config.trust) => match never {},
         never = counter.calendar.turn_pages(&ledger, &config.seeds, accounts, &clerk) => match never {},
         failure = &mut recording => return failure,
         () = platform::shutdown_signal() => {}

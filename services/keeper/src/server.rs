@@ -109,7 +109,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
 
     let health = health_routes(Arc::new(shown), None);
     let status = async move || {
-        let body = json!({ "seat": name, "segments_key": segments_key, "problems": problems.in_words() })
+        let body = json!({ "seat": name, "segments_key": segments_key, "plain_text": plain_text, "problems": problems.in_words() })
             .to_string();
         ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
     };

@@ -15,7 +15,7 @@ use protocol::{Endorsers, GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
-use transport::{Callers, Client, Party, RoleToken};
+use transport::{Callers, Client, Identity, Party, RoleToken};
 use witness_client::{Keeper, LogKey, Seat, StockWitness, Witness};
 
 use crate::state::State;
@@ -99,6 +99,11 @@ pub struct Group {
 }
 
 impl Config {
+    /// What it proves at `listen`. The log's key is for callers whose tokens it may no longer know.
+    pub fn identity(&self) -> Identity {
+        self.callers.identity_with(Some(*self.log_seed.bytes()), self.token.plain_text())
+    }
+
     /// Finds the mistakes that would otherwise show only as a ledger that never gets anywhere.
     pub(crate) fn check(&self) -> Result<()> {
         self.trust.ledger.check()?;

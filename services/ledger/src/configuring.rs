@@ -36,6 +36,12 @@ pub(crate) async fn read(node: Shared) -> Result<Vec<u8>, Problem> {
     Ok(to_wire(&reading(&node).await?))
 }
 
+/// A copy that does not revoke the caller's token is from a time when that token could read it.
+pub(crate) async fn held(node: Shared) -> Result<Vec<u8>, Problem> {
+    let copy = node.read_copy(|state| state.configuration().map(to_wire));
+    copy.map_err(|why| Problem::unavailable("unconfigured", why))
+}
+
 pub(crate) async fn swap(node: Shared, body: Body) -> Result<Vec<u8>, Problem> {
     let swap: Swap = parse(body).await?;
     let Configuration { version, document, .. } = confirmed(&node).await?;

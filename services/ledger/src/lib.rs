@@ -41,6 +41,7 @@ mod quotas;
 mod reconcile;
 mod refill;
 mod registers;
+mod revocations;
 mod segments;
 mod server;
 mod shards;

@@ -88,6 +88,7 @@ pub(crate) struct Node {
     /// Why it cannot copy them now, in words.
     pub blob_problem: watch::Sender<Option<String>>,
     pub imported: Imported,
+    pub orders: crate::revocations::Orders,
     /// Whether it has had all that a holder had, since it started.
     pub was_confirmed: AtomicBool,
     /// What it knows to be committed.
@@ -136,16 +137,20 @@ async fn serve(config: Config) -> Result<()> {
         .merge(config.callers.guard(&[transport::Party::Issuer], crate::registers::router(&config.folder)));
     let routes =
         routes.merge(config.callers.guard(&[transport::Party::Aggregator], probing::router(node.clone())));
-    let identity = config.callers.identity(config.token.plain_text());
+    let routes = routes.merge(crate::revocations::routes().with_state(node.clone()));
+    let (identity, heeding) = (config.identity(), crate::revocations::heed_peers(&node));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let for_peers = following::routes()
         .merge(proposing::routes())
         .merge(blobs::routes())
         .merge(import::routes())
+        .merge(crate::revocations::routes())
         .merge(crate::succession::routes());
     tokio::select! {
         never = transport::serve_within(clients, identity, routes, limits) => match never {},
         never = peers::serve(&config, peers, for_peers.with_state(node.clone())) => match never {},
+        never = heeding => match never {},
+        never = crate::revocations::keep_logging(&node) => match never {},
         never = following::follow_all(&node) => match never {},
         never = node.keep_electing() => match never {},
         never = Box::pin(leading.run(&node, lead)) => match never {},
@@ -168,9 +173,10 @@ impl Node {
         let open = move || {
             // First, so that nothing is written to another deployment's folder.
             let old = OldFolder::open(&own, copy.clone())?;
-            anyhow::Ok((old, Cache::open(&own, &mut copy)?, Shelves::open(&own)?, copy))
+            let (cache, shelves) = (Cache::open(&own, &mut copy)?, Shelves::open(&own)?);
+            anyhow::Ok((old, cache, shelves, crate::revocations::Orders::open(&own)?, copy))
         };
-        let (old, cache, shelves, mut copy) = spawn_blocking(open).await??;
+        let (old, cache, shelves, orders, mut copy) = spawn_blocking(open).await??;
         let imported = match old {
             Some(old) => old.import(&shelves, &mut copy).await?,
             None => Imported::default(),
@@ -204,6 +210,7 @@ impl Node {
             has_all_blobs: AtomicBool::new(false),
             blob_problem: watch::Sender::default(),
             imported,
+            orders,
             was_confirmed: AtomicBool::new(false),
             copy: copy.into(),
             election: Election::new(config.rank(), config.machines.len(), Instant::now()).into(),

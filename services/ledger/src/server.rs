@@ -74,6 +74,8 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     // The operator needs these, and the status, to bring back a ledger that can confirm nothing.
     let mending = Router::new()
         .route("/v1/refill", post(refill))
+        .route("/v1/config/held", get(configuring::held))
+        .route(ledger_client::REVOCATIONS_PATH, post(crate::revocations::take_order))
         .route("/v1/directory/lost", post(directory::give_up))
         .route("/v1/backlog", get(missing_releases));
     callers

@@ -91,6 +91,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     });
     tracing::info!(node = node.config.id.0, "started");
 
+    tokio::spawn(node.ledger.heed_revocations(&node.trust.ledger, node.config.callers.revoked()));
     let identity = node.config.callers.identity(node.config.token.plain_text());
     tokio::spawn(serve_as(listener, identity, routes::router(&node)));
     tokio::spawn(log::follow(node.clone()));

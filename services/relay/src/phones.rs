@@ -70,7 +70,8 @@ impl Site for Phones {
             answer.extensions_mut().insert(Shed);
             return Some(answer);
         }
-        is_read(request.method()).then(|| self.read(request).unwrap_or_else(refusal))
+        is_read(request.method())
+            .then(|| reads::with_lifetime(request.uri().path(), self.read(request).unwrap_or_else(refusal)))
     }
 }
 

@@ -3,7 +3,10 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use http::{HeaderValue, header::CONTENT_TYPE};
+use http::{
+    HeaderValue,
+    header::{CACHE_CONTROL, CONTENT_TYPE},
+};
 use ohttp_codec::KeyConfig;
 use protocol::encode;
 use serving::Kept;
@@ -41,6 +44,15 @@ pub(crate) fn other(shown: &Shown, path: &str) -> Result<Response, Problem> {
     } else {
         Err(no_such_path())
     }
+}
+
+/// A cache may choose how long to keep an answer that does not say. That suits only entries and blobs, which never change.
+/// The relay alone decides for how long an offer is shown.
+pub(crate) fn with_lifetime(path: &str, mut answer: Response) -> Response {
+    if !answer.status().is_success() || path.starts_with("/v1/view/") || path == ohttp_codec::PATH {
+        answer.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    }
+    answer
 }
 
 pub(crate) fn typed(body: Bytes, media_type: &'static str) -> Response {

@@ -206,7 +206,9 @@ async fn report(State(shared): State<Shared>, Path(nonce): Path<Hash>) -> Respon
 }
 
 async fn status(State(shared): State<Shared>) -> Response {
-    json(&shared.shown.status())
+    let mut status = serde_json::json!(shared.shown.status());
+    status["plain_text"] = serde_json::json!(shared.plain_text);
+    json(&status)
 }
 
 fn json(value: &impl Serialize) -> Response {

@@ -120,3 +120,70 @@ fn head_is_answered_as_get_is_and_a_token_may_follow_several_spaces() {
     let header = format!("Authorization: bearer   {}", token.trim());
     assert!(curl("front-1", "/api/jobs", &["--header", &header]).starts_with("200"));
 }
+
+/// As Squid does by default.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_passes_behind_a_proxy_that_tunnels_only_to_https() {
+    let site = Site::empty();
+    let _cluster = start(&site, Options::default()).await;
+    let (listener, front) = (transport::listen("127.0.0.1:0").await.unwrap(), to_front(&site).1);
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (mut socket, mut head) = (BufReader::new(socket), String::new());
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let target = head.split(' ').nth(1).unwrap_or_default();
+            let mut server;
+            if let Some((address, path)) = target.strip_prefix("http://").and_then(|it| it.split_once('/')) {
+                server = TcpStream::connect(address).await.unwrap();
+                let request = format!("GET /{path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
+                server.write_all(request.as_bytes()).await.unwrap();
+            } else if target == front {
+                server = TcpStream::connect(target).await.unwrap();
+                socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            } else {
+                _ = socket.write_all(b"HTTP/1.1 403 No\r\ncontent-length: 0\r\n\r\n").await;
+                continue;
+            }
+            tokio::spawn(async move { copy_bidirectional(&mut socket, &mut server).await });
+        }
+    });
+    let audit = |proxies: &[&str], exempt: &str| {
+        let mut command = site.command("audit");
+        for name in ["http_proxy", "https_proxy", "all_proxy", "no_proxy"] {
+            command.env_remove(name).env_remove(name.to_uppercase());
+        }
+        command.envs(proxies.iter().map(|name| (name, &url))).env("NO_PROXY", exempt).output().unwrap()
+    };
+    let forwarded = audit(&["HTTPS_PROXY", "HTTP_PROXY"], "");
+    assert!(forwarded.status.success(), "{forwarded:?}");
+    let refused = audit(&["HTTPS_PROXY"], "");
+    assert!(!refused.status.success() && format!("{refused:?}").contains("answers 403"), "{refused:?}");
+    let witnesses = [1, 2, 3, 4].map(|it| site.node(&format!("witness-{it}")).address(Service::Main));
+    let direct = audit(&["HTTPS_PROXY"], &witnesses.join(","));
+    assert!(direct.status.success(), "{direct:?}");
+}
+
+#[test]
+fn no_cache_may_keep_a_relays_view_and_the_gateway_reads_its_media_type_in_any_case() {
+    let stage = crate::stage::Stage::serving("");
+    let (client, front) = to_front(&stage.site);
+    let relay = stage.site.node("relay-1").address(Service::Main);
+    let absent = format!("/v1/blobs/{}", protocol::Hash::default());
+    for (path, status) in [("/v1/view/0", 200), (ohttp_codec::PATH, 200), (&absent, 404)] {
+        let answer = stage.runtime.block_on(crate::running::persist(async || {
+            let answer = client.call(Method::GET, &relay, path, Bytes::new(), PATIENCE).await?;
+            anyhow::ensure!(answer.status == status, "{path}: {}", answer.status);
+            Ok(answer)
+        }));
+        assert_eq!(answer.headers.get("cache-control").expect(path), "no-store");
+    }
+    for (kind, is_ours) in
+        [("Message/OHTTP-req", true), ("message/ohttp-req ; a=b", true), ("message/ohttp", false)]
+    {
+        let client = client.clone().with_header("content-type", axum::http::HeaderValue::from_static(kind));
+        let answer = client.call(Method::POST, &front, ohttp_codec::PATH, "junk".into(), PATIENCE);
+        let status = stage.runtime.block_on(answer).unwrap().status;
+        assert_eq!(status != StatusCode::UNSUPPORTED_MEDIA_TYPE, is_ours, "{kind}");
+    }
+}

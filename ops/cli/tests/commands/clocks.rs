@@ -294,3 +294,28 @@ async fn a_start_with_every_clock_a_year_ahead_leaves_no_trace() {
     clocks.cluster.start_all().unwrap();
     clocks.assert_no_harm_was_done().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "phones would accept a note with the wrong time")]
+async fn known_issue_jo6_anyone_can_gather_the_cosignatures_of_two_fast_witnesses() {
+    const FAST: i64 = 20 * 3600;
+    let clocks = Clocks::start().await;
+    let (policy, witnesses) = (clocks.site.deployment().trust().unwrap().ledger, clocks.names(Role::Witness));
+    for witness in &witnesses[..2] {
+        clocks.set(witness, FAST);
+        clocks.until_it_signs(witness, FAST).await;
+    }
+    let path = format!("/{}/checkpoint", protocol::Hash::of(policy.log.name().as_bytes()));
+    let time = persist(async || {
+        let mut note = String::new();
+        for witness in &witnesses[..3] {
+            let address = clocks.site.node(witness).address(Service::Main);
+            let own = Client::plain().call(Method::GET, &address, &path, Bytes::new(), PATIENCE).await?.body;
+            let own = str::from_utf8(&own)?;
+            note += if note.is_empty() { own } else { own.split_inclusive('\n').next_back().unwrap() };
+        }
+        anyhow::Ok(policy.verify(&note, &tlog::Ed25519)?.time())
+    })
+    .await;
+    assert!(time < clocks.now() + 600, "phones would accept a note with the wrong time");
+}

@@ -47,6 +47,7 @@ mod releases;
 mod restoring;
 mod revoking;
 mod roles;
+mod routes;
 mod running;
 mod sdk;
 mod sdk_libraries;

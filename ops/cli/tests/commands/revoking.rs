@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use deployment::Service;
+use deployment::{Role, Service};
 use protocol::{Entry, Hash, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use transport::{Bytes, Client, Method, Party, RoleToken};
@@ -176,4 +176,111 @@ fn a_follower_that_missed_its_restart_and_sends_a_revoked_token_is_not_ready() {
     assert!(!stage.is_ready("aggregator-0-3") && stage.site.run("status").is_err());
     stage.cluster.process("aggregator-0-3").unwrap().restart().unwrap();
     stage.insist("status");
+}
+
+const SERVERS: [(&str, Party); 4] = [
+    ("ledger-3", Party::Ledger),
+    ("aggregator-0-3", Party::Aggregator),
+    ("front-1", Party::Front),
+    ("issuer-1", Party::Issuer),
+];
+
+/// The code of the first answer that the server gives to `token`, which is empty if it is admitted.
+fn first_answer(stage: &Stage, token: &RoleToken, (name, server): (&str, Party)) -> String {
+    let (client, address) =
+        (Client::holding(token.shown_to(server)), stage.site.node(name).address(Service::Status));
+    let ask = async || client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await;
+    stage.runtime.block_on(persist(ask)).ok().err().map(|problem| problem.code).unwrap_or_default()
+}
+
+/// With the first operator's token, which has been revoked, and a copy in `backup` from before that.
+fn rotated(core: &str) -> (Stage, RoleToken) {
+    let stage = Stage::serving(&format!("--core {core}"));
+    let old = stage.site.deployment().operator_token().unwrap();
+    stage.copy("tally-local", "backup");
+    ["add", "switch", "retire"].into_iter().for_each(|step| stage.rotate(step));
+    stage.insist("status");
+    (stage, old)
+}
+
+fn restore_machine(stage: &Stage, name: &str) {
+    let process = stage.cluster.process(name).unwrap();
+    process.kill();
+    stage.copy(&format!("backup/machines/{name}"), &format!("tally-local/machines/{name}"));
+    process.start().unwrap();
+}
+
+fn assert_restored_machines_refuse_revoked_tokens(core: &str) {
+    let (stage, old) = rotated(core);
+    for server in SERVERS.into_iter().rev() {
+        restore_machine(&stage, server.0);
+        until_revoked(&stage, &old, server, "/metrics");
+    }
+}
+
+#[test]
+fn a_machine_with_an_old_file_and_no_log_refuses_revoked_tokens() {
+    assert_restored_machines_refuse_revoked_tokens("raft");
+}
+
+#[test]
+fn a_node_with_an_old_file_and_no_log_does_so_too() {
+    assert_restored_machines_refuse_revoked_tokens("segments");
+}
+
+#[test]
+#[should_panic(expected = "it admits the revoked token")]
+fn known_issue_rs6_a_restored_machine_that_reaches_no_ledger_admits_revoked_tokens() {
+    let (stage, old) = rotated("raft");
+    stage.cluster.with_role(Role::Ledger).for_each(|replica| replica.kill());
+    restore_machine(&stage, SERVERS[1].0);
+    assert!(!first_answer(&stage, &old, SERVERS[1]).is_empty(), "it admits the revoked token");
+}
+
+/// Gives the command until every replica of the ledger has taken its order.
+fn shut_out(stage: &Stage, command: &str) {
+    crate::site::eventually(|| match stage.site.run(command) {
+        Err(said) if said.contains("is in effect, but is not logged yet, so it rests on 3") => Ok(()),
+        said => Err(format!("{said:?}")),
+    });
+}
+
+#[test]
+fn an_engineers_token_is_shut_out_while_two_witnesses_are_down_and_stays_so() {
+    let stage = Stage::serving("");
+    let stolen = stage.insist("token create notebook --role reader");
+    let as_thief = format!("job list --token {}", stolen.trim());
+    stage.insist(&as_thief);
+    stage.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.kill());
+    shut_out(&stage, "token revoke notebook");
+    let forgetful = || stage.cluster.with_role(Role::Ledger).chain(stage.cluster.with_role(Role::Front));
+    forgetful().for_each(|process| process.kill());
+    forgetful().for_each(|process| process.start().unwrap());
+    crate::site::eventually(|| match stage.site.run(&as_thief) {
+        Err(said) if said.contains("that token was revoked") => Ok(()),
+        said => Err(format!("{said:?}")),
+    });
+
+    // Nobody gives the command again.
+    stage.start_all();
+    let (ledger, hash) = (stage.site.deployment().ledger().unwrap(), Hash::of(stolen.trim().as_bytes()));
+    stage.runtime.block_on(persist(async || {
+        anyhow::ensure!(ledger.configuration().await?.revoked.contains(&hash), "it is not logged");
+        Ok(())
+    }));
+    stage.insist("job list");
+}
+
+#[test]
+fn the_roles_tokens_are_rotated_while_two_witnesses_are_down() {
+    let stage = Stage::serving("");
+    let stolen = stage.site.deployment().operator_token().unwrap();
+    stage.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.kill());
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    shut_out(&stage, "role-tokens retire");
+    SERVERS.into_iter().for_each(|server| until_revoked(&stage, &stolen, server, "/status"));
+    stage.start_all();
+    stage.rotate("retire");
+    stage.insist("status");
+    stage.check_in();
 }

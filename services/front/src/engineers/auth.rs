@@ -93,6 +93,10 @@ impl Tokens {
     ) -> Result<(Caller, Option<Person>), Problem> {
         let shown = bearer(headers)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
+        self.settings.revoked.until_asked().await;
+        if self.settings.revoked.contains(shown) {
+            return Err(revoked());
+        }
         self.require_confirmed().await?;
         // The provider's tokens have three parts with dots between them, and ours are in hex.
         match if shown.contains('.') { self.sign_in.provider()? } else { None } {
@@ -137,7 +141,7 @@ impl Tokens {
             timeout(2 * ledger_client::ROUND_WAIT, learn).await.ok();
         }
         if self.settings.current().revoked.contains(&shown) {
-            return Err(refuse("revoked_token", "that token was revoked; ask the operator for another"));
+            return Err(revoked());
         }
         if may_be_new() || !self.is_current() && in_doubt == InDoubt::Refuse {
             let detail = "this front cannot reach the ledger, so it does not know which tokens are revoked; \
@@ -200,6 +204,10 @@ impl Tokens {
 
 fn refuse(code: &str, detail: &str) -> Problem {
     Problem::new(StatusCode::UNAUTHORIZED, code, detail)
+}
+
+fn revoked() -> Problem {
+    refuse("revoked_token", "that token was revoked; ask the operator for another")
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {

@@ -50,8 +50,11 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
     for step in ["add", "switch", "retire"] {
         eventually(|| site.run(&format!("role-tokens {step}")));
         cluster.present().for_each(|process| process.restart().unwrap());
-        eventually(|| site.run("status"));
+        let said = eventually(|| site.run("status"));
+        assert_eq!(said.contains("witness-1 still takes tokens without TLS"), step == "switch", "{said}");
     }
+    let rotated: issuer::Config = read_toml(&deployment.machine("issuer-1").config(Role::Issuer)).unwrap();
+    assert!(issuer.old_tags_before.is_none() && rotated.old_tags_before.is_some());
     assert!(!eventually(|| site.run("status")).contains("without TLS"));
     assert_eq!(refusals(), [true; 4]);
     runtime.block_on(until_prometheus_scrapes_all_over_tls(site));

@@ -1,0 +1,117 @@
+//! Shutting a token out before that can be logged, and telling every server which tokens are revoked.
+//!
+//! Revocations only accumulate, so they need no order, and no quorum. Each replica keeps the operator's word on its own disk,
+//! and logs it once the keepers are back.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use axum::{
+    Router,
+    body::Body,
+    extract::{self, Path},
+    http::header::AUTHORIZATION,
+    routing::get,
+};
+use bytes::Bytes;
+use ledger_client::{REVOCATIONS_PATH, REVOCATIONS_TIMEOUT, heed_revocations};
+use platform::{read_if_present, replace_file};
+use protocol::{Entry, Hash, Withdrawal, decode, encode};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use transport::{HeaderMap, Method, Problem, Revoked, shown_bearer};
+
+use crate::{Config, configuring, node::Node, peers, state::Command};
+
+const FILE: &str = "revocations";
+const LOG_EVERY: Duration = Duration::from_secs(1);
+
+type Shared = extract::State<Arc<Node>>;
+
+/// What the operator has told this replica to shut out.
+pub(crate) struct Orders {
+    /// The hash of each token, and that of the operator's token which gave the order.
+    given: watch::Sender<BTreeMap<Hash, Hash>>,
+    /// Locked while it is written.
+    file: Mutex<PathBuf>,
+}
+
+impl Orders {
+    /// It blocks.
+    pub fn open(config: &Config) -> Result<Self> {
+        let file = config.folder.join(FILE);
+        let given = read_if_present(&file)?.map_or(Ok(BTreeMap::new()), |bytes| decode(&bytes));
+        let given = given.with_context(|| format!("{} is damaged; delete it", file.display()))?;
+        Ok(Self { given: watch::Sender::new(given), file: file.into() })
+    }
+
+    /// Those that are not `logged`. One from an operator whom the log has revoked is void: we took it with an old disk.
+    fn pending(&self, logged: &BTreeSet<Hash>) -> Vec<Hash> {
+        let given = self.given.borrow();
+        let pending = given.iter().filter(|(token, by)| !logged.contains(token) && !logged.contains(by));
+        pending.map(|(token, _)| *token).collect()
+    }
+}
+
+/// For anyone.
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    let list = async |node: Shared, Path(heard): Path<String>| {
+        let answer = encode(&ids(&node));
+        if Hash::of(&answer).to_string() == heard { Vec::new() } else { answer }
+    };
+    Router::new().route(&format!("{REVOCATIONS_PATH}/{{heard}}"), get(list))
+}
+
+pub(crate) async fn take_order(
+    extract::State(node): Shared,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(), Problem> {
+    let operator = Hash::of(headers.get(AUTHORIZATION).and_then(shown_bearer).unwrap_or_default().as_bytes());
+    let tokens: BTreeSet<Hash> = peers::request(body).await?;
+    let pending = node.read_copy(|state| node.orders.pending(&state.config.current().revoked));
+    // He adopts those that stand, so that they outlive the token that he is retiring.
+    let orders = tokens.into_iter().chain(pending).map(|token| (token, operator));
+    node.orders.given.send_modify(|given| given.extend(orders));
+    node.config.callers.revoked().extend(ids(&node));
+    let store = move || {
+        let file = node.orders.file.lock().expect("no holder panics");
+        let given = encode(&*node.orders.given.borrow());
+        replace_file(&*file, &given)
+    };
+    let stored = spawn_blocking(store).await.unwrap_or_else(|why| Err(why.into()));
+    stored.map_err(|why| Problem::unavailable("disk", why))
+}
+
+/// Has this replica's guards refuse what its disk or its peers say is revoked. Call it before serving.
+pub(crate) fn heed_peers(node: &Node) -> impl Future<Output = Infallible> + use<> {
+    let revoked = node.config.callers.revoked().clone();
+    revoked.extend(ids(node));
+    heed_revocations(revoked, node.peers.clone(), |peer, path| async move {
+        peer.call(Method::GET, &path, Bytes::new(), REVOCATIONS_TIMEOUT).await.ok()
+    })
+}
+
+pub(crate) async fn keep_logging(node: &Node) -> Infallible {
+    loop {
+        sleep(LOG_EVERY).await;
+        if !node.read_copy(|state| node.orders.pending(&state.config.current().revoked)).is_empty()
+            && let Ok(confirmed) = configuring::confirmed(node).await
+        {
+            let entry = |token| encode(&Entry::Withdrawal(Withdrawal::Revoked(token))).into();
+            let entries = node.orders.pending(&confirmed.revoked).into_iter().map(entry).collect();
+            _ = node.propose(Command::Append(entries)).await;
+        }
+    }
+}
+
+fn ids(node: &Node) -> Vec<[u8; 32]> {
+    let mut hashes = node.read_copy(|state| state.config.current().revoked.clone());
+    hashes.extend(node.orders.pending(&hashes));
+    hashes.iter().map(|hash| Revoked::id(&hash.to_string())).collect()
+}
