@@ -7,7 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, StatusCode, Version, header::CONNECTION};
+use http::{
+    HeaderValue, Method, Request, StatusCode, Version,
+    header::{CACHE_CONTROL, CONNECTION},
+};
 use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
 use serving::{Backlog, Drain, Outcomes, RequestBody, Shed, Site, is_read, refusal};
 use transport::{Health, Metrics, Problem, read_body};
@@ -74,7 +77,8 @@ impl Site for Phones {
             return Some(answer);
         }
         let is_inquiry = request.uri().path().starts_with(digests::PATH) && !request.body().is_unwelcome();
-        (is_read(request.method()) && !is_inquiry).then(|| self.read(request).unwrap_or_else(refusal))
+        (is_read(request.method()) && !is_inquiry)
+            .then(|| reads::with_lifetime(request.uri().path(), self.read(request).unwrap_or_else(refusal)))
     }
 }
 
@@ -144,7 +148,9 @@ impl Phones {
     /// The only read that reaches a front. It names no more than the retry that came just before it.
     async fn inquire(&self, path: &str) -> Result<Response, Problem> {
         let inquiry = digests::Inquiry::parse(path).ok_or_else(reads::no_such_path)?;
-        self.fronts.inquire(inquiry).await.map(Response::new)
+        let mut answer = Response::new(self.fronts.inquire(inquiry).await?);
+        answer.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        Ok(answer)
     }
 
     async fn encapsulated(&self, body: RequestBody) -> Result<Response, Problem> {

@@ -35,13 +35,6 @@ macro_rules! known_issues {
 known_issues! {
     known_issue_an22: "answers/AN22.py",
     known_issue_ap8: "apps/AP8.py",
-    known_issue_ap16: "apps/AP16.py",
-    known_issue_ap40: "apps/AP40.py",
-    known_issue_cn12: "connectors/CN12.py",
-    known_issue_cn13: "connectors/CN13.py",
-    known_issue_cn16: "connectors/CN16.py",
-    known_issue_ed9: "edge/ED9.py",
-    known_issue_k20e: "apps/K20e.py",
     known_issue_lg6: "ledger/LG6.py",
     known_issue_lg9: "ledger/LG9.py",
     known_issue_lg12: "ledger/LG12.py",

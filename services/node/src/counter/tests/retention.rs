@@ -57,9 +57,9 @@ fn a_state_stays_for_the_next_count_and_for_releases_and_digests_stay_for_seven_
     world.close(1, hours(2, 24), frozen(8));
     (2..24).for_each(|it| _ = world.charge(hours(it, it + 1), 1));
     assert_eq!(kept(&mut world, both, files(1, 8)), [true; 4]);
-    world.pass(191);
+    world.pass(190);
     assert_eq!(kept(&mut world, both, files(0, 7)), [false, true, true, true]);
-    world.pass(192);
+    world.pass(191);
     assert_eq!(kept(&mut world, both, files(0, 7)), [false, false, true, false]);
     assert_eq!(kept(&mut world, both, files(1, 8)), [true, false, true, true]);
     world.charge(hours(0, 48), 1);
