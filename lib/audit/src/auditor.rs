@@ -121,7 +121,13 @@ impl Auditor {
     /// Checks that `bytes` are exactly the numbers for which the log charged their job and range, and that an endorsed
     /// build produced them as that release's coordinator.
     pub async fn check_release(&mut self, bytes: &[u8]) -> Result<(Arc<CheckedJob>, CheckedRelease), Error> {
-        self.catch_up().await?;
+        match self.catch_up().await {
+            // That says nothing about the release.
+            Err(Error::Caught(Finding { fault: Fault::Withheld, detail, .. })) => {
+                return Err(Error::Unreachable(format!("this server is behind: {detail}")));
+            }
+            outcome => outcome?,
+        };
         let check = |auditor: &Self| {
             let quoted = QuotedRelease::check(bytes, auditor.catalog.trust())?;
             quoted.require_charged(&auditor.catalog, &auditor.endorsers)
@@ -162,7 +168,10 @@ impl Auditor {
     pub async fn catch_up(&mut self) -> Result<Witnessed, Error> {
         for _ in 0..SECOND_CHANCES {
             match self.read().await {
-                Err(Error::Caught(Finding { fault: Fault::Missing | Fault::Rollback, .. })) => {}
+                Err(Error::Caught(Finding {
+                    fault: Fault::Missing | Fault::Rollback | Fault::Withheld,
+                    ..
+                })) => {}
                 outcome => return outcome,
             }
             tokio::time::sleep(SECOND_CHANCE_AFTER).await;
@@ -247,8 +256,9 @@ impl Auditor {
         // The witnesses come last, since a fork convicts the log whether or not they signed it.
         let signed =
             Signed::verify(&note, &policy.log, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
-        let (tree, gained) = self.read_entries(&signed).await?;
-        let head = policy.verify(&note, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
+        let head = policy.verify(&note, &Ed25519);
+        let (tree, gained) = self.read_entries(&signed, head.as_ref().ok().map(Witnessed::time)).await?;
+        let head = head.map_err(|why| Fault::Unwitnessed.because(why))?;
 
         self.memory.remember(&head)?;
         (self.head, self.tree) = (Some(head.clone()), tree);
@@ -256,15 +266,21 @@ impl Auditor {
         Ok(head)
     }
 
-    /// The tree of `new`, proven to extend the last checkpoint, and the entries that we lacked.
-    async fn read_entries(&self, new: &Signed) -> Result<(Tree, Vec<Bytes>), Error> {
-        let (head, log) = (new.checkpoint(), &self.catalog.trust().ledger.log);
-        let Some(last) = &self.head else { return tiles::extend(&self.source, Tree::default(), head).await };
-        let last =
-            Signed::verify(last.note(), log, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
+    /// The tree of `new`, proven to extend the last checkpoint, and the entries that we lacked. `time` is its witnessed time.
+    async fn read_entries(&self, new: &Signed, time: Option<u64>) -> Result<(Tree, Vec<Bytes>), Error> {
+        let (head, policy) = (new.checkpoint(), &self.catalog.trust().ledger);
+        let Some(known) = &self.head else { return tiles::extend(&self.source, Tree::default(), head).await };
+        let last = Signed::verify(known.note(), &policy.log, &Ed25519)
+            .map_err(|why| Fault::Unwitnessed.because(why))?;
         if head.size < last.checkpoint().size {
             self.check_prefix(new, last.note(), &self.tree)?;
-            return Err(rollback(last.checkpoint().size, head.size));
+            let (had, has) = (last.checkpoint().size, head.size);
+            // An earlier checkpoint shows that the server is behind, and not that the log went back.
+            if time.is_some_and(|time| time <= known.time()) {
+                let detail = format!("a quorum has cosigned {had} entries, and only {has} are shown");
+                return Err(Fault::Withheld.because(detail).into());
+            }
+            return Err(rollback(had, has));
         }
         let grown = tiles::extend(&self.source, self.tree.clone(), head).await;
         match &grown {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use audit::{Auditor, Error, FormerEndorser, Memory, Report, Source};
+use audit::{Auditor, Error, Fault, Finding, FormerEndorser, Memory, Report, Source};
 use front::api;
 use indicatif::ProgressBar;
 use phone::Evidence;
@@ -149,6 +149,12 @@ async fn follow(args: &Args, printer: &Printer) -> Result<Verdict> {
                     let unknown = printer.error(&error.into());
                     (verdict, cut_off) = (if verdict == Verdict::Failed { verdict } else { unknown }, true);
                 }
+                // A front that is behind may catch up.
+                Err(error @ Error::Caught(Finding { fault: Fault::Withheld, .. })) => {
+                    if !cut_off || verdict != Verdict::Failed {
+                        (verdict, cut_off) = (printer.error(&error.into()), true);
+                    }
+                }
                 Err(error) => return error,
             }
             tokio::time::sleep(FOLLOW_EVERY).await;
@@ -243,7 +249,7 @@ async fn check_evidence(args: &Args, file: &Path, printer: &Printer) -> Result<V
     for note in [&evidence.ours, &evidence.theirs] {
         match auditor.check_checkpoint(&Signed::verify(note, &policy.log, &Ed25519)?).await {
             Ok(()) => {}
-            Err(Error::Caught(found)) if found.fault == audit::Fault::Fork => {
+            Err(Error::Caught(found)) if found.fault == Fault::Fork => {
                 return conclude(Verdict::Passed, "fork", &format!("Proven: {}", found.detail));
             }
             Err(why) => return conclude(Verdict::Unknown, "undecided", &format!("Undecided: {why}")),

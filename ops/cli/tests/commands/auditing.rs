@@ -151,6 +151,9 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     behind.expect(3, "audit release release");
     let witnesses = site.path("tally-local/public/witnesses.toml");
     behind.expect(3, &format!("audit release release --witnesses {}", witnesses.display()));
+    // Nor is the release at fault if the auditor has seen more of the log at another front.
+    fs::write(behind.home.path("trust.checkpoint"), outsider.remembered()).unwrap();
+    behind.expect(3, "audit release release");
     let AttestedRelease { release: true_one, attestation } = decode(&raw).unwrap();
     let invented = Release { rows: vec![Row { cohort: 0.into(), values: vec![1000] }], ..true_one.clone() };
     let invented = AttestedRelease { release: invented, attestation };
@@ -255,8 +258,8 @@ async fn forged_files_a_rollback_and_false_entries_are_caught() {
     let short_of_quorum: String = remembered.split_inclusive('\n').take(7).collect();
     between.lie("/log/checkpoint", StatusCode::OK, short_of_quorum);
     outsider.catches(&["unwitnessed"]);
-    between.lie("/log/checkpoint", StatusCode::OK, early);
-    outsider.catches(&["rollback"]);
+    between.lie("/log/checkpoint", StatusCode::OK, early.clone());
+    outsider.catches(&["withheld"]);
     assert_eq!(outsider.remembered(), remembered);
     between.stop_lying();
     outsider.expect(0, "audit");
@@ -274,6 +277,9 @@ async fn forged_files_a_rollback_and_false_entries_are_caught() {
 
     let mut follower = outsider.home.start(&format!("audit --follow {}", outsider.options));
     follower.wait_for("Passed.");
+    between.lie("/log/checkpoint", StatusCode::OK, early);
+    follower.wait_for("FAILED withheld");
+    between.stop_lying();
     let view: View = decode(&fetch(&site, "/v1/view/0").await.unwrap()).unwrap();
     let key = view.entries.iter().find_map(|proven| match decode(&proven.entry).unwrap() {
         Entry::Key(key) => Some(key),
