@@ -119,6 +119,10 @@ impl Coverage {
         self.attempts.first().copied()
     }
 
+    pub fn last_attempt(&self) -> Option<Slot> {
+        self.attempts.last().copied()
+    }
+
     /// Whether the last upload was a week or more before `now`. Yesterday may then be too old for the next, so it goes in this
     /// one, but for the warnings of the last few hours.
     pub fn is_hurried(&self, now: Slot) -> bool {

@@ -372,6 +372,11 @@ impl<S: Storage> Phone<S> {
         self.state.pending.as_ref()?.bytes()
     }
 
+    /// When that was sealed, by the phone's clock, in Unix seconds.
+    pub fn pending_since(&self) -> Option<u64> {
+        self.pending().and(self.state.pending.as_ref()).map(|pending| pending.sealed_at)
+    }
+
     /// What the pending upload holds, if the phone was [told to keep that](Config::disclosing).
     pub fn disclosure(&self) -> Option<&PaddedDisclosure> {
         self.state.pending.as_ref()?.disclosure.as_ref()

@@ -52,8 +52,9 @@ pub(crate) struct Rows {
     pub coverage: Coverage,
     /// The [size](crate::Schema::size) of the schema that new rows are recorded by, or 0 if there is none.
     schema: u32,
-    /// As that was at the last upload that has ended without being carried, and at the pending one.
-    pub counted_schema: u32,
+    /// The least that this has been in the time that some job has yet to count.
+    counted_schema: u32,
+    /// The same, if the pending upload counts.
     sealed_schema: u32,
     /// How many events have made way that were only in the pending upload.
     dropped_if_carried: u64,
@@ -79,8 +80,9 @@ pub(crate) struct Row {
     first_upload: Option<Slot>,
     /// As [`Rows::schema`] was when it was recorded.
     pub schema: u32,
-    /// What each of [`Cursor::SETTLED`] has counted it with, in uploads that have ended.
-    told: [Option<Reaction>; 2],
+    /// What each of [`Cursor::SETTLED`] has counted it with, in uploads that have ended, oldest first. Each has a kind of
+    /// action more than the last. Format 3 kept an `Option`, which is encoded as a list is.
+    told: [Vec<Reaction>; 2],
     /// What the pending upload counts it with.
     telling: Option<Reaction>,
 }
@@ -119,7 +121,7 @@ impl Row {
     /// A row of its own for one of the events that this stood for.
     fn split_off(&mut self, id: WarningId) -> Self {
         self.times -= 1;
-        Self { id, times: 1, twins: Vec::new(), event: self.event.clone(), ..*self }
+        Self { id, times: 1, twins: Vec::new(), event: self.event.clone(), told: self.told.clone(), ..*self }
     }
 
     fn after(mut self, actions: Option<Vec<Action>>) -> Self {
@@ -141,9 +143,9 @@ impl Row {
         self.waiting | self.sealed == 0
     }
 
-    /// What the user had done when the jobs of `cursor` counted it, if they have.
-    pub fn told(&self, cursor: Cursor) -> Option<Reaction> {
-        self.told[Cursor::SETTLED.iter().position(|it| *it == cursor)?]
+    /// What the user had done each time that the jobs of `cursor` counted it.
+    pub fn told(&self, cursor: Cursor) -> &[Reaction] {
+        Cursor::SETTLED.iter().position(|it| *it == cursor).map_or(&[], |place| &self.told[place])
     }
 
     fn events(&self) -> impl Iterator<Item = &Event> {
@@ -182,7 +184,7 @@ impl Rows {
             sealed: 0,
             first_upload: None,
             schema: self.schema,
-            told: [None; 2],
+            told: Default::default(),
             telling: None,
         });
     }
@@ -190,8 +192,8 @@ impl Rows {
     /// Later rows are recorded by the schema of this `size`. So, for all that is known, were any that have none.
     pub fn set_schema(&mut self, size: u32) {
         self.schema = size;
-        if self.counted_schema == 0 {
-            (self.counted_schema, self.sealed_schema) = (size, size);
+        for least in [&mut self.counted_schema, &mut self.sealed_schema] {
+            *least = if *least == 0 { size } else { size.min(*least) };
         }
         self.rows.iter_mut().filter(|row| row.schema == 0).for_each(|row| row.schema = size);
     }
@@ -257,6 +259,25 @@ impl Rows {
         self.coverage.at(moment, self.rows.iter().filter_map(|row| row.event.hour))
     }
 
+    /// The size of the smallest schema that was in use in that time, or that any of those rows was recorded by.
+    pub fn least_schema(&self) -> u32 {
+        self.rows
+            .iter()
+            .filter(|row| row.waiting != 0)
+            .map(|row| row.schema)
+            .fold(self.counted_schema, u32::min)
+    }
+
+    /// The last day on which anything shows that the app ran.
+    pub fn last_day_run(&self) -> Option<Day> {
+        self.rows
+            .iter()
+            .filter_map(|row| row.event.hour)
+            .chain(self.coverage.last_attempt())
+            .max()
+            .map(Slot::day)
+    }
+
     /// Whether anything shows that the app ran before `day`.
     pub fn has_run_before(&self, day: Day) -> bool {
         let hours = self.rows.iter().filter_map(|row| row.event.hour);
@@ -271,8 +292,8 @@ impl Rows {
         &self.uploads
     }
 
-    /// Moves the cursors, for an upload that is sealed at `moment`.
-    pub fn seal(&mut self, moment @ Moment { slot, .. }: Moment) {
+    /// Moves the cursors, for an upload that is sealed at `moment`. An app with another schema last ran on `old_apps_day`.
+    pub fn seal(&mut self, moment @ Moment { slot, .. }: Moment, old_apps_day: Option<Day>) {
         self.coverage.seal(moment, self.rows.iter().filter_map(|row| row.event.hour));
         let is_recent = |hour: Slot| hour.day().0.abs_diff(moment.now.day().0) <= MAX_DAYS_AGO;
         self.rows.retain(|row| !row.is_idle() || row.event.hour.is_some_and(is_recent));
@@ -282,7 +303,8 @@ impl Rows {
             row.telling = Some(row.actions.reaction(&row.event));
             row.first_upload = row.first_upload.or((row.sealed != 0).then_some(slot));
         }
-        self.sealed_schema = self.schema;
+        let has_passed_it = moment.takes_rows && old_apps_day < Some(moment.first_open_day(true));
+        self.sealed_schema = if has_passed_it { self.schema } else { self.counted_schema };
         self.uploads.push(slot);
     }
 
@@ -291,12 +313,7 @@ impl Rows {
         self.rows.retain(|row| row.waiting != 0 || row.takes_late_actions());
         for row in &mut self.rows {
             for (cursor, told) in Cursor::SETTLED.iter().zip(&mut row.told) {
-                // Only the last telling is known, so a third could repeat the first.
-                if told.is_some() && row.sealed & cursor.bit() != 0 {
-                    row.waiting &= !cursor.bit();
-                    row.actions.make_final();
-                }
-                *told = row.telling.filter(|_| row.sealed & cursor.bit() != 0).or(*told);
+                told.extend(row.telling.filter(|_| row.sealed & cursor.bit() != 0));
             }
             (row.sealed, row.first_upload) = (0, None);
         }

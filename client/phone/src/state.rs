@@ -74,6 +74,8 @@ pub(crate) struct State {
     pub backlog: Option<Slots>,
     /// The same, if the pending upload counts.
     pub sealed_backlog: Option<Slots>,
+    /// The last day on which the app is known to have run with another schema.
+    pub old_apps_day: Option<Day>,
 }
 
 impl State {
@@ -159,6 +161,9 @@ impl State {
     pub fn adopt_schema(&mut self, config: &Config) -> bool {
         let Some(outline) = config.schema().map(Outline::of) else { return false };
         let is_update = self.outlines.last().is_some_and(|last| last.size != outline.size);
+        if is_update {
+            self.old_apps_day = self.rows.last_day_run();
+        }
         self.rows.set_schema(outline.size);
         self.outlines.retain(|earlier| earlier.size < outline.size);
         self.outlines.push(outline);

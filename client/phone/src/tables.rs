@@ -61,14 +61,17 @@ impl<'a> Tables<'a> {
                     let (hours_ago, days_ago) = (hours_ago.clone(), days_ago.clone());
                     Row::Event { row, hours_ago, days_ago, ever, actions, earlier_action, as_counted }
                 };
-                let as_counted = row.told(cursor).map(|it| Box::new(with(it.actions, it.column(), None)));
+                let as_counted = row
+                    .told(cursor)
+                    .iter()
+                    .fold(None, |earlier, it| Some(Box::new(with(it.actions, it.column(), earlier))));
                 *seen.entry(table).or_default() += i64::from(row.times) * i64::from(as_counted.is_none());
                 tables.entry((cursor, table)).or_default().push(with(row.actions, None, as_counted));
             }
             if cursor.is_by_day() {
                 continue;
             }
-            let coverage = coverage_columns(&covered, state.rows.counted_schema, config);
+            let coverage = coverage_columns(&covered, state.rows.least_schema(), config);
             let seen = map_of(
                 seen.into_iter().map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64)))),
             );
@@ -86,7 +89,7 @@ impl<'a> Tables<'a> {
     }
 }
 
-/// The first upload after an update is partly the old app's, and so gives the size of its schema.
+/// An upload that is partly an older app's, for any job, gives the size of that app's schema.
 fn coverage_columns(covered: &Covered<'_>, earlier_schema: u32, config: &Config) -> BTreeMap<String, Value> {
     let days = (1..=MAX_DAYS_AGO).flat_map(|days| [(days, false), (days, true)]);
     let columns = days

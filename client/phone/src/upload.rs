@@ -169,7 +169,9 @@ impl<S: Storage> Phone<S> {
             |config| began.check_is_recent(config),
             |state| {
                 (state.last_day, state.pending) = (Some(slot.day()), Some(pending));
-                state.rows.seal(moment);
+                // A later day is from a clock that has been set back.
+                state.old_apps_day = state.old_apps_day.min(Some(now.day()));
+                state.rows.seal(moment, state.old_apps_day);
                 state.sealed_backlog = moment.backlog;
                 (state.meter, state.may_send_domains) = (meter, may_send_domains);
                 state.tokens.retain(|run, _| length.last_day(*run) > slot.day());

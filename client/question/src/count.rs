@@ -1,6 +1,6 @@
 //! From a phone's rows to its cells for one job.
 
-use std::{cell::LazyCell, cmp::Reverse, collections::BTreeSet};
+use std::{cell::LazyCell, cmp::Reverse, collections::BTreeSet, iter};
 
 use protocol::{Cell, CheckedJob, CohortKey, Dimension, Domain, Hash};
 use zeroize::Zeroizing;
@@ -74,23 +74,25 @@ impl Question {
     ) -> Vec<Touched> {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
         for row in rows.filter(|row| self.selects(row)) {
-            let earlier = row.as_counted().filter(|earlier| self.selects(earlier));
+            let earlier: Vec<_> =
+                iter::successors(row.as_counted(), Row::as_counted).filter(|it| self.selects(it)).collect();
             // Its place among an earlier upload's first rows is not known, and no count can be taken back.
             let has_fallen = |earlier| {
                 job.counters.iter().any(|it| self.amount(it, &row, 0) < self.amount(it, earlier, 0))
             };
-            if row.as_counted().is_some() && (!steps.is_empty() || earlier.as_ref().is_some_and(has_fallen)) {
+            if row.as_counted().is_some() && (!steps.is_empty() || earlier.iter().any(has_fallen)) {
                 continue;
             }
-            let earlier_cohorts =
-                earlier.as_ref().and_then(|it| self.cohorts(job, it, lists)).unwrap_or_default();
+            let earlier: Vec<_> =
+                earlier.into_iter().filter_map(|it| Some((self.cohorts(job, &it, lists)?, it))).collect();
             for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
-                let counted_in = earlier_cohorts.get(level).copied().flatten();
+                let counted = earlier.iter().filter_map(|(cohorts, it)| Some((cohorts[level]?, it)));
                 // No count can be taken back, so a row that has moved to another cohort would count twice.
-                let Some(cohort) = cohort.filter(|it| counted_in.is_none_or(|earlier| earlier == *it)) else {
+                let Some(cohort) = cohort.filter(|it| counted.clone().all(|(earlier, _)| earlier == *it))
+                else {
                     continue;
                 };
-                let counted = earlier.as_ref().filter(|_| counted_in.is_some());
+                let counted: Vec<_> = counted.map(|(_, it)| it).collect();
                 let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
                     touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
@@ -100,7 +102,7 @@ impl Question {
                 while left > 0 {
                     let step = if left > 1 { steps.iter().find(|step| **step > to.rows) } else { None };
                     let alike = step.map_or(left, |step| left.min(step - to.rows));
-                    self.add(job, &row, counted, alike, to);
+                    self.add(job, &row, &counted, alike, to);
                     left -= alike;
                 }
             }
@@ -131,9 +133,9 @@ impl Question {
             .max(0)
     }
 
-    /// Adds what `row` has more of than it had when it was `counted`.
-    fn add<R: Row>(&self, job: &CheckedJob, row: &R, counted: Option<&R>, times: u32, to: &mut Touched) {
-        let mut is_counted = job.counters.is_empty() && counted.is_none();
+    /// Adds what `row` has more of than it had whenever it was `counted`.
+    fn add<R: Row>(&self, job: &CheckedJob, row: &R, counted: &[&R], times: u32, to: &mut Touched) {
+        let mut is_counted = job.counters.is_empty() && counted.is_empty();
         for (count, counter) in to.cell.counts.iter_mut().zip(&job.counters) {
             let most = match &self.sample {
                 None => counter.cap,
@@ -142,11 +144,12 @@ impl Question {
                 Some(_) => u32::MAX,
             };
             let amount_of = |row| self.amount(counter, row, to.rows).min(most.into()) as u32;
-            let amount = amount_of(row).saturating_sub(counted.map_or(0, amount_of));
+            let amount =
+                amount_of(row).saturating_sub(counted.iter().copied().map(amount_of).max().unwrap_or(0));
             *count = count.saturating_add(amount.saturating_mul(times));
             is_counted |= amount > 0;
         }
-        to.rows = to.rows.saturating_add(times * u32::from(counted.is_none()));
+        to.rows = to.rows.saturating_add(times * u32::from(counted.is_empty()));
         to.counted_rows = to.counted_rows.saturating_add(u32::from(is_counted) * times);
     }
 

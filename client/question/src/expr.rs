@@ -28,7 +28,7 @@ pub trait Row {
         1
     }
 
-    /// The row as an earlier upload counted it, if it has changed since.
+    /// The row as the last upload to count it did, if it has changed since. That may have its own, in turn.
     fn as_counted(&self) -> Option<Self>
     where
         Self: Sized,

@@ -104,11 +104,9 @@ impl Tally {
             result = self.exchange(session, None, Phone::check_in);
         }
         let phone = self.phone_in_fixed_time();
-        let is_fast = phone.checkpoint().is_some_and(|(_, time)| now().saturating_sub(time) > DAY / 4);
         let done_through = match &result {
-            // By such a clock, the ledger may never reach the present day.
-            Ok(_) if is_fast => Some(day),
-            // The ledger's day may be behind the phone's, whose upload is then still to come.
+            // The ledger's day may be behind the phone's, whose upload is then still to come. A ledger whose time stands
+            // still looks just like a clock that is fast.
             Ok(_) | Err(Refusal::DayUsed) => phone.last_day().map(|last| day.min(last.0.into())),
             Err(Refusal::OptedOut) => None,
             Err(why) => (why.advice() != Advice::Retry).then_some(day),

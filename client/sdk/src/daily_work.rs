@@ -90,6 +90,7 @@ impl Tally {
             return Ok(now() + LONGEST_RETRY);
         };
         self.flush_for(session);
+        let before = self.timetable(session);
         // A pending upload can leave even from a full disk.
         self.change_timetable(session, |it| it.begin_run(now())).ok();
         let mut standing = self.standing(run);
@@ -127,6 +128,9 @@ impl Tally {
         {
             self.download_task(session, run, work)?;
         }
+        if session.has_network.get() == Some(false) {
+            self.change_timetable(session, |it| it.forget_run(before, now()))?;
+        }
         let is_done =
             work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done) && !standing.is_opted_out;
         let timetable = self.timetable(session);
@@ -148,7 +152,7 @@ impl Tally {
         let phone = self.phone_in_fixed_time();
         Standing {
             is_opted_out: phone.is_opted_out(),
-            is_pending: phone.pending().is_some(),
+            pending_since: phone.pending_since().map(|time| time / DAY),
             has_issuer: run.issuer.is_some(),
             stock: phone.token_stock(now()),
             days_per_token: self.config.trust().days_per_token.days(),
@@ -156,7 +160,7 @@ impl Tally {
     }
 
     fn begin_fetch(&self, session: &Session, standing: Standing) -> io::Result<()> {
-        if standing.wants_token_early() {
+        if self.timetable(session).wants_token_early(standing) {
             self.phone_in_fixed_time().hasten_tokens().map_err(io::Error::other)?;
         }
         self.change_timetable(session, |it| it.fetch.add(now()))
@@ -228,11 +232,15 @@ impl Tally {
         let timetable = session.timetable.get().or_else(stored).unwrap_or_else(|| {
             let phone = self.phone_in_fixed_time();
             let last_read = phone.checkpoint().map(|(_, time)| time / DAY);
-            match phone.last_day().map(|day| day.0.into()).or(last_read).filter(|day| *day < now() / DAY) {
+            let last_seen = phone.last_day().map(|day| day.0.into()).or(last_read);
+            let mut timetable = match last_seen.filter(|day| *day < now() / DAY) {
                 // In earlier formats, only the daily work wrote the file.
                 Some(day) => Timetable::resumed(day, self.folder.path.join(FILE).exists()),
                 None => Timetable::new(now(), phone.last_day().is_none()),
-            }
+            };
+            // A pending upload may have been in a shared run.
+            timetable.last_shared = phone.pending_since().map_or(0, |time| time / DAY);
+            timetable
         });
         session.timetable.set(Some(timetable));
         timetable

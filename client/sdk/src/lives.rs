@@ -1,6 +1,7 @@
 //! Weeks of an app's life, through the SDK's own calls, against servers in memory.
 
 mod mishaps;
+mod rows;
 mod runs;
 
 use std::{
@@ -28,6 +29,7 @@ const START: u64 = FIRST_DAY.0 as u64 * DAY + 10 * HOUR;
 const SCHEMA: &str = r#"column = [
     { name = "n", of = "phone", from = 0, to = 99 },
     { name = "link", of = "warnings", domains = true, optional = true },
+    { name = "action", of = "warnings", values = ["none", "trusted", "blocked", "reported"] },
 ]"#;
 
 /// What befalls a request.
@@ -82,6 +84,7 @@ struct Life {
     device: TempDir,
     servers: Arc<Mutex<Servers>>,
     clock_error: i64,
+    schema: String,
     /// When `do_daily_work` was called.
     runs: Vec<u64>,
     warnings: u64,
@@ -91,14 +94,6 @@ struct Life {
 impl Life {
     /// It has never been opened.
     fn installed(days_per_token: RunLength) -> Self {
-        let slots = Slots::starting(FIRST_DAY.slots().start, 200 * 24);
-        let exact = |question: Question, names: &[String]| {
-            let counters = names.iter().map(|name| Counter { name: name.clone(), cap: 1000 }).collect();
-            let question = question.text();
-            Job { question, counters, slots, budget: None, max_cohorts: 1, ..job(&names[0]) }
-                .calibrated()
-                .unwrap()
-        };
         let days: Vec<_> = (1..=7).map(|days_ago| day_column(days_ago, false)).collect();
         let coverage =
             days.iter().fold(Question::of(CHECK_INS), |it, day| it.selecting(day, Expr::column(day)));
@@ -108,7 +103,15 @@ impl Life {
         // A busy disk would take minutes over so many syncs.
         let device = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         set_clock(START);
-        Self { device, servers, clock_error: 0, runs: Vec::new(), warnings: 0, days_lost: 0 }
+        Self {
+            device,
+            servers,
+            clock_error: 0,
+            schema: SCHEMA.into(),
+            runs: Vec::new(),
+            warnings: 0,
+            days_lost: 0,
+        }
     }
 
     /// It has had its first run.
@@ -138,7 +141,8 @@ impl Life {
             .inquiring();
         let [folder, vault] = ["app", "vault"].map(|name| self.path(name).display().to_string());
         let vault = Some(vault_in_folder(vault));
-        Tally::new(folder, deployment.into(), SCHEMA.into(), self.servers.clone(), false, vault).unwrap()
+        Tally::new(folder, deployment.into(), self.schema.clone(), self.servers.clone(), false, vault)
+            .unwrap()
     }
 
     fn set_network(&self, network: impl FnMut(&str) -> Option<Mishap> + Send + 'static) {
@@ -204,6 +208,15 @@ impl Life {
         let is_close = |fetch: &u64| uploads.iter().any(|upload| upload.abs_diff(*fetch) <= LONGEST_RETRY);
         self.times_of("/v1/tokens").into_iter().filter(is_close).collect()
     }
+}
+
+/// A job with no noise.
+fn exact(question: Question, counters: &[String]) -> Job {
+    let (slots, base) = (Slots::starting(FIRST_DAY.slots().start, 200 * 24), job(&counters[0]));
+    let counters = counters.iter().map(|name| Counter { name: name.clone(), cap: 1000 }).collect();
+    Job { question: question.text(), counters, slots, budget: None, max_cohorts: 1, ..base }
+        .calibrated()
+        .unwrap()
 }
 
 fn days_of(times: &[u64]) -> BTreeSet<u64> {

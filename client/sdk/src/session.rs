@@ -35,6 +35,8 @@ pub(crate) struct Session<'a> {
     https: MutexGuard<'a, Arc<dyn Https>>,
     /// Why the last request that failed did so. The phone itself is told only that there was no response.
     pub last_failure: Cell<Option<String>>,
+    /// Whether any request may have left the phone, once one has been tried.
+    pub has_network: Cell<Option<bool>>,
     deadline: Cell<Instant>,
     /// What has become of uploads in its latest exchange.
     pub fates: RefCell<Vec<(Slot, Fate)>>,
@@ -82,6 +84,7 @@ impl Tally {
         Session {
             https,
             last_failure: Cell::new(None),
+            has_network: Cell::new(None),
             fates: RefCell::default(),
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
@@ -111,10 +114,18 @@ impl Session<'_> {
         let is_late = Instant::now() >= self.deadline.get();
         let too_slow = || HttpsError::NotSent { why: "the server is too slow".into() };
         let fetched = if is_late { Err(too_slow()) } else { self.waiting(|| fetch(https, request)) };
-        let body = fetched.inspect_err(|why| self.last_failure.set(Some(why.to_string())))?;
+        self.note_answer(&fetched);
+        let body = fetched?;
         self.deadline
             .update(|it| it + Duration::from_millis(1000 * body.len() as u64 / LEAST_BYTES_PER_SECOND));
         Ok(body)
+    }
+
+    pub fn note_answer(&self, answer: &Result<Bytes, HttpsError>) {
+        self.has_network.update(|it| it.max(Some(!matches!(answer, Err(HttpsError::NotSent { .. })))));
+        if let Err(why) = answer {
+            self.last_failure.set(Some(why.to_string()));
+        }
     }
 
     /// Does `wait`, for a server or a pause, and meanwhile keeps to the [`FLUSH_INTERVAL`]. Those writes are the same whether or not

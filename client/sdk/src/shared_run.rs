@@ -45,7 +45,8 @@ impl Tally {
                 (check_in(), session.waiting(|| fetching.join()).unwrap_or_else(|panic| resume_unwind(panic)))
             })
         })?;
-        session.last_failure.set(answers.iter().find_map(|it| Some(it.as_ref().err()?.to_string())));
+        session.last_failure.set(None);
+        answers.iter().for_each(|answer| session.note_answer(answer));
         let responses = answers.into_iter().map(Result::ok).collect();
         let fetched = order.and_then(|order| self.phone_in_fixed_time().receive_tokens(order, responses));
         Ok((checked_in, CheckIn::of(fetched, 0, session)))

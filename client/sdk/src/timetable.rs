@@ -41,8 +41,8 @@ pub(crate) enum Task {
 #[derive(Clone, Copy)]
 pub(crate) struct Standing {
     pub is_opted_out: bool,
-    /// Whether an upload awaits its verdict.
-    pub is_pending: bool,
+    /// The day on which an upload was sealed that awaits its verdict.
+    pub pending_since: Option<u64>,
     /// Whether the app has given an issuer.
     pub has_issuer: bool,
     pub stock: Stock,
@@ -114,7 +114,7 @@ impl Timetable {
         self.has_runs = true;
         if self.last_run.0 != today {
             self.last_run = (today, today.saturating_sub(self.last_run.0));
-        } else if self.check_in.today(now) > 0 && !self.fetch.is_barred(now) {
+        } else if self.done_through >= today && self.check_in.today(now) > 0 && !self.fetch.is_barred(now) {
             self.last_spare = today;
         }
         if self.done_through > today {
@@ -122,6 +122,22 @@ impl Timetable {
         }
         for tries in [&mut self.check_in, &mut self.fetch] {
             tries.barred_until = tries.barred_until.min(now + LONGEST_BAR);
+        }
+    }
+
+    /// No request of the run that found the timetable as `before` has left the phone. So it was neither spare nor shared, and
+    /// uses up no task's last try. Its tries only lengthen the wait for the next.
+    pub fn forget_run(&mut self, before: Self, now: u64) {
+        (self.last_run, self.last_spare, self.last_shared) =
+            (before.last_run, before.last_spare, before.last_shared);
+        self.fetch.barred_until = before.fetch.barred_until;
+        // Otherwise only the issuer was tried, which may have turned the connection away to choose the upload's moment.
+        if self.check_in.today(now) > before.check_in.today(now) {
+            (self.check_in.barred_until, self.put_off_since) =
+                (before.check_in.barred_until, before.put_off_since);
+        }
+        for (tries, earlier) in [(&mut self.fetch, before.fetch), (&mut self.download, before.download)] {
+            tries.count = tries.count.min(earlier.today(now).max(TRIES_A_DAY - 1));
         }
     }
 
@@ -149,7 +165,8 @@ impl Timetable {
         };
         let retry = (1..TRIES_A_DAY).contains(&self.download.today(now));
         let download = retry.then(|| wish(&self.download).max(self.check_in.barred_until));
-        let wishes = task.into_iter().chain(download).filter(|time| *time < midnight || standing.is_pending);
+        let wishes =
+            task.into_iter().chain(download).filter(|time| *time < midnight || standing.is_pending());
         wishes.min().unwrap_or_else(|| next_check_in(now).max(self.check_in.barred_until))
     }
 
@@ -186,21 +203,21 @@ impl Timetable {
     fn owes_check_in(&self, standing: Standing, now: u64) -> bool {
         let can_upload = !standing.is_opted_out && !standing.stock.is_out;
         let is_untried = self.check_in.today(now) == 0 || self.put_off_since.is_some();
-        standing.is_pending || self.done_through < now / DAY && (can_upload || is_untried)
+        standing.is_pending() || self.done_through < now / DAY && (can_upload || is_untried)
     }
 
     fn owes_fetch(&self, standing: Standing, now: u64) -> bool {
-        let is_wanted = standing.stock.is_due || standing.wants_token_early();
+        let is_wanted = standing.stock.is_due || self.wants_token_early(standing);
         standing.has_issuer && !standing.is_opted_out && is_wanted && self.fetch.today(now) < TRIES_A_DAY
     }
 
     fn is_fetch_urgent(&self, standing: Standing, now: u64) -> bool {
-        self.owes_fetch(standing, now) && standing.stock.days <= standing.low_days()
+        self.owes_fetch(standing, now) && standing.stock.days <= self.low_days(standing)
     }
 
     fn fetch_goes_first(&self, standing: Standing, now: u64) -> bool {
         let (check_ins, fetches) = (self.check_in.today(now), self.fetch.today(now));
-        let has_its_turn = if standing.stock.days == 0 && !standing.is_pending {
+        let has_its_turn = if standing.stock.days == 0 && !standing.is_pending() {
             self.put_off_since.is_none_or(|day| day.abs_diff(now / DAY) < DAYS_WITHOUT_READING)
         } else {
             fetches == 0 && self.put_off_since.is_none() && check_ins >= TRIES_BEFORE_YIELDING
@@ -209,32 +226,43 @@ impl Timetable {
     }
 
     /// An issuer that refuses a daily phone gets one shared run when its tokens become low, and two as they end.
-    /// A run that begins with a pending upload is never shared: bytes that went out beside two fetches would be known as the account's.
+    /// No upload is in two shared runs: bytes that went out beside two fetches would be known as the account's.
     fn must_share(&self, standing: Standing, now: u64) -> bool {
-        let is_first = [self.check_in, self.fetch].iter().all(|it| it.today(now) == 0 && !it.is_barred(now));
-        let can_upload = self.owes_check_in(standing, now) && standing.stock.days > 0 && !standing.is_pending;
         let since = |day: u64| day.abs_diff(now / DAY);
+        let is_free =
+            since(self.last_shared) > 0 && !self.check_in.is_barred(now) && !self.fetch.is_barred(now);
+        // The last shared run may have lasted past its midnight.
+        let is_unshared = |sealed: u64| (self.last_shared + 2..now / DAY).contains(&sealed);
+        let can_upload = self.owes_check_in(standing, now)
+            && standing.stock.days > 0
+            && standing.pending_since.is_none_or(is_unshared);
         let is_its_turn = standing.stock.days <= SPARE_DAYS
             || is_long_gap(self.last_run.1)
-            || since(self.last_shared) > standing.low_days().into();
+            || since(self.last_shared) > self.low_days(standing).into();
         let has_no_spare = since(self.last_spare) > SPARE_DAYS.into();
         has_no_spare
             && is_its_turn
-            && is_first
+            && is_free
             && can_upload
             && standing.stock.can_grow
             && self.is_fetch_urgent(standing, now)
     }
+
+    /// Whether the next token is wanted before it is due, so that a spare run can fetch it before they are low.
+    pub fn wants_token_early(&self, standing: Standing) -> bool {
+        standing.stock.can_grow && standing.stock.days <= self.low_days(standing) + SPARE_DAYS
+    }
+
+    /// Tokens are also low once they would not last for two more gaps like the last, since any one run may be late or fail.
+    fn low_days(&self, Standing { days_per_token, .. }: Standing) -> u32 {
+        let two_gaps = (2 * self.last_run.1).min(days_per_token.into()) as u32;
+        (days_per_token / 2).clamp(SPARE_DAYS, LOW_DAYS).max(two_gaps)
+    }
 }
 
 impl Standing {
-    /// Whether the next token is wanted before it is due, so that a spare run can fetch it before they are low.
-    pub fn wants_token_early(self) -> bool {
-        self.stock.can_grow && self.stock.days <= self.low_days() + SPARE_DAYS
-    }
-
-    fn low_days(self) -> u32 {
-        (self.days_per_token / 2).clamp(SPARE_DAYS, LOW_DAYS)
+    fn is_pending(self) -> bool {
+        self.pending_since.is_some()
     }
 }
 

@@ -31,14 +31,9 @@ struct Measured {
 }
 
 impl Rows {
-    /// Brings the rows within their bounds.
+    /// Brings the rows within their bounds, by the steps that lose least first.
     pub fn make_way(&mut self) {
-        let mut measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
-        if self.excess(&measured).is_some_and(|(bytes, rows)| bytes > 0 || rows.contains_key(WARNINGS)) {
-            let mut rows = self.rows.iter();
-            measured.retain(|_| rows.next().is_some_and(|row| !row.is_idle()));
-            self.rows.retain(|row| !row.is_idle());
-        }
+        let measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
         if let Some((bytes, rows)) = self.excess(&measured) {
             let mut sizes = self.fold(&measured, bytes, rows);
             self.forget_names(&mut sizes);
@@ -80,7 +75,7 @@ impl Rows {
                 row.sealed,
                 row.first_upload.map(|it| it.0),
                 row.schema,
-                row.told,
+                row.told.clone(),
                 row.telling,
             );
             let place = if is_needed { *firsts.entry(likeness).or_insert(kept.len()) } else { kept.len() };
@@ -115,19 +110,29 @@ impl Rows {
         }
     }
 
-    /// The oldest of the largest table go first, so that a flood of one kind of event cannot push out a rare kind.
+    /// Warnings that every job has counted go first. Then the oldest of the largest table do, so that a flood of one kind of
+    /// event cannot push out a rare kind.
     fn drop_oldest(&mut self, sizes: Vec<usize>) {
         let (mut tables, mut is_kept) = (tables(&self.rows, sizes), vec![true; self.rows.len()]);
+        let is_idle = |(place, _): &(usize, usize)| self.rows[*place].is_idle();
+        if let Some(warnings) = tables.get_mut(WARNINGS) {
+            let (idle, others): (VecDeque<_>, _) = warnings.rows.drain(..).partition(is_idle);
+            warnings.rows.extend(idle.into_iter().chain(others));
+        }
         loop {
             let is_too_large = tables.values().map(|table| table.bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
             let too_full =
                 tables.values_mut().filter(|table| is_too_large || table.rows.len() > MAX_WARNINGS);
-            let Some(table) = too_full.max_by_key(|table| table.bytes) else { break };
+            let Some(table) =
+                too_full.max_by_key(|table| (table.rows.front().is_some_and(is_idle), table.bytes))
+            else {
+                break;
+            };
             let (place, size) = table.rows.pop_front().expect("a table that is too full has a row");
             (is_kept[place], table.bytes) = (false, table.bytes - size);
             let row = &self.rows[place];
             *if row.waiting == 0 { &mut self.dropped_if_carried } else { &mut self.dropped } +=
-                u64::from(row.times);
+                if row.is_idle() { 0 } else { row.times.into() };
         }
         let mut is_kept = is_kept.into_iter();
         self.rows.retain(|_| is_kept.next() == Some(true));

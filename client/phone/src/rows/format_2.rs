@@ -27,7 +27,8 @@ impl From<Row2> for Row {
     fn from(Row2(id, times, twins, event, actions, waiting, sealed, first_upload): Row2) -> Self {
         // It may have been counted with any of its actions so far.
         let telling = Some(actions.reaction(&event));
-        let told = Cursor::SETTLED.map(|cursor| telling.filter(|_| (waiting | sealed) & cursor.bit() == 0));
+        let told = Cursor::SETTLED
+            .map(|cursor| Vec::from_iter(telling.filter(|_| (waiting | sealed) & cursor.bit() == 0)));
         Self { id, times, twins, event, actions, waiting, sealed, first_upload, schema: 0, told, telling }
     }
 }

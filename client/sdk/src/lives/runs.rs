@@ -8,8 +8,19 @@ use crate::timetable::LONGEST_BAR;
 
 /// Runs an app at these times, with healthy servers, and checks all that the timetable promises.
 fn live(times: impl IntoIterator<Item = u64>) -> Life {
+    live_with_outages(times.into_iter().map(|time| (time, true)))
+}
+
+/// The same, if only some runs have a network. The others must make no difference.
+fn live_with_outages(runs: impl IntoIterator<Item = (u64, bool)>) -> Life {
     let mut life = Life::new();
-    for time in times {
+    for (time, has_network) in runs {
+        life.befall("/", (!has_network).then_some(Mishap::NoConnection));
+        if !has_network {
+            life.go_to(time);
+            life.open().do_daily_work(Some(life.servers.clone()), false, 20);
+            continue;
+        }
         life.go_to(time);
         assert!(life.open().store.phone().token_stock(time).days > 0, "its token ran out at {:?}", life.runs);
         life.run_at(time);
@@ -78,7 +89,15 @@ fn a_clock_that_was_a_year_ahead_for_one_run_costs_no_later_day() {
 fn ph33_a_phone_whose_clock_is_a_day_fast_rests_after_its_upload() {
     let mut life = Life::new();
     life.clock_error = DAY as i64;
-    assert_eq!([9, 12].map(|hour| life.run_at(at(1, hour)).unwrap().check_in.is_some()), [true, false]);
+    for hour in [9, 12] {
+        assert!(life.run_at(at(1, hour)).unwrap().seconds_until_next_run >= 6 * HOUR);
+    }
+    let mut time = at(2, 0);
+    while time < at(32, 0) {
+        time += life.run_at(time).unwrap().seconds_until_next_run;
+    }
+    assert_eq!(life.times_of("/v1/upload").len(), 31);
+    assert!(life.runs.len() < 31 * 8, "{}", life.runs.len());
 }
 
 #[test]
@@ -97,6 +116,54 @@ fn any_pattern_of_runs_keeps_the_timetables_promises() {
             time += dice.random_range(1..longest);
             time
         }));
+    }
+}
+
+#[test]
+fn ap52_any_runs_with_no_network_keep_the_timetables_promises() {
+    for (seed, gap) in (0..12).zip([1, 2, 7].into_iter().cycle()) {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        live_with_outages((1..=35 / gap).flat_map(|run| {
+            let time = at(run * gap, dice.random_range(12..24));
+            let (failures, apart) = ([1, 3, 10][dice.random_range(0..3)], dice.random_range(1..=HOUR));
+            (0..=failures).rev().map(move |left| (time - left * apart, left == 0))
+        }));
+    }
+}
+
+#[test]
+fn ap58_a_weekly_phone_skips_no_run_for_one_that_is_late_or_loses_its_receipt() {
+    for (first, unlucky) in (1..=7).flat_map(|first| (0..4).map(move |run| (first, run))) {
+        live((0..5).map(|run| at(first + 7 * run + u64::from(run > unlucky), 12)));
+        let mut life = Life::new();
+        for run in 0..5 {
+            life.befall("/v1/upload", (run == unlucky).then_some(Mishap::LostResponse));
+            assert!(life.run_at(at(first + 7 * run, 12)).unwrap().check_in.is_some(), "{first}, {unlucky}");
+        }
+        assert_eq!((life.totals()[0], life.days_lost), (life.warnings, 0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the run went to the fetch")]
+fn known_issue_ap58_a_phone_that_comes_back_with_no_token_checks_in_on_its_one_run() {
+    assert!(Life::new().run_at(at(20, 12)).unwrap().check_in.is_some(), "the run went to the fetch");
+}
+
+#[test]
+fn ap53_a_ledger_whose_time_stood_still_over_midnight_costs_no_day() {
+    for (hours, is_pending) in [1, 5, 7, 20].into_iter().flat_map(|hours| [(hours, true), (hours, false)]) {
+        let (mut life, stopped) = (Life::new(), at(2, 0) - 1800);
+        if is_pending {
+            life.befall("/v1/upload", Some(Mishap::LostResponse));
+            life.run_at(stopped);
+            life.befall("/", None);
+        }
+        life.clock_error = (hours * HOUR) as i64;
+        assert_eq!(life.run_at(stopped).unwrap().check_in.unwrap().code, "saved");
+        life.clock_error = 0;
+        life.run_at(at(2, hours));
+        assert_eq!(days_of(&life.times_of("/v1/upload")).len(), 2, "{hours}, {is_pending}");
     }
 }
 
