@@ -28,6 +28,7 @@
 
 mod config;
 mod segments;
+pub mod unverified;
 
 use std::time::Duration;
 

@@ -52,6 +52,8 @@ pub enum Caveat {
     SharedLimit,
     /// Uploads were missing or late on the day before, so each holds more or less time than usual.
     AfterOutage,
+    /// The aggregators and most keepers were stopped together while it was open, so nothing shows whether all were restored.
+    Unverified,
     /// An app that lacks a table, a column or a value which the job reads keeps from it rows that it would count.
     OlderApps,
     /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
@@ -225,6 +227,10 @@ impl Caveat {
                                   less time than usual. Do not compare its counts and shares with other days'. There is no \
                                   estimate for the hours before midnight."
                 .into(),
+            Self::Unverified => "May be too low: the aggregators and most keepers were stopped together while these hours were \
+                                 open. After a power cut or a restart, nothing is missing. If their disks were restored \
+                                 from backups, the uploads since those backups are. Only the operator knows which."
+                .into(),
             Self::OlderApps => {
                 "If the schema gained tables, columns or values that this job reads, phones whose app lacks them are \
                  left out, or count as having none of the new values, until it is updated."
@@ -275,6 +281,7 @@ impl fmt::Display for Caveat {
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::AfterOutage => f.write_str("after_outage"),
+            Self::Unverified => f.write_str("unverified"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::MayBeMiscompiled => f.write_str("may_be_miscompiled"),

@@ -21,6 +21,9 @@ pub struct Call {
     pub request: Request,
     /// The same was asked before, so pause before sending it.
     pub is_retry: bool,
+    /// It logs a seal that rests on disks alone, since the writer and most keepers' processes have ended. All of those disks may
+    /// be old copies, so the segment's slots must first be logged as unverified.
+    pub is_unverified: bool,
     pub(crate) from: Part,
 }
 
@@ -77,7 +80,7 @@ pub(crate) enum Attempt {
 
 impl Part {
     pub fn call(self, request: Request, is_retry: bool) -> Call {
-        Call { request, is_retry, from: self }
+        Call { request, is_retry, is_unverified: false, from: self }
     }
 
     pub fn next_to_keeper(self, machine: &mut impl register::Machine) -> Option<Call> {

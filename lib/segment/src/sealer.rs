@@ -31,6 +31,8 @@ pub struct Sealer {
     stores: BTreeMap<NodeId, Option<Listing>>,
     /// From this ballot up, the stores have no unbroken chain.
     ceiling: Ballot,
+    /// See [`Call::is_unverified`].
+    is_unverified: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -60,6 +62,7 @@ impl Sealer {
             tip: None,
             stores,
             ceiling: Ballot::FENCE,
+            is_unverified: false,
         }
     }
 
@@ -203,6 +206,9 @@ impl Sealer {
 
     fn finish(&mut self) {
         self.tip = self.tip.filter(|tip| Some(*tip) >= self.committed);
+        self.is_unverified = self.tip.is_some()
+            && self.committed.is_none()
+            && self.unheard.len() >= self.open.seats().quorum();
         self.stores.clear();
         self.unheard.clear();
         self.stage = Stage::Logging(Attempt::Due);
@@ -232,7 +238,8 @@ impl Machine for Sealer {
                 Stage::Copying(copies) | Stage::Confirming(copies, _) => copies.next_call(from, |_| true),
                 Stage::Logging(attempt) => attempt
                     .send()
-                    .map(|is_retry| from.call(Request::Log(Record::Seal(segment, self.tip)), is_retry)),
+                    .map(|is_retry| from.call(Request::Log(Record::Seal(segment, self.tip)), is_retry))
+                    .map(|call| Call { is_unverified: self.is_unverified, ..call }),
             };
         call.or_else(|| {
             let ((seat, is_retry), name) = (next_due(&mut self.unheard)?, segment.register());

@@ -9,7 +9,8 @@ use transport::{Bytes, Client, Method, PlainText, StatusCode};
 
 use crate::{
     AcceptorState, AddEntries, Error, Held, MAX_PAGE_BYTES, Proposal, Watermark, WatermarkWriter, bad_answer,
-    endpoint::Endpoint, watermarks::Answer,
+    endpoint::Endpoint,
+    watermarks::{Answer, Holding},
 };
 
 /// Bounds what the issuer can make a keeper keep: three times what 40 million accounts need, with their tags.
@@ -110,12 +111,13 @@ impl Keeper {
         writer: &WatermarkWriter,
         watermark: Watermark,
         replaces: Option<Watermark>,
-    ) -> Result<Watermark, Error> {
+    ) -> Result<Holding, Error> {
         let request = writer.request(watermark, replaces);
         let body = postcard::to_stdvec(&request).expect("bytes and numbers always encode");
         let response = self.endpoint.call(Method::POST, "watermark", body.into()).await?.ok()?;
-        let answer: Answer = postcard::from_bytes(&response.body).map_err(bad_answer)?;
-        answer.verify(&self.key, &request).map_err(bad_answer)
+        let (answer, rest): (Answer, _) = postcard::take_from_bytes(&response.body).map_err(bad_answer)?;
+        let watermark = answer.verify(&self.key, &request).map_err(bad_answer)?;
+        Ok(Holding { watermark, is_vouched_for: rest.first() == Some(&1) })
     }
 
     /// Whether a server answers at its address.

@@ -71,11 +71,20 @@ pub struct Request {
     nonce: Hash,
 }
 
-/// Its answer.
+/// Its answer. One more byte follows, which is 1 if the keeper [vouches](Holding::is_vouched_for) for it. Older keepers send none.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
     held: Write,
     signature: Vec<u8>,
+}
+
+/// What a keeper has said of a register.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// What is on its disk.
+    pub watermark: Watermark,
+    /// Whether the group has written to this very process, so that the answer does not rest on a disk that may be an old copy.
+    pub is_vouched_for: bool,
 }
 
 /// Signs a keeper's answers.

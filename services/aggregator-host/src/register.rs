@@ -25,6 +25,10 @@
 //!
 //! A new group must start even while a witness is down. So it may instead have the ledger confirm, after it has seen the blank, that
 //! no other generation has started. None writes before the ledger has its first watermark, so that register has lost nothing.
+//!
+//! All this rests on the witnesses' disks. See [`vouching`] for a restore of those too.
+
+mod vouching;
 
 use std::time::Duration;
 
@@ -68,12 +72,15 @@ pub(crate) struct Register {
     wanted: watch::Sender<Option<Watermark>>,
     /// For each witness.
     heard: watch::Sender<Vec<Heard>>,
+    wait_for_vouchers: vouching::Wait,
 }
 
 #[derive(Clone, Default)]
 struct Heard {
     /// What it held when it last answered.
     held: Option<Watermark>,
+    /// Its process had that from the group, and not only from its disk.
+    is_vouched_for: bool,
     /// When it first gave that answer.
     held_since: Option<Instant>,
     /// When the call began that it last answered.
@@ -105,6 +112,7 @@ impl Register {
             quorum: policy.quorum,
             wanted: watch::Sender::new(None),
             heard: watch::Sender::new(heard),
+            wait_for_vouchers: Default::default(),
             witnesses,
         })
     }
@@ -246,12 +254,14 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     let must_wait = is_empty
         && !register.has_heard_enough(ours.generation, held_since)
         && !(is_overdue && is_only_start(node, ours.generation, held).await);
-    let only_asks = must_wait || replaces.is_none();
+    let only_asks = must_wait || replaces.is_none() || !vouching::may_write(node, ours.generation).await?;
     let (written, replaces) = if only_asks { (blank(), None) } else { (ours, replaces) };
     let asked_at = Instant::now();
     let write =
         register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
-    let answer = write.await.map(received);
+    let answer = write.await;
+    let is_vouched_for = answer.as_ref().is_ok_and(|it| it.is_vouched_for);
+    let answer = answer.map(|it| received(it.watermark));
     if matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::CONFLICT) && replaces.is_some()
     {
         // It has lost its disk.
@@ -272,7 +282,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
-            heard.took = asked_at.elapsed();
+            (heard.took, heard.is_vouched_for) = (asked_at.elapsed(), is_vouched_for);
             heard.holds_nothing_later = comes_after == Ok(true);
             heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }
@@ -344,6 +354,7 @@ mod tests {
             writer: witness_client::WatermarkKey::generate(&platform::Seed::generate()).writer(0),
             witnesses: Vec::new(),
             quorum: 3,
+            wait_for_vouchers: Default::default(),
             wanted: watch::Sender::new(None),
             heard: watch::Sender::new(vec![blank(ours), blank(ours), blank(ours), blank(fourth)]),
         };

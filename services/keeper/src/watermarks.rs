@@ -32,7 +32,14 @@ struct WatermarkStore {
     folder: Arc<DataFolder>,
     problems: DiskProblems,
     /// What is known to be synced. Each has its own lock, so that no group waits for another's write.
-    synced: Mutex<BTreeMap<Name, Arc<Mutex<Option<Write>>>>>,
+    synced: Mutex<BTreeMap<Name, Arc<Mutex<Option<Synced>>>>>,
+}
+
+#[derive(Clone)]
+struct Synced {
+    write: Write,
+    /// The group has told this very process that it had got this far. A write that replaces nothing only asks.
+    is_vouched_for: bool,
 }
 
 pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
@@ -60,15 +67,19 @@ impl WatermarkStore {
     }
 
     /// Takes the write if it supersedes what is held, and answers with what is then on the disk.
-    async fn exchange(&self, request: Request) -> Result<Answer, Problem> {
+    async fn exchange(&self, request: Request) -> Result<(Answer, bool), Problem> {
         let mut synced = self.register_for(&request).await?.lock_owned().await;
         let (folder, problems, write) = (self.folder.clone(), self.problems.clone(), request.write.clone());
         let file = format!("{}-{}", hex::encode(request.register.key), request.register.group);
         // The lock goes with the work, so a caller that hangs up cannot part the comparison from the write.
-        let work = move || -> Result<Option<Write>> {
-            let before = match &*synced {
-                Some(held) if !write.supersedes(held.watermark) => return Ok(Some(held.clone())),
-                Some(held) => Some(held.clone()),
+        let work = move || -> Result<Option<Synced>> {
+            let told = write.replaces.and(Some(write.watermark));
+            let before = match &mut *synced {
+                Some(held) if !write.supersedes(held.write.watermark) => {
+                    held.is_vouched_for |= told == Some(held.write.watermark);
+                    return Ok(Some(held.clone()));
+                }
+                Some(held) => Some(held.write.clone()),
                 // An earlier process may have died before it synced this, so it is stored again either way.
                 None => folder.load(&file)?.map(|bytes| postcard::from_bytes(&bytes)).transpose()?,
             };
@@ -78,7 +89,8 @@ impl WatermarkStore {
             let held = before.filter(|held| !write.supersedes(held.watermark)).unwrap_or(write);
             // Commit point. After a failure the disk holds either write, and neither is lower than what was answered.
             problems.watch("watermarks", || folder.store(&file, &postcard::to_stdvec(&held)?))?;
-            Ok(Some(synced.insert(held).clone()))
+            let is_vouched_for = told == Some(held.watermark);
+            Ok(Some(synced.insert(Synced { write: held, is_vouched_for }).clone()))
         };
         let held = spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
             tracing::error!("cannot store a watermark: {error:#}");
@@ -86,10 +98,10 @@ impl WatermarkStore {
         })?;
         let empty = || Problem::new(StatusCode::CONFLICT, "empty", "this register holds nothing to replace");
         let held = held.ok_or_else(empty)?;
-        Ok(self.key.answer(&request, held))
+        Ok((self.key.answer(&request, held.write), held.is_vouched_for))
     }
 
-    async fn register_for(&self, request: &Request) -> Result<Arc<Mutex<Option<Write>>>, Problem> {
+    async fn register_for(&self, request: &Request) -> Result<Arc<Mutex<Option<Synced>>>, Problem> {
         let (name, refuse) = (request.register, |code, why| Problem::new(StatusCode::FORBIDDEN, code, why));
         if !request.write.is_genuine(name) {
             return Err(refuse("unsigned", "the watermark is not signed with the key that it names"));

@@ -8,6 +8,7 @@ use phone::Verdict;
 use crate::{
     disks::{back_up, restore},
     stage::{Stage, cut_power, hours},
+    tap::Link,
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,4 +50,25 @@ async fn f10_the_witnesses_give_back_the_log_when_the_ledger_and_the_keepers_los
     assert!(stage.log().await.unwrap().entries().starts_with(before.entries()));
     stage.go_to(3).await;
     stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kd2_a_restore_of_a_group_with_all_its_keepers_leaves_only_the_open_hours_unverified() {
+    let stage = restored_together().await;
+    stage.assert_whole(2).await;
+    assert_eq!([stage.is_unverified(1).await, stage.is_unverified(2).await], [true, false]);
+}
+
+/// The group and every keeper go back within hour 1. Hour 2 follows with no fault.
+pub async fn restored_together() -> Stage {
+    let stage = Stage::with_keepers().await;
+    stage.save_some().await;
+    stage.tap.set(Link::Cut);
+    stage.roll_back_together([stage.all(Role::Aggregator), stage.all(Role::Keeper)].concat()).await;
+    stage.tap.set(Link::Open);
+    stage.recover().await;
+    stage.go_to(2).await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    stage
 }

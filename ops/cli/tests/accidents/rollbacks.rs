@@ -628,8 +628,7 @@ async fn assert_it_waits_for_the_fourth_witness(stage: &Stage) {
 
 /// The group then sees just what it would after a power cut, which must lose nothing.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "hour 1 was released with")]
-async fn known_issue_k22c_a_rollback_is_reported_though_every_witness_that_knew_of_it_has_forgotten() {
+async fn k22c_a_release_is_unverified_if_every_witness_that_knew_of_it_has_forgotten() {
     let stage = Stage::start().await;
     snapshot(&stage, "empty");
     save_some_unseen_by_the_ledger(&stage).await;
@@ -638,13 +637,12 @@ async fn known_issue_k22c_a_rollback_is_reported_though_every_witness_that_knew_
     restore(&stage, Role::Aggregator, "empty");
     stage.deliver(&stage.seal().await).await;
     stage.go_to(3).await;
-    assert_lost(&stage, 1).await;
+    assert!(stage.is_unverified(1).await, "it is short in silence");
 }
 
 /// The group then sees just what it would after a power cut with one witness down.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "hour 1 was released with")]
-async fn known_issue_k22c_a_rollback_is_reported_though_two_witnesses_go_back_and_the_third_is_silent() {
+async fn k22c_a_release_is_unverified_if_two_witnesses_go_back_and_the_third_is_silent() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
     stage.save_some().await;
@@ -666,7 +664,31 @@ async fn known_issue_k22c_a_rollback_is_reported_though_two_witnesses_go_back_an
     restore(&stage, Role::Aggregator, "earlier");
     stage.deliver(&stage.seal().await).await;
     stage.go_to(3).await;
-    assert_lost(&stage, 1).await;
+    assert!(stage.is_unverified(1).await, "it is short in silence");
+}
+
+/// Two witnesses keep running, and know that no receipt is missing.
+#[tokio::test(flavor = "multi_thread")]
+async fn k22c_a_power_cut_that_spares_two_witnesses_leaves_nothing_unverified() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    witnesses[0].restart().unwrap();
+    stage.recover().await;
+    cut_power(witnesses[3..].to_vec());
+    stage.save_some().await;
+    cut_power([stage.all(Role::Aggregator), vec![witnesses[2]]].concat());
+    [stage.all(Role::Aggregator), vec![witnesses[2]]].concat().iter().for_each(|it| it.start().unwrap());
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    assert!(!stage.is_unverified(1).await);
+}
+
+/// No disk is left that ever held those uploads, and nothing tells this from a power cut.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "hour 1 was released with")]
+async fn known_issue_k22c_a_restore_of_a_group_with_all_its_keepers_is_reported_as_a_loss() {
+    assert_lost(&crate::keepers::restored_together().await, 1).await;
 }
 
 /// Two registers are left to judge, and every quorum includes one of them.

@@ -263,6 +263,30 @@ impl Stage {
         assert_eq!(self.counted(self.hourly, hours(hour, 1)).await, acknowledged, "in hour {hour}");
     }
 
+    /// Whether the release of `hour` tells its readers that it may lack saved uploads.
+    pub async fn is_unverified(&self, hour: u32) -> bool {
+        let report =
+            eventually("a report", async || self.api.release(self.hourly, hours(hour, 1)).await).await;
+        report.caveats.contains(&query::Caveat::Unverified)
+    }
+
+    /// Copies the disks of running `processes`, has more uploads saved, and then puts all those disks back.
+    pub async fn roll_back_together(&self, processes: Vec<&Process>) {
+        let backup = |process: &Process| process.data_folder().with_extension("backup");
+        processes.iter().for_each(|process| process.pause());
+        for process in &processes {
+            let copy = Command::new("cp").arg("-a").args([process.data_folder(), backup(process)]).status();
+            assert!(copy.unwrap().success());
+        }
+        processes.iter().for_each(|process| process.resume());
+        self.save_some().await;
+        cut_power(processes.clone());
+        for process in processes {
+            std::fs::remove_dir_all(process.data_folder()).unwrap();
+            std::fs::rename(backup(process), process.data_folder()).unwrap();
+        }
+    }
+
     /// Starts whatever is not running, and waits until every node serves and every replica votes.
     pub async fn recover(&self) {
         self.cluster.start_all().unwrap();

@@ -18,6 +18,7 @@ mod receipts;
 mod refilling;
 mod removing;
 mod replaced;
+mod rollbacks;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;

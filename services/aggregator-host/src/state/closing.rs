@@ -1,12 +1,10 @@
 //! Closing slots, and finding out from the ledger that some were lost.
 
+use ledger_client::unverified::TIME_SLACK_SECONDS;
 use protocol::{Close, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{State, keys::HeldKey};
-
-/// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
-const TIME_SLACK_SECONDS: u64 = 600;
 
 /// Which slots may lack acknowledged uploads, of those whose close the ledger does not confirm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

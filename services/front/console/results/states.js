@@ -66,6 +66,8 @@ const CUT_SHORT = {
   meaning: "Phones were not offered the job in some of the hours in which they would have sent this day. The counts lack what they had not sent by then.",
 };
 
+const CAVEAT_MARKS = { after_outage: "after an outage", unverified: "unverified" };
+
 /** The marks of a release that is out. Each has a `name`, `words` that add any number of hours, and a `meaning`. */
 export const marksOf = (release) => [
   ...Object.entries(MARKS)
@@ -74,8 +76,8 @@ export const marksOf = (release) => [
     .map((mark) => ({ ...mark, words: `${mark.name}, ${mark.hours}\u00a0h` })),
   ...(release.instalment && release.report.hours_missed > 0 ? [CUT_SHORT] : []),
   ...caveats(release)
-    .filter(({ kind }) => kind === "outgrown" || kind === "after_outage")
-    .map(({ column, meaning }) => ({ name: column ? `${column} outgrown` : "after an outage", meaning }))
+    .filter(({ kind }) => kind === "outgrown" || kind in CAVEAT_MARKS)
+    .map(({ kind, column, meaning }) => ({ name: column ? `${column} outgrown` : CAVEAT_MARKS[kind], meaning }))
     .map((mark) => ({ ...mark, words: mark.name })),
 ];
 

@@ -68,6 +68,7 @@ impl Logged {
         let mut caveats = Vec::from_iter(Caveat::shared_limit(job, slots, jobs));
         caveats.extend(schema.into_iter().flat_map(|schema| Caveat::outgrown(job, schema)));
         caveats.extend(Caveat::domains_off(job, schema));
+        caveats.extend(ledger_client::unverified::is_any_of(catalog, slots).then_some(Caveat::Unverified));
         let earlier = Slots::starting(
             Slot(slots.start.0.saturating_sub(slots.len().next_multiple_of(24))),
             slots.len(),

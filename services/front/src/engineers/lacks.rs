@@ -10,7 +10,7 @@ use crate::api::{Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Lack {
-    /// In which phones did not answer, or whose release is not out.
+    /// In which phones did not answer, which are unverified, or whose release is not out.
     Hours,
     /// That were withheld, and belong in this sum.
     Cohorts,
@@ -29,6 +29,7 @@ impl Lack {
     fn of(caveat: &Caveat) -> Option<Self> {
         match caveat {
             Caveat::Bounded => Some(Self::Events),
+            Caveat::Unverified => Some(Self::Hours),
             Caveat::OlderSdks | Caveat::DomainsOff | Caveat::WipedMeters | Caveat::MayHoldBack => {
                 Some(Self::Phones)
             }

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
+use ledger_client::unverified;
 use register::Seats;
 use segment::{Call, NodeId, Record, Reply, Request};
 use tokio::time::{Instant, sleep, timeout};
@@ -45,6 +46,12 @@ pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (C
     let outcome = match &call.request {
         Request::Put(_, _, bytes, _) if bytes.len() <= MAX_REPEATED_BYTES => {
             insist(node, &call.request).await
+        }
+        Request::Log(seal @ Record::Seal(segment, _))
+            if call.is_unverified && !has_taken_effect(node, seal) =>
+        {
+            let slots = unverified::to_log(&node.log.borrow().catalog, |_, slot| slot >= segment.first_slot);
+            node.ledger.log_unverified(slots).err_into().and_then(|()| ask(node, &call.request)).await
         }
         request => ask(node, request).await,
     };

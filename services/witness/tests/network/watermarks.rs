@@ -36,7 +36,7 @@ async fn a_watermark_only_rises_and_is_replaced_only_by_a_generation_that_has_se
                 rig.start(0).await;
             }
             let answer = rig.keeper(0).write_watermark(&key.writer(group), watermark, replaces).await;
-            assert_eq!(answer.unwrap(), held);
+            assert_eq!(answer.unwrap().watermark, held);
         }
     }
 }
@@ -70,5 +70,20 @@ async fn an_empty_register_refuses_a_write_that_names_a_watermark_to_replace() {
     rig.start(0).await;
     let answer = rig.keeper(0).write_watermark(&writer, at(1, 6), Some(at(1, 5))).await;
     assert!(matches!(answer, Err(Error::Refused(why)) if why.status == transport::StatusCode::CONFLICT));
-    assert_eq!(rig.keeper(0).write_watermark(&writer, at(1, 1), None).await.unwrap(), at(1, 1));
+    assert_eq!(rig.keeper(0).write_watermark(&writer, at(1, 1), None).await.unwrap().watermark, at(1, 1));
+}
+
+#[tokio::test]
+async fn a_keeper_vouches_only_for_what_the_group_has_told_its_present_process() {
+    let (mut rig, writer) = (Rig::new().await, certified_key().writer(0));
+    let (ask, write) = ((at(0, 0), None), (at(1, 5), Some(at(0, 0))));
+    let (behind, refresh) = ((at(1, 4), Some(at(1, 3))), (at(1, 5), Some(at(1, 5))));
+    for life in [[(ask, false), (write, true), (ask, true)], [(behind, false), (refresh, true), (ask, true)]]
+    {
+        rig.start(0).await;
+        for ((watermark, replaces), vouches) in [(ask, false)].into_iter().chain(life) {
+            let answer = rig.keeper(0).write_watermark(&writer, watermark, replaces).await;
+            assert_eq!(answer.unwrap().is_vouched_for, vouches, "after {watermark:?}");
+        }
+    }
 }

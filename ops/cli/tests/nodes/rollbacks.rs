@@ -1,0 +1,27 @@
+//! The nodes and their keepers all go back to an earlier time.
+
+use deployment::{Options, Role};
+
+use crate::{
+    stage::{Stage, with_nodes},
+    tap::Link,
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jn10_a_restore_of_a_triple_with_all_its_keepers_leaves_the_open_hour_unverified() {
+    let stage = Stage::shaped(Options::default(), false, |it| with_nodes(it).with_local_keepers()).await;
+    stage.save_some().await;
+    // The ledger gets no mark meanwhile.
+    stage.tap.set(Link::Cut);
+    stage.roll_back_together([stage.all(Role::Aggregator), stage.all(Role::Keeper)].concat()).await;
+    stage.tap.set(Link::Open);
+    stage.recover().await;
+    stage.go_to(3).await;
+    assert!(stage.is_unverified(1).await, "it is short in silence");
+
+    stage.go_to(4).await;
+    stage.save_some().await;
+    stage.go_to(6).await;
+    stage.assert_whole(4).await;
+    assert!(!stage.is_unverified(4).await);
+}
