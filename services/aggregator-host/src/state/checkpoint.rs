@@ -52,6 +52,8 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         history: state.history.clone(),
         outages: StoredOutages::new(state.is_in_outage),
     };
+    // Earlier releases pass over whatever follows the outline.
+    let outline = (outline, state.witnessed.clone());
     parts.insert(0, part(format!("{OUTLINE}{}", hex::encode(encode(&state.needed_keys()))), false, outline));
     parts.extend(state.kept.parts());
     if let Some((inside, key)) = state.inside.as_ref().zip(state.sealing_key()) {
@@ -65,8 +67,12 @@ pub(super) fn write(state: &State) -> Vec<Part> {
 
 pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<State> {
     let mut parts = parts.into_iter().filter(|(role, _)| !Kept::is_role(role));
-    let outline: Outline = value_of(parts.next())?;
+    let (_, first) = parts.next().ok_or(io::Error::other("its outline is missing"))?;
+    let (outline, rest): (Outline, _) = postcard::take_from_bytes(&first).map_err(io::Error::other)?;
     let mut state = State::new(context);
+    if !rest.is_empty() {
+        state.witnessed = postcard::from_bytes(rest).map_err(io::Error::other)?;
+    }
     for _ in 0..outline.entry_parts {
         value_of::<Vec<Bytes>>(parts.next())?.into_iter().for_each(|entry| drop(state.catalog.push(entry)));
     }

@@ -70,7 +70,7 @@ pub(crate) struct State {
     has_stale_files: bool,
     /// How many uploads this replica has counted since it started or was restored. This is not replicated either.
     counted_uploads: u64,
-    /// The last witnessed checkpoint that it has taken in since then, for a ledger that has lost those entries.
+    /// The last witnessed checkpoint that it has taken in, for a ledger that has lost those entries.
     pub witnessed: String,
 }
 

@@ -322,3 +322,10 @@ fn a_sealing_key_that_is_proposed_days_late_holds_up_no_replica() {
     assert!(is_accepted(TODAY.0 - 2), "it waits for a key that it will never use");
     assert!(!is_accepted(TODAY.0 + 1), "a key that it will use must be on its disk first");
 }
+
+#[test]
+fn rs20_a_checkpoint_keeps_the_proof_of_the_entries_that_it_holds() {
+    let (_, [group], _) = World::collecting(job(DENSE));
+    assert!(!group.state.witnessed.is_empty());
+    assert_eq!(group.copy().state.witnessed, group.state.witnessed);
+}
