@@ -39,6 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use crate::ids::{Generation, MachineId, Machines, NodeId, Position, fewest_voters, majority};
+pub use crate::lineage::Lineage;
 
 /// What one machine knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,55 +121,6 @@ impl RecoveryState {
         for id in after.difference(before).filter(|id| !id.is_empty_seat()) {
             self.lost.remove(&id.machine);
         }
-    }
-}
-
-/// How many of a generation's earlier leaders a lineage keeps when it is shortened.
-const LEADERS_KEPT: usize = 16;
-
-/// The last entry of each leader in a log, oldest first. It names every entry up to there, however much has been purged.
-///
-/// A generation's first position also stands for all of that generation's leaders before it. See [`Self::shorten`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Lineage(pub Vec<Position>);
-
-impl Lineage {
-    /// For people: which generation of this history `generation` is, counting from 1.
-    pub fn ordinal(&self, generation: Generation) -> u64 {
-        let generations = self.0.chunk_by(|one, next| one.generation == next.generation);
-        generations.filter(|ends| ends[0].generation < generation).count() as u64 + 1
-    }
-
-    /// To be called for each entry of a log in turn, with the one before it.
-    pub fn note(&mut self, before: Option<Position>, entry: Position) {
-        self.0.extend(before.filter(|before| !before.has_the_leader_of(entry)));
-    }
-
-    /// To be called once the present leader is known to have committed an entry of its own, in `generation`.
-    ///
-    /// Raft loses nothing within a generation, whatever happens to disks, since no id is ever resumed. So this log has all that
-    /// the generation committed before that entry, and need not say who wrote it. Otherwise every report would grow with each election.
-    pub fn shorten(&mut self, generation: Generation) {
-        let first = self.0.partition_point(|end| end.generation < generation);
-        self.0.drain(first..self.0.len().saturating_sub(LEADERS_KEPT).max(first));
-    }
-
-    /// Whether an entry is part of this history. A committed one always is, unless a majority of disks was lost or rolled back.
-    ///
-    /// A later leader's entry proves nothing. It may never have been committed, and have lost its place to this one.
-    pub fn holds(&self, entry: Position) -> bool {
-        let first = self.0.get(self.0.partition_point(|end| end.generation < entry.generation));
-        first.is_some_and(|first| first.generation == entry.generation && entry <= *first)
-            || self.end_from(entry).is_some_and(|end| end.has_the_leader_of(entry))
-    }
-
-    /// Whether this history got as far as `entry` in that entry's generation, with it or without.
-    fn reaches(&self, entry: Position) -> bool {
-        self.end_from(entry).is_some_and(|end| end.generation == entry.generation)
-    }
-
-    fn end_from(&self, entry: Position) -> Option<&Position> {
-        self.0.get(self.0.partition_point(|end| *end < entry))
     }
 }
 
@@ -316,7 +268,7 @@ impl Report {
     /// The last entry of each leader that it knows to be committed.
     fn last_commits(&self) -> impl Iterator<Item = Position> {
         let is_earlier = |end: &Position| self.committed.is_some_and(|at| *end < at);
-        self.lineage.0.iter().copied().filter(is_earlier).chain(self.committed)
+        self.lineage.ends().filter(is_earlier).chain(self.committed)
     }
 
     /// Whether its disk is whole, and `history` has all that it knows to be committed.

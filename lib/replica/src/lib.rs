@@ -23,6 +23,7 @@ pub mod cold_start;
 mod disk;
 mod handle;
 mod ids;
+mod lineage;
 mod locks;
 mod net;
 mod node;

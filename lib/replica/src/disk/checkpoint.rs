@@ -175,6 +175,15 @@ impl SnapshotStore {
         self.folder.sealer.write(&self.folder.checkpoint(), MANIFEST, &stored)
     }
 
+    /// Reads the manifest from the disk itself, and writes it anew if it does not verify.
+    pub fn scrub_manifest(&self) -> io::Result<()> {
+        let (Some(newest), folder) = (&self.newest, self.folder.checkpoint()) else { return Ok(()) };
+        let read = |()| self.folder.sealer.read::<()>(&folder, MANIFEST);
+        let Err(error) = drop_from_cache(&folder.join(MANIFEST)).and_then(read) else { return Ok(()) };
+        tracing::warn!("this replica's manifest is damaged ({error}), and is written anew; check its disk");
+        self.write_manifest(newest)
+    }
+
     /// Writes `bytes` in place of the part `broken`, if the newest checkpoint still has it, and returns that checkpoint.
     pub fn mend(&mut self, broken: &StoredPart, bytes: &[u8]) -> io::Result<Option<Arc<Manifest>>> {
         let Some(newest) = self.newest() else { return Ok(None) };

@@ -189,6 +189,19 @@ impl Wal {
     }
 }
 
+/// Reads the head, and the segment at `place` in it, from the disk itself while a [`Wal`] may be writing. Returns the segment's
+/// length, or `None` if there is no such segment.
+pub(crate) fn verify_on_disk(folder: &Folder, place: usize) -> io::Result<Option<usize>> {
+    drop_from_cache(&folder.log().join(HEAD))?;
+    let head: Head =
+        folder.sealer.read(&folder.log(), HEAD)?.ok_or_else(|| damaged("its log has no head"))?;
+    let Some(segment) = head.segments.get(place) else { return Ok(None) };
+    drop_from_cache(&path(folder, segment.file))?;
+    let (mut file, key) = (fs::read(path(folder, segment.file))?, folder.sealer.key(SEGMENT, &segment.salt));
+    let end = head.segments.get(place + 1).map(|next| next.start);
+    segment::read(&mut file, &key, segment.start, end, |_| Ok(())).map(|_| Some(file.len()))
+}
+
 fn start_segment(
     folder: &Folder,
     head: &mut Head,

@@ -302,13 +302,20 @@ impl<S: StateMachine> Node<S> {
     /// Returns `None` if the disk hangs. The id then never runs.
     async fn take_seat(&self, target: Target, lineage: &Lineage) -> io::Result<Option<Arc<Member<S>>>> {
         let mut store = self.retire().await?;
-        let Report { last, committed, .. } = store.report();
+        let report @ Report { last, committed, .. } = store.report();
         if last.is_some_and(|last| last.generation > target.generation)
             || committed.is_some_and(|at| at.generation != target.generation && !lineage.holds(at))
         {
             // Meanwhile it gives no report, and so is invited to no cold start that it could not join.
             self.store.send_replace(None);
             store = store.abandon("the group lost entries that it holds, and went on without them").await?;
+            self.store.send_replace(Some(store.clone()));
+        } else if committed.is_some_and(|at| lineage.has_outlived(at, &report.history())) {
+            self.store.send_replace(None);
+            store =
+                store.abandon("it is too many cold starts behind to be compared with the group's").await?;
+            // It may be a good disk, and what it has promised is still needed.
+            store.log.amend_standing(|standing| *standing = report.standing);
             self.store.send_replace(Some(store.clone()));
         }
         store.hand_to(Some(target.id)).await?;

@@ -1,8 +1,10 @@
-//! Finding damage to a checkpoint at rest, and mending it.
+//! Finding damage to the files at rest, and mending it.
 //!
 //! A frozen part is written once, and may not be read again for weeks. The first to read it would often be the transfer that
 //! refills another machine, just when the group can least spare a disk. So each replica reads all its parts over and over,
 //! slowly. One that does not verify is fetched again from a peer. The log and the standing stay, so the disk never counts as lost.
+//!
+//! The log and the manifest are otherwise read only at a start. They are in memory too, and are mended from there.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::Node;
 use crate::StateMachine;
 use crate::disk::checkpoint::StoredPart;
+use crate::disk::wal;
 use crate::ids::MachineId;
 use crate::net::calls::{Answer, Request};
 use crate::store::{Store, blocking};
@@ -39,13 +42,41 @@ pub(super) async fn scrub<S: StateMachine>(node: &Arc<Node<S>>) -> Infallible {
             let Some(part) = store.newest_checkpoint().and_then(|it| it.parts.get(place).cloned()) else {
                 break;
             };
-            let pause =
-                PAUSE_PER_PART + Duration::from_secs_f64(part.outline.length as f64 / BYTES_PER_SECOND);
+            let pause = pause_after(part.outline.length);
             check(node, store, part).await;
             sleep(pause).await;
         }
+        if let Some(store) = node.store().filter(|store| store.is_caught_up()) {
+            _ = store.shelve(|shelf| shelf.scrub_manifest()).await;
+        }
+        scrub_log(node).await;
         rest = SHORTEST_REST.max(REST_FACTOR * began.elapsed());
     }
+}
+
+async fn scrub_log<S: StateMachine>(node: &Node<S>) {
+    for place in 0.. {
+        let Some(store) = node.store().filter(|store| store.is_caught_up()) else { return };
+        let folder = store.site.folder.clone();
+        // The first reading may only have met a write or a purge.
+        let verify =
+            move || wal::verify_on_disk(&folder, place).or_else(|_| wal::verify_on_disk(&folder, place));
+        match blocking(verify).await {
+            Ok(Some(length)) => sleep(pause_after(length as u64)).await,
+            Ok(None) => return,
+            Err(error) => {
+                tracing::warn!(
+                    "this replica's log is damaged ({error}), and is written anew; check its disk"
+                );
+                _ = store.mend_log();
+                return;
+            }
+        }
+    }
+}
+
+fn pause_after(bytes: u64) -> Duration {
+    PAUSE_PER_PART + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)
 }
 
 /// The frozen part `role`, for a peer whose own copy is damaged. If ours is too, our own pass will find that.

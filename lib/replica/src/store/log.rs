@@ -121,6 +121,11 @@ impl Log {
         Ok(self.entries().last().next_index())
     }
 
+    /// Gives up the segments that hold only entries which were purged while they were the newest.
+    pub(super) fn purge_again(&self) -> io::Result<()> {
+        self.entries().purged.map_or(Ok(()), |purged| self.send(Task::Purge(purged.index)))
+    }
+
     /// Returns once everything so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         self.ask(Task::Flush).await

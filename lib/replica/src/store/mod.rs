@@ -53,6 +53,8 @@ pub(crate) struct Store<S: StateMachine> {
     pub checkpoint_wanted: AtomicU64,
     /// How many entries the log had when the last [era](StateMachine::era) began, and when this one did.
     eras: Mutex<[u64; 2]>,
+    /// How many entries it had when it was last found damaged.
+    damaged_below: AtomicU64,
     state: RwLock<Owned<S>>,
     /// Whether this process has applied and synced its own admission.
     is_admitted: AtomicBool,
@@ -122,6 +124,7 @@ impl<S: StateMachine> Store<S> {
             progress: watch::Sender::new(progress),
             sending: Default::default(),
             checkpoint_wanted: AtomicU64::new(0),
+            damaged_below: AtomicU64::new(0),
             state: RwLock::new(Owned { state, owner: None, awaits: None }),
             is_admitted: AtomicBool::new(false),
             is_restoring: AtomicBool::new(false),
@@ -250,9 +253,17 @@ impl<S: StateMachine> Store<S> {
         }
     }
 
-    /// The last entry that is too old to keep.
+    /// The last entry that is too old to keep, or may be in a damaged file.
     pub fn expired(&self) -> Option<u64> {
-        self.eras.lock()[0].checked_sub(1)
+        self.eras.lock()[0].max(self.damaged_below.load(Ordering::Relaxed)).checked_sub(1)
+    }
+
+    /// Has the log's head written anew, and all its segments replaced by a checkpoint. Their entries are in memory.
+    pub fn mend_log(&self) -> io::Result<()> {
+        let entries = self.log.start_a_new_file()?;
+        self.damaged_below.store(entries, Ordering::Relaxed);
+        self.checkpoint_wanted.fetch_max(entries, Ordering::Relaxed);
+        self.log.purge_again()
     }
 
     pub fn newest_checkpoint(&self) -> Option<Arc<Manifest>> {
@@ -335,7 +346,8 @@ impl<S: StateMachine> Store<S> {
                 }
                 // A leader takes no command until it has committed its first entry: see `Member::commit`.
                 EntryPayload::Normal(Action::Command(_)) => progress.lineage.shorten(at.generation),
-                _ => {}
+                EntryPayload::Normal(Action::ColdStart { .. }) => progress.lineage.forget_old_generations(),
+                EntryPayload::Blank => {}
             }
         });
         Ok(reply)

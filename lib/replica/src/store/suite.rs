@@ -332,8 +332,7 @@ async fn no_mix_of_rival_disks_hides_the_loss_of_a_vital_entry_that_one_of_them_
 
 /// Replicas that crash as soon as they serve, and are restarted each second, get this far in a week or two.
 #[tokio::test]
-#[should_panic(expected = "no peer would accept its report")]
-async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_starts() {
+async fn r12c_a_report_fits_in_a_message_after_any_number_of_cold_starts() {
     let (_root, _, RaftMachine { store, .. }) = Fresh.build().await.unwrap();
     let (me, mut indices) = (NodeId { machine: 0, incarnation: u64::MAX }, 0..);
     store.hand_to(Some(me)).await.unwrap();
@@ -346,7 +345,37 @@ async fn known_issue_r12c_a_report_fits_in_a_message_after_any_number_of_cold_st
         }
     }
     let bytes = postcard::to_stdvec(&store.report()).unwrap().len();
-    assert!(bytes <= MAX_FRAME_BYTES, "no peer would accept its report, of {bytes} bytes");
+    assert!(bytes <= MAX_FRAME_BYTES / 64, "no peer would accept its report in time, of {bytes} bytes");
+    assert_eq!(store.progress.borrow().ordinal(), 600_000);
+}
+
+#[tokio::test]
+async fn r12c_a_disk_of_a_forgotten_generation_shows_no_loss_and_keeps_no_log() {
+    let start = || Action::ColdStart { loss: None };
+    let go_on = |disk: Disk, to: u64| {
+        let from = disk.log.last().map_or(1, |it| it.log_id.leader_id.term.generation.number + 1);
+        (from..=to)
+            .fold(disk, |disk, generation| disk.with(generation, 0, start()).with(generation, 1, upload()))
+    };
+    let ancient = go_on(Disk::default(), 5);
+    let recent = go_on(ancient.clone(), 4900);
+    let current = go_on(recent.clone(), 5000);
+    let (slow, branch) =
+        (Disk { applied: ancient.applied, ..current.clone() }, recent.with(4900, 1, upload()));
+    let [ancient, current, slow, branch] =
+        [ancient.report().await, current.report().await, slow.report().await, branch.report().await];
+    let outcome =
+        |other: &Report| match decide(3, &(0..).zip([&current, other, other].map(Report::clone)).collect()) {
+            Decision::Start(plan) => (plan.winner, plan.loss),
+            other => panic!("{other:?}"),
+        };
+    assert_eq!(outcome(&ancient), (0, None));
+    assert_eq!(outcome(&slow).1, None);
+    assert!(outcome(&branch).1.is_some(), "a recent rollback went unseen");
+
+    let is_replaced =
+        |disk: &Report| current.history().has_outlived(disk.committed.unwrap(), &disk.history());
+    assert_eq!([&ancient, &slow, &current].map(is_replaced), [true, false, false]);
 }
 
 /// The copy was started from one backup and two empty disks, so its cold start reported a loss. It did nothing else.

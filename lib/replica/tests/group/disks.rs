@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use replica::{Config, StartError, Unavailable};
@@ -280,4 +281,31 @@ async fn f11_a_bit_that_flips_in_an_old_part_is_mended_from_a_peer_before_anothe
         assert_eq!(group.set_aside(machine), 0);
         assert_eq!(group.read(machine, |notebook| notebook.frozen.clone()).await, [vec![7; LENGTH]]);
     }
+}
+
+/// Unless each is mended, the next start finds all three disks damaged.
+#[tokio::test]
+async fn q2_bits_that_flip_in_a_log_its_head_and_a_manifest_are_mended_before_the_next_start() {
+    let group = Group::running(3, RARELY).await;
+    group.freeze(0, b"a new day".into()).await;
+    let manifest = checkpoint(&group.folder(2)).join("manifest");
+    group.until("there is a checkpoint", || manifest.exists()).await;
+    group.write(0, 5).await;
+    group.check_nothing_lost().await;
+
+    let victims = [segments(&group.folder(0)).pop().unwrap(), log(&group.folder(1)).join("head"), manifest];
+    let first_block = |file: &PathBuf| fs::read(file).ok().map(|bytes| bytes[..bytes.len().min(40)].to_vec());
+    let damaged = victims.each_ref().map(|file| {
+        let mut bytes = first_block(file).unwrap();
+        bytes[30] ^= 1;
+        fs::File::options().write(true).open(file).unwrap().write_all(&bytes).unwrap();
+        Some(bytes)
+    });
+    let are_mended = || victims.iter().zip(&damaged).all(|(file, bytes)| first_block(file) != *bytes);
+    group.until("each file is written anew or deleted", are_mended).await;
+
+    group.kill_all().await;
+    group.start_all().await;
+    group.check_nothing_lost().await;
+    assert_eq!([0, 1, 2].map(|machine| group.set_aside(machine)), [0; 3]);
 }
