@@ -27,6 +27,7 @@
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
 mod config;
+pub mod given_up;
 mod segments;
 pub mod unverified;
 

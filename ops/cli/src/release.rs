@@ -18,7 +18,7 @@ pub use self::words::{as_table, bounds};
 use crate::{
     job,
     output::{self, date, harmless, length, one_line, period, say, table},
-    target::Target,
+    target::{Folder, Target},
 };
 
 #[derive(clap::Subcommand)]
@@ -43,6 +43,11 @@ pub enum Command {
     Sum(Sum),
     /// Print a job's releases as one table, for pandas, DuckDB or a spreadsheet
     Export(Export),
+    /// As the operator, declare lost the charged releases whose numbers no server has any more
+    ///
+    /// After a restore they would be `pending` for ever. Every front, aggregator and replica of the ledger must be running.
+    /// It cannot be undone, so first bring back any newer disk that you have.
+    GiveUp(Folder),
 }
 
 #[derive(clap::Args)]
@@ -146,7 +151,17 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Get(args) => get(args).await,
         Command::Sum(args) => sum(args).await,
         Command::Export(args) => export(args).await,
+        Command::GiveUp(folder) => give_up(folder).await,
     }
+}
+
+async fn give_up(folder: Folder) -> Result<()> {
+    let lost = deployment::Survey::of(&folder.open()?).await?.give_up_releases().await?;
+    for entry in &lost {
+        say!("{}  {}", entry.job.short(), period(entry.slots));
+    }
+    say!("Releases declared lost: {}", lost.len());
+    Ok(())
 }
 
 async fn list(List { job, json, target }: List) -> Result<()> {

@@ -148,7 +148,9 @@ fn show_missing(missing: &[Missing]) {
             Why::NotClosed => "overdue: a group has not closed its slots",
             Why::NotDrafted => "overdue: its coordinator has not logged it",
             Why::NotStored => "overdue: its numbers have not reached the ledger",
-            Why::Stranded => "pending: its group no longer has its numbers, but a front that is down may",
+            Why::Stranded => {
+                "pending: its group no longer has its numbers; start every front, and run `tally release give-up`"
+            }
             Why::Lost => "lost",
             Why::TooLarge => "too large",
         };

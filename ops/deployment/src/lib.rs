@@ -46,6 +46,7 @@ mod init;
 mod kernel;
 mod links;
 mod loopback;
+mod lost_releases;
 mod moves;
 mod node;
 mod outside_witness;

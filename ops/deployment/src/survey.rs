@@ -301,7 +301,7 @@ impl Survey {
     }
 
     /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
-    async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
+    pub(crate) async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
         let hosts = self
             .group(group)?
             .machines

@@ -1,6 +1,6 @@
 //! The releases that should be out and are not, judged from the log and the blob store.
 
-use ledger_client::Visibility;
+use ledger_client::{Visibility, given_up};
 use protocol::{GRACE_SECONDS, Hash, ReleaseStatus, Slot, Slots, coordinator};
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,7 @@ fn of_job(state: &State, shelves: &Shelves, job: &Hash) -> Vec<Missing> {
             ReleaseStatus::Ready(keys) if coordinator(*job, release.slots, &keys).is_none() => Why::Lost,
             ReleaseStatus::Ready(_) => Why::NotDrafted,
             ReleaseStatus::Lost | ReleaseStatus::Unaffordable => Why::Lost,
+            ReleaseStatus::Charged(entry) if given_up::is_logged(&state.catalog, &entry) => Why::Lost,
             ReleaseStatus::Charged(entry) if entry.is_too_large => Why::TooLarge,
             ReleaseStatus::Charged(entry) if shelves.has(Visibility::Private, entry.numbers) => {
                 return None;

@@ -1,9 +1,11 @@
-//! Leaders that die in the middle of a release.
+//! Leaders that die in the middle of a release, and numbers that are lost after it.
 
+use deployment::Role;
 use protocol::{Entry, Hash, decode};
 
 use crate::{
-    stage::{Stage, eventually, hours, slot},
+    disks::{back_up, restore},
+    stage::{Stage, cut_power, eventually, hours, slot},
     tap::{Link, Moment, Step},
 };
 
@@ -35,4 +37,34 @@ async fn f6_a_leader_that_dies_around_any_step_leaves_one_entry_and_one_set_of_n
         assert_eq!(logged.collect::<Vec<_>>(), [served], "{moment:?}");
         assert_eq!(stage.tap.numbers_for(slot(hour)), [served], "{moment:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn k23_a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost() {
+    let (stage, holders) = (Stage::start().await, [Role::Aggregator, Role::Ledger, Role::Front]);
+    stage.save_some().await;
+    back_up(&stage, Role::Aggregator, "hour 1").await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    assert!(stage.tally("release give-up").unwrap().contains("lost: 0"));
+
+    cut_power(holders.map(|role| stage.all(role)).concat());
+    for process in holders[1..].iter().flat_map(|role| stage.all(*role)) {
+        std::fs::remove_dir_all(process.data_folder()).unwrap();
+    }
+    restore(&stage, Role::Aggregator, "hour 1");
+    for absent in holders.map(|role| stage.all(role)[0]) {
+        stage.recover().await;
+        absent.kill();
+        let refusal = stage.tally("release give-up").unwrap_err();
+        assert!(refusal.contains(&format!("{} may have the numbers", absent.node().name)), "{refusal}");
+    }
+    stage.recover().await;
+    eventually("the release to be given up", async || {
+        stage
+            .tally("release give-up")
+            .and_then(|said| if said.contains("lost: 1") { Ok(()) } else { Err(said) })
+    })
+    .await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
 }

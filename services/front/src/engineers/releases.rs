@@ -14,7 +14,7 @@ use axum::{
 use bytes::Bytes;
 use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger_client::Visibility;
+use ledger_client::{Visibility, given_up};
 use protocol::{
     AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, ReleaseStatus, Slot, Slots,
     coordinator, decode, encode,
@@ -153,6 +153,9 @@ impl Shared {
         &self,
         entry: &ReleaseEntry,
     ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
+        if self.read(|catalog| Ok(given_up::is_logged(catalog, entry)))? {
+            return Ok(Err(ReleaseStanding::Lost));
+        }
         // A copy that is kept in memory is shared, and has been counted already.
         let (blob, _turn) = match self.blobs.kept_copy(Visibility::Private, &entry.numbers) {
             Some(blob) => (Some(blob), None),
@@ -162,7 +165,7 @@ impl Shared {
             }
         };
         Ok(match blob {
-            // Never `lost`, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
+            // Not `lost` yet, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
             None => Err(ReleaseStanding::Pending),
             Some(blob) if !self.is_attested(entry, blob.clone()).await? => {
                 // This front's endorsers and quorum can change, and another front may serve the release now.
