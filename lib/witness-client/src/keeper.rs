@@ -117,7 +117,7 @@ impl Keeper {
         let response = self.endpoint.call(Method::POST, "watermark", body.into()).await?.ok()?;
         let (answer, rest): (Answer, _) = postcard::take_from_bytes(&response.body).map_err(bad_answer)?;
         let watermark = answer.verify(&self.key, &request).map_err(bad_answer)?;
-        Ok(Holding { watermark, is_vouched_for: rest.first() == Some(&1) })
+        Ok(Holding { watermark, contact: postcard::from_bytes(rest).unwrap_or_default() })
     }
 
     /// Whether a server answers at its address.

@@ -3,6 +3,8 @@
 //! Writes are signed with a key that the log's key has certified, and answers with the keeper's own. So a stranger can
 //! store nothing, a keeper can make nothing up, and one keeper cannot pass for two.
 
+use std::time::Duration;
+
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
@@ -71,7 +73,7 @@ pub struct Request {
     nonce: Hash,
 }
 
-/// Its answer. One more byte follows, which is 1 if the keeper [vouches](Holding::is_vouched_for) for it. Older keepers send none.
+/// Its answer. A [`Contact`] follows, unless the keeper is an older one.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
     held: Write,
@@ -83,9 +85,24 @@ pub struct Answer {
 pub struct Holding {
     /// What is on its disk.
     pub watermark: Watermark,
-    /// Whether the group has written to this very process, so that the answer does not rest on a disk that may be an old copy.
-    pub is_vouched_for: bool,
+    /// When the group last wrote it.
+    pub contact: Contact,
 }
+
+/// When the group last told a keeper's present process the watermark that it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    /// The process has it only from its disk, which may be an old copy.
+    #[default]
+    Never,
+    /// Longer ago than [`RECENT`].
+    Earlier,
+    /// Within that time, so the writer may still be running.
+    Recent,
+}
+
+/// A group's leader writes its watermark at least twice in this time, even if it has not moved.
+pub const RECENT: Duration = Duration::from_millis(2500);
 
 /// Signs a keeper's answers.
 pub struct Answerer(Ed25519KeyPair);

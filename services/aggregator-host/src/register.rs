@@ -11,7 +11,7 @@
 //! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
 //!
 //! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
-//! take the register from the other, which can then neither give a receipt nor log a close.
+//! take the register from the other, and only while that is silent. The other can then neither give a receipt nor log a close.
 //!
 //! Nor may the earlier copy go on writing to a witness that the later has yet to reach, since that would look like a rollback. So a
 //! watermark is written only once it is *cleared*: after it was committed, a quorum said that no later generation had taken over.
@@ -40,7 +40,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use transport::StatusCode;
-use witness_client::{Error, Keeper, Seat, WatermarkWriter};
+use witness_client::{Error, Keeper, Seat, WatermarkWriter, watermarks::Contact};
 
 use crate::{
     HostConfig,
@@ -57,6 +57,7 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 /// In place of an address, the operator's word that this witness is not Tally's own program. Its refusals are not signed.
 const KEEPS_NONE: &str = "none";
 const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
+const IN_USE: &str = "an earlier start of this group has only just written to it; if that is still running, stop one of the two";
 const SLOW: &str = "it answers too slowly for receipts to be given in time";
 const EMPTY: &str = "its register is empty, and too few of the others answer to refill it";
 
@@ -79,8 +80,8 @@ pub(crate) struct Register {
 struct Heard {
     /// What it held when it last answered.
     held: Option<Watermark>,
-    /// Its process had that from the group, and not only from its disk.
-    is_vouched_for: bool,
+    /// When it had been told that.
+    contact: Contact,
     /// When it first gave that answer.
     held_since: Option<Instant>,
     /// When the call began that it last answered.
@@ -255,12 +256,14 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         && !register.has_heard_enough(ours.generation, held_since)
         && !(is_overdue && is_only_start(node, ours.generation, held).await);
     let only_asks = must_wait || replaces.is_none() || !vouching::may_write(node, ours.generation).await?;
-    let (written, replaces) = if only_asks { (blank(), None) } else { (ours, replaces) };
+    // A repeated write says that the generation lives, which only a leader knows.
+    let is_spared = held.is_some_and(|held| held.covers(ours)) && !node.replica.leads();
+    let (written, replaces) = if only_asks || is_spared { (blank(), None) } else { (ours, replaces) };
     let asked_at = Instant::now();
     let write =
         register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
     let answer = write.await;
-    let is_vouched_for = answer.as_ref().is_ok_and(|it| it.is_vouched_for);
+    let contact = answer.as_ref().map_or(Contact::Never, |it| it.contact);
     let answer = answer.map(|it| received(it.watermark));
     if matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::CONFLICT) && replaces.is_some()
     {
@@ -275,6 +278,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     let is_news = found != held;
     let stays_empty = must_wait && !is_news && is_overdue;
     let trouble = is_later.then_some(TAKEN_OVER).or(stays_empty.then_some(EMPTY));
+    let trouble = trouble.or(foreign.filter(|_| contact == Contact::Recent).and(Some(IN_USE)));
     register.heard.send_modify(|heard| {
         let heard = &mut heard[witness];
         // One slow call may have been a stall of our own.
@@ -282,7 +286,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
-            (heard.took, heard.is_vouched_for) = (asked_at.elapsed(), is_vouched_for);
+            (heard.took, heard.contact) = (asked_at.elapsed(), contact);
             heard.holds_nothing_later = comes_after == Ok(true);
             heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }

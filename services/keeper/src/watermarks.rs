@@ -6,7 +6,7 @@
 //! overwritten unseen, and a process of an earlier generation can store nothing more. An empty register refuses a write that names
 //! one to replace, which is how a group learns that the keeper has lost its disk.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use axum::{Router, body::Body, extract::State, routing::post};
@@ -16,7 +16,7 @@ use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{Problem, StatusCode};
 use witness_client::{
     DiskProblems, KeeperSetup,
-    watermarks::{Answer, Answerer, MAX_MESSAGE_BYTES, Name, Request, Write},
+    watermarks::{Answer, Answerer, Contact, MAX_MESSAGE_BYTES, Name, RECENT, Request, Write},
 };
 
 use crate::BODY_TIMEOUT;
@@ -38,8 +38,8 @@ struct WatermarkStore {
 #[derive(Clone)]
 struct Synced {
     write: Write,
-    /// The group has told this very process that it had got this far. A write that replaces nothing only asks.
-    is_vouched_for: bool,
+    /// When the group last told this very process that it had got this far. A write that replaces nothing only asks.
+    told_at: Option<Instant>,
 }
 
 pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
@@ -67,16 +67,17 @@ impl WatermarkStore {
     }
 
     /// Takes the write if it supersedes what is held, and answers with what is then on the disk.
-    async fn exchange(&self, request: Request) -> Result<(Answer, bool), Problem> {
+    async fn exchange(&self, request: Request) -> Result<(Answer, Contact), Problem> {
         let mut synced = self.register_for(&request).await?.lock_owned().await;
         let (folder, problems, write) = (self.folder.clone(), self.problems.clone(), request.write.clone());
         let file = format!("{}-{}", hex::encode(request.register.key), request.register.group);
         // The lock goes with the work, so a caller that hangs up cannot part the comparison from the write.
         let work = move || -> Result<Option<Synced>> {
             let told = write.replaces.and(Some(write.watermark));
+            let told_at = |held: &Write| (told == Some(held.watermark)).then(Instant::now);
             let before = match &mut *synced {
                 Some(held) if !write.supersedes(held.write.watermark) => {
-                    held.is_vouched_for |= told == Some(held.write.watermark);
+                    held.told_at = told_at(&held.write).or(held.told_at);
                     return Ok(Some(held.clone()));
                 }
                 Some(held) => Some(held.write.clone()),
@@ -89,8 +90,7 @@ impl WatermarkStore {
             let held = before.filter(|held| !write.supersedes(held.watermark)).unwrap_or(write);
             // Commit point. After a failure the disk holds either write, and neither is lower than what was answered.
             problems.watch("watermarks", || folder.store(&file, &postcard::to_stdvec(&held)?))?;
-            let is_vouched_for = told == Some(held.watermark);
-            Ok(Some(synced.insert(Synced { write: held, is_vouched_for }).clone()))
+            Ok(Some(synced.insert(Synced { told_at: told_at(&held), write: held }).clone()))
         };
         let held = spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
             tracing::error!("cannot store a watermark: {error:#}");
@@ -98,7 +98,12 @@ impl WatermarkStore {
         })?;
         let empty = || Problem::new(StatusCode::CONFLICT, "empty", "this register holds nothing to replace");
         let held = held.ok_or_else(empty)?;
-        Ok((self.key.answer(&request, held.write), held.is_vouched_for))
+        let contact = match held.told_at {
+            None => Contact::Never,
+            Some(at) if at.elapsed() < RECENT => Contact::Recent,
+            Some(_) => Contact::Earlier,
+        };
+        Ok((self.key.answer(&request, held.write), contact))
     }
 
     async fn register_for(&self, request: &Request) -> Result<Arc<Mutex<Option<Synced>>>, Problem> {

@@ -361,6 +361,28 @@ fn f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_noth
     assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
 }
 
+/// An accident too: a trial of a restore, which reaches the ledger and the witnesses while the group runs.
+#[test]
+fn r8l_a_copy_from_a_backup_takes_nothing_from_a_group_that_is_running() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
+    group.kill();
+    let (copy, key) = (group.duplicate(), group.replicas[0].host().watermark_key);
+    copy.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
+    group.start();
+    group.save(&sealed[..1]);
+
+    copy.start_voting();
+    copy.replicas[0].wait_for("it to hear the witnesses", |status| {
+        status["lacks"].as_str().is_none_or(|lacks| lacks.contains("stop one of the two"))
+    });
+    assert!(copy.replicas[0].try_deliver(&sealed[2..]).ok().is_none_or(|it| it == [Outcome::Retry]));
+    group.save(&sealed[1..2]);
+    // No grace lasts as long as this.
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2])));
+}
+
 /// An accident too. The later copy makes a key, which the earlier lacks.
 #[test]
 fn f13_a_group_that_cannot_hear_that_it_is_shut_out_gives_up_nothing_of_the_later_copy() {

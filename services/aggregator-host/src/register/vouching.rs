@@ -3,12 +3,16 @@
 //! A witness *vouches* for its register if the group has written to its very process. Each receipt reached three of the four, so two
 //! that vouch know of them all. With fewer, the open slots are logged as [unverified] first. That must come before the generation's
 //! first write, for which any witness would vouch.
+//!
+//! Nor does a generation write while an earlier one still does. It is then a copy, as in a trial of a restore, and would cost the
+//! group that has every upload its open slots.
 
 use std::{sync::Mutex, time::Duration};
 
 use ledger_client::unverified;
 use protocol::Generation;
 use tokio::time::Instant;
+use witness_client::watermarks::Contact;
 
 use super::Heard;
 use crate::node::{Node, Setback};
@@ -30,9 +34,14 @@ pub(super) async fn may_write(node: &Node, ours: Generation) -> Result<bool, Set
     let heard = register.heard.borrow().clone();
     let has_answered = |it: &&Heard| it.asked_by == ours && it.held.is_some();
     let answers = || heard.iter().filter(has_answered);
+    let are_enough = |count| count + register.quorum > heard.len();
+    if answers().count() < register.quorum
+        || are_enough(answers().filter(|it| it.contact == Contact::Recent).count())
+    {
+        return Ok(false);
+    }
     let slots = node.replica.read(|state| {
-        let vouched = answers().filter(|it| it.is_vouched_for).filter_map(|it| it.held);
-        let are_enough = |count| count + register.quorum > heard.len();
+        let vouched = answers().filter(|it| it.contact != Contact::Never).filter_map(|it| it.held);
         if state.watermark().generation != ours {
             None
         } else if are_enough(vouched.clone().count()) {
@@ -44,7 +53,7 @@ pub(super) async fn may_write(node: &Node, ours: Generation) -> Result<bool, Set
     let Some(slots) = slots else { return Ok(false) };
     if !slots.is_empty() {
         let is_one_silent = heard.iter().any(|it| !has_answered(&it) && !it.keeps_no_register);
-        if answers().count() < register.quorum || is_one_silent && !register.wait_for_vouchers.is_over(ours) {
+        if is_one_silent && !register.wait_for_vouchers.is_over(ours) {
             return Ok(false);
         }
         node.ledger.log_unverified(slots).await?;

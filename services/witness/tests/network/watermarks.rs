@@ -83,7 +83,11 @@ async fn a_keeper_vouches_only_for_what_the_group_has_told_its_present_process()
         rig.start(0).await;
         for ((watermark, replaces), vouches) in [(ask, false)].into_iter().chain(life) {
             let answer = rig.keeper(0).write_watermark(&writer, watermark, replaces).await;
-            assert_eq!(answer.unwrap().is_vouched_for, vouches, "after {watermark:?}");
+            assert_eq!(
+                answer.unwrap().contact != witness_client::watermarks::Contact::Never,
+                vouches,
+                "after {watermark:?}"
+            );
         }
     }
 }
