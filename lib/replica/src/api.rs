@@ -25,6 +25,9 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     /// What the proposer of a command is told.
     type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
 
+    /// How to consult the group's [record](crate::record), if it has one.
+    const RECORD: Option<crate::record::Consult<Self>> = None;
+
     /// The state before any command.
     fn new(context: &Self::Context) -> Self;
 

@@ -33,6 +33,8 @@
 //!
 //! A machine whose disk hangs is awaited like any other. It stops its id and reports from its memory, which holds all that it
 //! ever acknowledged. But its disk may never learn of the promise, so the others must keep the invariant alone: see `keepers`.
+//!
+//! All this goes by the disks alone. A group that has a [record](crate::record) elsewhere need not wait as long.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -215,6 +217,7 @@ pub fn decide(size: usize, reports: &BTreeMap<MachineId, Report>) -> Decision {
         // A disk that was passed over may be the good one, if most were put back to a history that it had left.
         let branches = as_given.values().filter(|report| report.first_start() == best.first_start());
         let commits = disks.chain(branches).filter(matters).flat_map(Report::last_commits);
+        let commits = commits.filter(|at| !lineage.has_fenced_off(at.generation));
         let lacking: BTreeSet<_> = commits.filter(|at| !lineage.holds(*at)).map(|at| at.generation).collect();
         (!lacking.is_empty()).then_some(Loss::Of(lacking))
     };
@@ -319,7 +322,7 @@ impl Report {
     }
 }
 
-fn everyone(size: usize) -> impl Iterator<Item = MachineId> {
+pub(crate) fn everyone(size: usize) -> impl Iterator<Item = MachineId> {
     (0..=MachineId::MAX).take(size)
 }
 
@@ -448,7 +451,7 @@ fn may_hold_an_idle_copy(size: usize, reports: &BTreeMap<MachineId, Report>) -> 
 
 /// All must have been told, and so have run ever since. Then each still holds whatever it went on to
 /// acknowledge, and a replacement cannot have the only good copy of anything.
-fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
+pub(crate) fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
     reports.values().all(|report| report.standing.lost.contains(&machine))
 }
 
@@ -715,6 +718,30 @@ mod tests {
             let leader = Report { lineage: Lineage(vec![at(1, 9)]), ..disk(at(3, 10), all) };
             let ordinary = plan(5, [deposed, follower.clone(), follower.clone(), leader.clone(), leader]);
             assert_eq!((ordinary.winner, ordinary.loss), (4, None));
+        }
+    }
+
+    #[test]
+    fn a_fenced_start_needs_any_majority_of_whole_disks_and_settles_what_its_generation_acknowledged() {
+        let fenced =
+            |reports: &[Report]| crate::record::decide_fenced(3, &(0..).zip(reports.to_vec()).collect());
+        let starts = |reports: &[Report]| matches!(fenced(reports), Decision::Start(plan) if plan.voters == [0, 1].into());
+        let member = disk(at(1, 5), &[0, 2]);
+        let hung = Report { withdrawn: true, ..member.clone() };
+        assert!(starts(&[member.clone(), member.clone()]));
+        assert!(starts(&[member.clone(), member.clone(), hung.clone()]));
+        for other in [Report::default(), hung] {
+            assert!(matches!(fenced(&[member.clone(), other]), Decision::Wait(_)));
+        }
+
+        let absent = Report { committed: Some(at(1, 6)), ..disk(at(1, 6), &[0, 1, 2]) };
+        let next = Generation { number: 2, tag: 7 };
+        for (generation, loss) in [(next, loss_of([1])), (next.fenced(), None)] {
+            let went_on = Report {
+                lineage: Lineage(vec![at(1, 5)]),
+                ..disk(Position { generation, ..at(1, 9) }, &[0, 1])
+            };
+            assert_eq!(plan(3, [went_on.clone(), went_on, absent.clone()]).loss, loss);
         }
     }
 

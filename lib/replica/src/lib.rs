@@ -28,6 +28,7 @@ mod locks;
 mod net;
 mod node;
 mod raft;
+pub mod record;
 pub mod roster;
 mod store;
 

@@ -65,9 +65,20 @@ impl Lineage {
     /// one founder, so two logs that share a later one share all that came before it.
     pub fn has_outlived(&self, committed: Position, other: &Self) -> bool {
         let is_shared = |end: Position| {
-            end > committed && !self.has_forgotten(end) && self.first_of(end.generation).is_some()
+            end > committed && !self.has_forgotten(end) && self.has_generation(end.generation)
         };
         self.has_forgotten(committed) && !other.ends().any(is_shared)
+    }
+
+    /// Whether it has any entry of `generation`.
+    pub fn has_generation(&self, generation: Generation) -> bool {
+        self.first_of(generation).is_some()
+    }
+
+    /// Whether a [fenced](crate::record) start followed `generation`, so that none of its commits that this lacks was acknowledged.
+    pub(crate) fn has_fenced_off(&self, generation: Generation) -> bool {
+        let next = self.0.get(self.0.partition_point(|end| end.generation <= generation));
+        self.has_generation(generation) && next.is_some_and(|next| next.generation.is_fenced())
     }
 
     /// The entries that it names.

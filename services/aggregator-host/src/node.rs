@@ -26,7 +26,7 @@ use crate::{
     intake::Intake,
     keyring::{self, Keyring},
     keyring_upkeep,
-    register::{self, Register},
+    register::{self, Record, Register},
     releasing,
     state::{Context, State, role_of_cells},
     watermarks,
@@ -85,12 +85,14 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     }
     *replica_config.sealing_key = started.host_key;
     replica_config.program = format!("build {} under trust {}", started.measurement, trust.digest().short());
+    let ledger = Ledger::new(config.ledger, &config.token);
     let context = Context {
         trust: trust.clone(),
         group: config.group,
         enclave: enclave.clone(),
         keyring: keyring.clone(),
         day_in_use: Default::default(),
+        record: Some(Record { register: register.clone(), ledger: ledger.clone() }),
     };
     let replica = Replica::start(replica_config, from_peers, context).await?;
 
@@ -103,7 +105,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
             move |round| intake.clone().take(round),
             replica::Unavailable::Busy,
         ),
-        ledger: Ledger::new(config.ledger, &config.token),
+        ledger,
         groups: Mutex::new(config.groups),
         drawn: Default::default(),
         spare_bytes: config.checkpoint_every_bytes.saturating_mul(4),

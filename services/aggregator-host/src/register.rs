@@ -28,6 +28,7 @@
 //!
 //! All this rests on the witnesses' disks. See [`vouching`] for a restore of those too.
 
+mod record;
 mod vouching;
 
 use std::time::Duration;
@@ -42,6 +43,8 @@ use tokio::{
 use transport::StatusCode;
 use witness_client::{Error, Keeper, Seat, WatermarkWriter, watermarks::Contact};
 
+pub(crate) use self::record::Record;
+use self::record::unsealed;
 use crate::{
     HostConfig,
     node::{Node, Setback},
@@ -237,7 +240,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
             // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
             let reading = node.replica.read(|state| {
                 let is_ours = |held: &Watermark| held.generation == state.watermark().generation;
-                let replaces = held.filter(|held| is_empty || is_ours(held) || state.may_replace(*held));
+                let replaces =
+                    held.filter(|held| is_empty || is_ours(held) || state.may_replace(unsealed(*held)));
                 (state.awaits_ledger(), state.cleared_watermark(), replaces)
             });
             // A generation writes only once the ledger has its first watermark, which says what it came after.
@@ -273,7 +277,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     }
     let found = answer.as_ref().ok().copied();
     let foreign = found.filter(|held| held.generation != ours.generation && !is_blank(*held));
-    let comes_after = foreign.map_or(Ok(true), |held| node.replica.read(|state| state.comes_after(held)));
+    let comes_after =
+        foreign.map_or(Ok(true), |held| node.replica.read(|state| state.comes_after(unsealed(held))));
     let is_later = comes_after == Ok(false);
     let is_news = found != held;
     let stays_empty = must_wait && !is_news && is_overdue;
@@ -302,6 +307,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     if is_later {
         return Err(TAKEN_OVER.into());
     }
+    let held = unsealed(held);
     if held.generation != ours.generation && !node.replica.read(|state| state.accounts_for(held))? {
         // This replica may only be behind, so the decision is made in the log's order.
         node.replica.propose(Command::CheckWatermark(held)).await?;

@@ -177,10 +177,12 @@ async fn require_readable(node: &Node, due: &Due) -> Result<(), Setback> {
 }
 
 async fn log_all(node: &Node) -> Result<(), Setback> {
-    let entries: Vec<_> =
-        node.replica.read(|state| state.unlogged_releases().map(Entry::Release).collect())?;
+    let (entries, read): (Vec<_>, _) = node.replica.read(|state| {
+        (state.unlogged_releases().map(Entry::Release).collect(), state.catalog().position().size())
+    })?;
     if !entries.is_empty() {
-        node.ledger.append(&entries).await?;
+        // However late this arrives, it must not follow a start that went on without this machine, and may lack the draft.
+        node.ledger.append_fenced(&entries, node.group, read).await?;
     }
     Ok(())
 }

@@ -21,6 +21,7 @@ use crate::ids::{Generation, MachineId, Machines, NodeId, majority};
 use crate::net::calls::{Answer, Caller, Request};
 use crate::net::wire::{Peers, Target};
 use crate::raft::LEASE;
+use crate::record::{self, decide_fenced};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,7 +33,7 @@ pub(super) const DIAL_BACK_TIMEOUT: Duration = Duration::from_secs(4);
 /// The pause after meeting an obstacle that an operator may have to remove.
 const OBSTACLE_PAUSE: Duration = Duration::from_millis(300);
 
-/// The pause after failing to copy the winner's log. It gives every other machine its turn, since one may lack less.
+/// The pause after failing to copy the winner's log, or to have it checked. It gives every other machine its turn, since one may lack less.
 const FAILED_COPY_PAUSE: Duration = Duration::from_secs(2);
 
 /// How often the machine of a slow step is polled.
@@ -47,6 +48,9 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How long Raft may try to elect, with everyone up and enough voters running, before a cold start.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(4);
+
+/// How long a member that is absent is given to return, before a fenced start goes on without it. Safety does not rest on this.
+const ABSENCE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Each machine lets those before it in the group coordinate first, by this much apiece.
 const STAGGER: Duration = Duration::from_millis(150);
@@ -73,6 +77,23 @@ pub(super) async fn seek<S: StateMachine>(node: &Arc<Node<S>>) -> Infallible {
 struct Obstacle {
     what: String,
     pause: Duration,
+}
+
+/// By which a cold start is decided.
+#[derive(Clone, Copy, PartialEq)]
+enum Rules {
+    OfTheDisks,
+    /// See [`record`].
+    Fenced,
+}
+
+impl Rules {
+    fn decide(self, size: usize, reports: &Reports) -> Decision {
+        match self {
+            Self::OfTheDisks => decide(size, reports),
+            Self::Fenced => decide_fenced(size, reports),
+        }
+    }
 }
 
 /// One spell without a leader.
@@ -102,9 +123,10 @@ impl<'a, S: StateMachine> Search<'a, S> {
     async fn round(&mut self) {
         let node = self.node;
         let Poll { reports, failures, under_way } = poll(node).await;
-        let reports = with_the_withdrawn(node, reports, &failures).await;
+        let is_overdue = self.began.elapsed() > ABSENCE_PATIENCE;
+        let (reports, rules) = with_the_withdrawn(node, reports, &failures, is_overdue).await;
         let startable_since = self.startable_since.take();
-        match decide(node.peers.machines.len(), &reports) {
+        match rules.decide(node.peers.machines.len(), &reports) {
             Decision::Join(leader, generation) => {
                 self.about_to_try(format!("the leader, {}, to take it in", node.peers.name(leader)));
                 // A member is awaited, so one whose disk hangs must not ask to be one. A process that runs no id has only just written.
@@ -128,7 +150,7 @@ impl<'a, S: StateMachine> Search<'a, S> {
                     return;
                 }
                 node.coordinating.store(true, Ordering::Relaxed);
-                let outcome = cold_start(node, reports, winner).await;
+                let outcome = cold_start(node, reports, winner, rules, &failures).await;
                 node.coordinating.store(false, Ordering::Relaxed);
                 self.has_tried(outcome).await;
             }
@@ -194,12 +216,14 @@ async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
     }
 }
 
-/// Adds the reports of machines whose disks hang, if a cold start is possible with them and not without.
+/// Adds the reports of machines whose disks hang, if a cold start is possible with them and not without. It is fenced
+/// only if the disks allow none, and no machine is absent that may yet be expected.
 async fn with_the_withdrawn<S: StateMachine>(
     node: &Arc<Node<S>>,
     reports: Reports,
     failures: &BTreeMap<MachineId, io::Error>,
-) -> Reports {
+    is_overdue: bool,
+) -> (Reports, Rules) {
     let size = node.peers.machines.len();
     let is_busy = |(_, error): &(_, &io::Error)| error.kind() == io::ErrorKind::ResourceBusy;
     let mut unasked: Machines = failures.iter().filter(is_busy).map(|(machine, _)| *machine).collect();
@@ -214,7 +238,12 @@ async fn with_the_withdrawn<S: StateMachine>(
             all.insert(machine, Report { withdrawn: true, ..*report });
         }
     }
-    if matches!(decide(size, &all), Decision::Start(_)) { all } else { reports }
+    let may_fence = S::RECORD.is_some() && (is_overdue || all.len() == size);
+    let mut allowed = [Rules::OfTheDisks].into_iter().chain(may_fence.then_some(Rules::Fenced));
+    match allowed.find(|rules| matches!(rules.decide(size, &all), Decision::Start(_))) {
+        Some(rules) => (all, rules),
+        None => (reports, Rules::OfTheDisks),
+    }
 }
 
 /// Says whom this replica is waiting for, why they have not answered, and what the operator can do.
@@ -326,7 +355,11 @@ async fn cold_start<S: StateMachine>(
     node: &Arc<Node<S>>,
     polled: Reports,
     winner: MachineId,
+    rules: Rules,
+    failures: &BTreeMap<MachineId, io::Error>,
 ) -> Result<(), Obstacle> {
+    let needs_record = S::RECORD.is_some()
+        && (rules == Rules::Fenced || record::is_needed(node.peers.machines.len(), &polled));
     let invited = polled.keys().copied().collect();
     if let Err(refusal) = confirm_address(node, &invited).await {
         return refusal.map_or(Ok(()), Err);
@@ -340,6 +373,8 @@ async fn cold_start<S: StateMachine>(
             None => return Ok(()),
         }
     }
+    // The record checks the coordinator's own log.
+    must_copy |= needs_record && winner != node.peers.me;
     if must_copy && !polled.get(&node.peers.me).is_some_and(|mine| mine.may_copy(&polled[&winner])) {
         return Err(copy_failed(node, winner, "this disk holds another history"));
     }
@@ -358,7 +393,9 @@ async fn cold_start<S: StateMachine>(
     }
 
     // Giving up at any point is safe: each machine that has promised goes back to polling, and joins or starts whatever it then finds.
-    let Some((generation, reports, mut plan)) = gather_promises(node, polled).await else { return Ok(()) };
+    let Some((generation, reports, mut plan)) = gather_promises(node, polled, rules).await else {
+        return Ok(());
+    };
     let (me, best) = (node.peers.me, &reports[&plan.winner]);
     if plan.winner != me && (must_copy || best.withdrawn) {
         let mine = reports.get(&me).filter(|mine| mine.may_copy(best));
@@ -370,6 +407,13 @@ async fn cold_start<S: StateMachine>(
             return Ok(());
         }
         plan.winner = me;
+    }
+    if needs_record {
+        let Some(store) = node.store().filter(|_| plan.winner == me) else { return Ok(()) };
+        store.consult_record((rules == Rules::Fenced).then_some(generation)).await.map_err(|why| {
+            let wait = describe_wait(&node.peers, &failures.keys().copied().collect(), failures);
+            Obstacle { what: format!("{wait}. It cannot go on alone, since {why}"), pause: FAILED_COPY_PAUSE }
+        })?;
     }
     begin(node, generation, &reports, plan).await;
     Ok(())
@@ -387,9 +431,11 @@ fn copy_failed<S: StateMachine>(node: &Node<S>, winner: MachineId, why: impl Dis
 async fn gather_promises<S: StateMachine>(
     node: &Arc<Node<S>>,
     polled: Reports,
+    rules: Rules,
 ) -> Option<(Generation, Reports, Plan)> {
     let unix_ms = std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let generation = next_generation(&polled, unix_ms, u64::from_le_bytes(random()));
+    let generation = if rules == Rules::Fenced { generation.fenced() } else { generation };
     let invited: Machines = polled.keys().copied().collect();
     let promises = polled.into_iter().map(|(machine, polled)| {
         let request = Request::Promise { generation, invited: invited.clone(), polled: polled.into() };
@@ -401,7 +447,7 @@ async fn gather_promises<S: StateMachine>(
         }
     });
     let reports: Reports = join_all(promises).await.into_iter().collect::<Option<_>>()?;
-    let Decision::Start(plan) = decide(node.peers.machines.len(), &reports) else { return None };
+    let Decision::Start(plan) = rules.decide(node.peers.machines.len(), &reports) else { return None };
     let plan = plan.preferring(node.peers.me, &reports);
 
     // Each who promised must prove, with every id stopped, to be the process that speaks for its machine. A connection may

@@ -27,9 +27,10 @@ use crate::disk::checkpoint::{Manifest, Progress, SnapshotStore, StoredPart};
 use crate::disk::folder::Folder;
 use crate::disk::is_damage;
 use crate::disk::wal::Wal;
-use crate::ids::NodeId;
+use crate::ids::{Generation, NodeId};
 use crate::locks::{Mutex, RwLock};
 use crate::raft::{self, Action, Entry, StoredMembership};
+use crate::record::Candidate;
 use crate::{Part, StateMachine};
 
 /// What it takes to open a store.
@@ -232,6 +233,24 @@ impl<S: StateMachine> Store<S> {
             pending,
             standing: self.log.standing(),
         }
+    }
+
+    /// Has the group's [record](crate::record), if any, check this log, in which no Raft id may run meanwhile.
+    pub async fn consult_record(self: &Arc<Self>, fenced_for: Option<Generation>) -> Result<(), String> {
+        let (Some(consult), store) = (S::RECORD, self.clone()) else { return Ok(()) };
+        let consulting = blocking(move || {
+            store.restore()?;
+            let owned = store.state.read();
+            let applied = store.progress.borrow().applied;
+            let command = |entry: &Entry| match &entry.payload {
+                EntryPayload::Normal(Action::Command(bytes)) => Some(bytes.clone()),
+                _ => None,
+            };
+            let commands = store.log.entries().since(applied.next_index()).filter_map(command).collect();
+            let candidate = Candidate { commands, history: store.report().history(), fenced_for };
+            Ok(consult(&owned.state, &store.site.context, candidate))
+        });
+        consulting.await.map_err(|error| error.to_string())?.await
     }
 
     fn note_if_vital(progress: &mut Progress, entry: &Entry) {

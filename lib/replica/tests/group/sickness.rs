@@ -426,19 +426,6 @@ fn a_cold_start_hears_a_hung_machine_that_only_another_hung_machine_names() {
     });
 }
 
-#[test]
-#[ignore = "known issue R4b"]
-#[should_panic(expected = "two healthy replicas saved nothing")]
-fn known_issue_r4b_a_machine_that_was_removed_returns_while_the_disk_of_another_hangs() {
-    on_a_disk_that_can_hang(async |group, disk| {
-        group.kill(&[2]).await;
-        group.until_voters(&[0, 1]).await;
-        disk.set_syncs(Syncs::Hang);
-        group.start(2).await;
-        demand_service(group, 1).await;
-    });
-}
-
 #[tokio::test]
 async fn a_cold_start_goes_on_although_the_machine_with_the_best_log_cannot_dial() {
     let group = Group::running(3, RARELY).await;

@@ -17,7 +17,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 use transport::Bytes;
 
-use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
+use crate::{
+    disks::{back_up, copy},
+    stage::{Stage, cut_power, eventually, hours, job, slot},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f7_power_cuts_under_load_and_during_recovery_lose_nothing() {
@@ -91,9 +94,11 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
 
     cut_power(stage.cluster.processes());
     let is_gone = |process: &Process| gone.iter().any(|gone| gone.node() == process.node());
+    // Without all four witnesses, the group cannot go on by itself.
+    let witness = stage.all(Role::Witness)[0];
     let slow = stage.all(Role::Aggregator).into_iter().find(|process| !is_gone(process)).unwrap();
     for process in stage.cluster.processes() {
-        if !is_gone(process) && process.node() != slow.node() {
+        if !is_gone(process) && ![slow.node(), witness.node()].contains(&process.node()) {
             process.start().unwrap();
         }
     }
@@ -134,6 +139,75 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
         stage.all(process.node().role).iter().find(|other| other.node() != process.node()).unwrap().kill();
     }
     stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn v8_a_group_goes_on_by_itself_after_a_power_cut_from_which_its_leader_never_returns() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.recover().await;
+    let [gone, ..] = stage.aggregators().await;
+    cut_power(stage.cluster.processes());
+    stage.cluster.present().filter(|it| it.node() != gone.node()).for_each(|it| it.start().unwrap());
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    assert!(stage.is_unverified(1).await, "no witness kept running");
+
+    stage.recover().await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(3).await;
+}
+
+/// Only A and C have the last uploads. A's disk goes back, and C is late.
+#[tokio::test(flavor = "multi_thread")]
+async fn v8_it_still_waits_if_the_absent_machine_has_the_only_copy_of_an_upload() {
+    let stage = Stage::start().await;
+    stage.recover().await;
+    back_up(&stage, Role::Aggregator, "earlier").await;
+    let [a, b, c] = stage.aggregators().await;
+    b.kill();
+    stage.save_some().await;
+    cut_power([a, c]);
+    fs::remove_dir_all(a.data_folder()).unwrap();
+    fs::rename(a.data_folder().with_file_name("earlier"), a.data_folder()).unwrap();
+    [a, b].iter().for_each(|process| process.start().unwrap());
+    stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
+
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+/// Afterwards, A and an old disk of B know only that C was removed, and must not go on without it.
+#[tokio::test(flavor = "multi_thread")]
+async fn r4b_a_machine_that_was_removed_stands_in_for_a_hung_disk_and_nothing_is_lost() {
+    let stage = Stage::on_volatile_disks().await;
+    stage.recover().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    stage.save_some().await;
+    let backup = b.data_folder().with_file_name("backup");
+    b.pause();
+    copy(&b.data_folder(), &backup);
+    b.resume();
+    stage.save_some().await;
+
+    stage.disks.of_node(a).unwrap().set_syncs(Syncs::Hang);
+    c.start().unwrap();
+    stage.save_some().await;
+
+    cut_power([a, b, c]);
+    stage.disks.of_node(a).unwrap().set_syncs(Syncs::Work);
+    fs::remove_dir_all(b.data_folder()).unwrap();
+    fs::rename(backup, b.data_folder()).unwrap();
+    [a, b].iter().for_each(|process| process.start().unwrap());
+    stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
+    stage.recover().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
@@ -376,6 +450,15 @@ async fn a_rolling_restart_works_while_a_replacement_waits_for_its_endorsers() {
 /// The disks of B and C are never touched.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_that_was_declared_lost_and_returns_on_its_old_disk_excuses_no_other() {
+    bring_back_a_lost_machine(|_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn m2_nor_does_it_if_no_machine_remembers_that_it_was_declared_lost() {
+    bring_back_a_lost_machine(|stage| stage.block(&stage.all(Role::Aggregator), [])).await;
+}
+
+async fn bring_back_a_lost_machine(meanwhile: impl FnOnce(&Stage)) {
     let stage = Stage::start().await;
     stage.recover().await;
     let [a, b, c] = stage.aggregators().await;
@@ -396,6 +479,7 @@ async fn a_machine_that_was_declared_lost_and_returns_on_its_old_disk_excuses_no
     cut_power([a, c]);
     fs::remove_dir_all(a.data_folder()).unwrap();
     fs::rename(backup, a.data_folder()).unwrap();
+    meanwhile(&stage);
     [a, b].iter().for_each(|process| process.start().unwrap());
     sleep(Duration::from_secs(3)).await;
     stage.recover().await;

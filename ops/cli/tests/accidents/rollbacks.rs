@@ -195,7 +195,7 @@ async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_a_rollback_of_two_disks_is_reported_though_the_good_one_is_away_at_first() {
+async fn k5_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at_first() {
     let stage = Stage::start().await;
     let [a, b, c] = stage.aggregators().await;
     c.kill();
@@ -215,10 +215,11 @@ async fn f13_a_rollback_of_two_disks_is_reported_though_the_good_one_is_away_at_
         fs::rename(copy, disk).unwrap();
     }
     [a, b, stage.all(Role::Front)[0]].iter().for_each(|process| process.start().unwrap());
-    stage.deliver(&stage.seal().await).await;
+    stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
     stage.recover().await;
+    stage.save_some().await;
     stage.go_to(4).await;
-    assert_lost(&stage, 1).await;
+    stage.assert_whole(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

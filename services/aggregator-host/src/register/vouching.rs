@@ -14,7 +14,10 @@ use protocol::Generation;
 use tokio::time::Instant;
 use witness_client::watermarks::Contact;
 
-use super::Heard;
+use super::{
+    Heard,
+    record::{is_vouched_for, unsealed},
+};
 use crate::node::{Node, Setback};
 
 /// How long the last witness is given, once a quorum has answered.
@@ -41,7 +44,8 @@ pub(super) async fn may_write(node: &Node, ours: Generation) -> Result<bool, Set
         return Ok(false);
     }
     let slots = node.replica.read(|state| {
-        let vouched = answers().filter(|it| it.contact != Contact::Never).filter_map(|it| it.held);
+        let vouched =
+            answers().filter_map(|it| it.held.filter(|held| is_vouched_for(*held, it.contact))).map(unsealed);
         if state.watermark().generation != ours {
             None
         } else if are_enough(vouched.clone().count()) {

@@ -281,6 +281,11 @@ impl History {
         }
     }
 
+    /// How far each generation had got, of those that cause no doubt.
+    pub fn ends(&self) -> impl Iterator<Item = Watermark> {
+        self.past.iter().copied().chain([self.now])
+    }
+
     pub fn note_new_leader(&mut self) {
         self.leaps_due += 1;
     }

@@ -7,6 +7,7 @@ mod checkpoint;
 mod closing;
 mod enclave_state;
 mod history;
+mod holdings;
 mod kept;
 mod keys;
 mod outages;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{
     closing::CloseStatus,
     enclave_state::role_of_cells,
+    holdings::Holdings,
     keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
     releases::{HeldDraft, Piece},
 };
@@ -44,7 +46,7 @@ use self::{
     kept::Kept,
     keys::{HeldKey, SealingKeys},
 };
-use crate::keyring::Keyring;
+use crate::{keyring::Keyring, register::Record};
 
 pub(crate) struct State {
     group: GroupId,
@@ -81,6 +83,8 @@ pub(crate) struct Context {
     pub enclave: Enclave,
     pub keyring: Arc<Keyring>,
     pub day_in_use: DayInUse,
+    /// Only tests of the state alone have none.
+    pub record: Option<Record>,
 }
 
 /// Each is idempotent: applying it a second time does no harm.
@@ -205,10 +209,22 @@ impl State {
     }
 }
 
+/// What the ledger and the witnesses call a generation.
+fn name(replica::Generation { number, tag }: replica::Generation) -> Generation {
+    Generation { number, nonce: tag }
+}
+
 impl StateMachine for State {
     type Context = Context;
     type Command = Command;
     type Reply = Reply;
+
+    const RECORD: Option<replica::record::Consult<Self>> = Some(|state, context, candidate| {
+        let (record, holdings) = (context.record.clone(), Holdings::of(state, candidate));
+        Box::pin(async move {
+            record.ok_or("it has no witnesses")?.check(holdings).await.map_err(|why| why.to_string())
+        })
+    });
 
     fn new(context: &Context) -> Self {
         context.day_in_use.set(None);
@@ -296,7 +312,6 @@ impl StateMachine for State {
     }
 
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
-        let name = |replica::Generation { number, tag }| Generation { number, nonce: tag };
         self.history.begin(name(generation));
         if !self.keys.is_empty() {
             self.history.note_inherited_keys();

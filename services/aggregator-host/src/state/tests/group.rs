@@ -86,6 +86,7 @@ impl Group {
             enclave,
             keyring,
             day_in_use: Default::default(),
+            record: None,
         };
         let mut group =
             Self { id, state: State::new(&context), context, chip, folder, disk: BTreeMap::new() };
