@@ -10,7 +10,10 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +44,8 @@ pub struct IssuanceLog {
     /// How much of each file is whole, and synced.
     lengths: Mutex<BTreeMap<RegisterName, u64>>,
     term: Mutex<FencingToken>,
+    /// How many pages [`Self::finds_damage`] has read.
+    scrubbed: AtomicUsize,
 }
 
 impl IssuanceLog {
@@ -58,7 +63,7 @@ impl IssuanceLog {
         // A term that is damaged is lost, as lines are, and the issuer gives it again.
         let line = read_if_present(&folder.join(TERM_FILE)).map_err(io::Error::other)?.unwrap_or_default();
         let term = Self::records(&line).next().copied().map(FencingToken).unwrap_or_default();
-        Ok(Self { folder: folder.into(), lengths: lengths.into(), term: term.into() })
+        Ok(Self { folder: folder.into(), lengths: lengths.into(), term: term.into(), scrubbed: 0.into() })
     }
 
     /// Does that again, after a read has failed. Whoever has chosen a file's lines must then go on in a new one, since other
@@ -67,6 +72,28 @@ impl IssuanceLog {
         let lengths = cut_at_damage(&self.folder)?;
         *self.held() = lengths;
         Ok(())
+    }
+
+    /// Reads the next page of all the files in turn, so that damage is found before the lines are needed.
+    pub fn finds_damage(&self) -> bool {
+        let pages = |(name, length)| (0..length).step_by(Self::PAGE_BYTES).map(move |at: u64| (name, at));
+        let pages = Vec::from_iter(self.lengths().into_iter().flat_map(pages));
+        let Some(next) = self.scrubbed.fetch_add(1, Relaxed).checked_rem(pages.len()) else { return false };
+        let (name, at) = pages[next];
+        let is_damage = |error: io::Error| {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+        };
+        // The file may have been forgotten meanwhile.
+        self.read(name, at).is_err_and(is_damage) && self.length(name) > 0
+    }
+
+    /// Each file's length in a copy, which is first cut off at any damage that it [finds](Self::finds_damage). The issuer asks
+    /// this every few seconds, and sends what is missing.
+    pub fn scrubbed_lengths(&self) -> io::Result<BTreeMap<RegisterName, u64>> {
+        if self.finds_damage() {
+            self.reopen()?;
+        }
+        Ok(self.lengths())
     }
 
     /// Refuses `term` if a higher one was ever admitted, and returns that. An admission outlives a power cut.

@@ -240,8 +240,15 @@ impl Copies {
 
     /// Resolves when we should catch up again because our own files are damaged, while the others still have those lines.
     pub async fn until_damaged(&self) {
+        let mut scrubbed_at = Instant::now();
         while !self.is_damaged.load(SeqCst) || self.is_shut_out() {
             sleep(RETRY_PAUSE).await;
+            if scrubbed_at.elapsed() >= CHECK_EVERY {
+                let files = self.files.clone();
+                self.is_damaged
+                    .fetch_or(spawn_blocking(move || files.finds_damage()).await.unwrap_or(false), SeqCst);
+                scrubbed_at = Instant::now();
+            }
         }
     }
 

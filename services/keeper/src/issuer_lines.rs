@@ -44,7 +44,8 @@ pub(crate) fn router(setup: &KeeperSetup) -> Router {
 }
 
 async fn lengths(State(shared): State<Shared>, uri: Uri, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
-    let list = |files: &IssuanceLog| postcard::to_stdvec(&files.lengths()).map_err(io::Error::other);
+    let list =
+        |files: &IssuanceLog| postcard::to_stdvec(&files.scrubbed_lengths()?).map_err(io::Error::other);
     shared.for_issuer(&headers)?.on_disk(&uri, list).await
 }
 

@@ -40,7 +40,7 @@ pub(crate) fn router(data_folder: &Folder) -> Router {
 }
 
 async fn lengths(State(shared): State<Shared>, uri: Uri) -> Result<Vec<u8>, Problem> {
-    shared.on_disk(&uri, |registers| Ok(encode(&registers.lengths()))).await
+    shared.on_disk(&uri, |registers| Ok(encode(&registers.scrubbed_lengths()?))).await
 }
 
 async fn read(

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::Write,
     path::{Path, PathBuf},
 };
 
@@ -44,4 +45,21 @@ fn a_witness_that_can_keep_no_copy_is_blamed() {
     fs::write(witness.data_folder().join("issuer"), "in the way").unwrap();
     witness.start().unwrap();
     until_status_blames(&stage.site, &["issuer-1: its register", &witness.node().address(Service::Main)]);
+}
+
+#[test]
+fn lg4_a_flipped_bit_in_any_copy_is_mended_before_the_copy_is_needed() {
+    let stage = Stage::serving("");
+    stage.check_in();
+    let folder = |name| stage.cluster.process(name).unwrap().data_folder();
+    let own = files_in(&folder("issuer-1")).remove(0);
+    let copy = |name| folder(name).join("issuer").join(own.file_name().unwrap());
+    for file in [copy("ledger-3"), copy("witness-2"), own.clone()] {
+        let first_byte = || fs::read(&file).ok()?.first().copied();
+        let good = eventually(|| first_byte().ok_or("it has no copy".into()));
+        fs::File::options().write(true).open(&file).unwrap().write_all(&[good ^ 1]).unwrap();
+        eventually(|| {
+            first_byte().filter(|it| *it == good).ok_or(format!("{} is not mended", file.display()))
+        });
+    }
 }
