@@ -179,6 +179,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Jobs that were compiled wrongly](jobs-that-were-compiled-wrongly.md)
 - [The console draws what it is given](the-console-draws-what-it-is-given.md)
 - [The work that CI refused](the-refused-work.md)
+- [A cold start consults the witnesses](a-cold-start-consults-the-witnesses.md)
 - [What a row lacks](what-a-row-lacks.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
@@ -720,6 +721,10 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RS16: a dead group that was drained took two more days with it](bug-rs16-a-dead-group-took-later-hours.md)
 - [RS17: on the last endorsed day, the lead went round and no slow draft ended](bug-rs17-the-lead-went-round-during-a-sort.md)
 - [RS18: the import took its endorsers from one replica's old file](bug-rs18-the-import-took-an-old-files-endorsers.md)
+- [JN11: the log's key can sign one size twice](bug-jn11-one-size-signed-twice.md)
+- [K8's rest: a spent token is forgotten with its group's disks](bug-k8-a-spent-token-is-forgotten.md)
+- [KD23: a far larger fleet was thought to lose a large job's release](bug-kd23-a-large-fleet-gives-up-no-release.md)
+- [KD32: openraft has fixes that are in no release](bug-kd32-unreleased-fixes-in-openraft.md)
 - [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)

@@ -23,3 +23,13 @@ The judges' new excuse was too wide, and let a stuck release pass. That is fixed
 
 Two things were only read, and are left as they are. `releases()` in `promises/play.py` still demands a final answer, which is the stricter rule. And `crates/checker/src/answers.rs` still excuses an answer that changes between
 `lost` and numbers, but only after *every* server has lost its disk, the witnesses too. The log can then lose the charge itself, so this fix does not make that excuse needless. The loss of the ledger's disks excuses no such change.
+
+## An end to `pending`
+An independent test of `0a02a54c` saw 111 releases stay pending after restores, of which 70 had been served.
+
+No server knows every front, so none can find that all lack the numbers. A deadline would bring this bug back whenever a front returned late. The operator's topology does name them.
+So `tally release give-up` asks every front, the ledger and each release's group, and refuses while any such server is down. It logs a nonce that follows from the release, and from then on every front says `lost`.
+
+**Test.** `k23_*`, in `accidents`.
+
+**Cost.** It takes a command, which `tally status` names. It is final, even if a disk with the numbers turns up later.

@@ -37,3 +37,7 @@ For K5, its test was run again, and the order in which the good disk and the wit
 
 The fix broke the setting-up of `a_stale_or_empty_disk_does_not_bring_back_a_declaration_of_loss`, in `model`, which had a replacement cold-start beside one whole disk. The replacement now joins through the leader.
 The test demands the same at its end, and still fails if a restart keeps a declaration.
+
+## The good disk is now awaited
+
+[A cold start that does without a machine asks the witnesses first](a-cold-start-consults-the-witnesses.md), so K5's story loses nothing. Its test is now `k5_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at_first`.

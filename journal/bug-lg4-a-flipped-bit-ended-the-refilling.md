@@ -13,4 +13,9 @@ Its status names each replica and witness that lacks lines.
 
 **Cost.** Requests wait while it catches up.
 
-**What it does not cover.** Nothing reads the copies to look for rot, so damage is found only when a copy is needed. A copy that is lost between two of the issuer's checks shows up to five seconds late.
+**What it does not cover.** A copy that is lost between two of the issuer's checks shows up to five seconds late.
+
+## Looking for rot
+
+At first nothing read the copies, so damage was found only when one was needed. Now each holder reads one more page of 1 MiB every five seconds. A copy is cut off at damage, and the issuer sends the rest again. The test is `issuers_copies::lg4_*`.
+A pass takes about 85 minutes for each GiB. It reads through the kernel's cache, so rot beneath a cached page is found only once that page has been evicted.

@@ -19,3 +19,11 @@ pass still makes the replica rebuild, and the log, which every checkpoint replac
 
 With the scrub taken out, the test fails. By reading, a part is replaced only under the shelf's lock and only if the newest checkpoint still has it, a peer verifies its copy before it sends it, and every frozen part of an aggregator's chunks
 or the ledger's blobs fits in one message. The manifest and the log's head are not read again, any more than the log is. Damage shows only as a warning in the log. Nothing else was found.
+
+## The log, its head and the manifest
+
+A review of `0a02a54c` noted that these were still read only at a start. The scrub now reads them too. The head and the manifest are written anew from memory. After damage to a segment, the replica starts a new one, takes a checkpoint and purges the old.
+
+**Test.** `q2_*`, in `replica`'s `group`, damages another of the three on each machine.
+
+**Cost.** Each pass also reads the log from the disk, at the same pace, with one segment of up to 64 MiB in memory.

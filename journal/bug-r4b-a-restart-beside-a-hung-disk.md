@@ -104,3 +104,6 @@ It was not built. That needs a register of generations at the witnesses, for the
 The next step is an exhaustive search in `restart`, with four witnesses of which one forgets, and with the reads and writes as separate steps.
 
 A second reading found that this section claims no more than its table shows. The copy of the walks was not kept, so the figures were not reproduced.
+
+## The rest is fixed
+[The record was built](a-cold-start-consults-the-witnesses.md). `r4b_*`, in `accidents`, replaces the expected failure, and goes on to play the first story.

@@ -1,6 +1,6 @@
 # R8l: an idle copy can still cost the open hours
 
-Two of its three cases are open. It is what the fix of [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md) left, and version 0.1 has it too.
+One of its three cases is open: the first in the table. It is what the fix of [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md) left, and version 0.1 has it too.
 
 **How it shows.** A copy of a group is started from a backup, and takes no upload. The group later reports its open hours lost, although at most one of its machines is bad and a good disk holds every upload that was acknowledged.
 That is against P1. No release is short.
@@ -10,7 +10,7 @@ That is against P1. No release is short.
 | The backup holds an upload that the group never committed, and the copy's disk replaces one of the group's | The copy commits that upload, so its disk has a vital entry that the others lack | The disks are the same as if the copy had acknowledged that upload. Only the witnesses could tell, and a cold start does not ask them |
 | The copy reaches the group's witnesses, and takes over its register | Its first watermark has replaced the group's | That watermark must stand for whatever receipts the copy inherited or gave |
 
-**Tests.** `known_issue_r8l_*` in `replica` has `decide` judge the reports of three real stores, and is expected to fail. The second case has no such test. Nodes have neither: see [JN2](bug-jn2-a-running-copy-logged-losses.md).
+**Tests.** `known_issue_r8l_*` in `replica` has `decide` judge the reports of three real stores, and is expected to fail. Nodes have neither: see [JN2](bug-jn2-a-running-copy-logged-losses.md).
 
 ## The case that is fixed
 The copy's disk replaced one of the group's, and hung during the next cold start. A disk that hangs cannot be set aside, so `decide` passed no log over, and beside a good disk that was behind, the copy won.
@@ -21,3 +21,17 @@ It now waits for the hung disk, but only when it would otherwise have passed an 
 A second reader looked for a loss that version 0.1 reported and that the fix hides, with at most one forgetful witness. This was by reading, and found none.
 A true alarm gives way only after most disks were put back to before it. If the alarm's generation had not replaced a witness's watermark, that still covers the lost receipts. If it had, the new one names a generation that the kept history lacks.
 `check_watermark` doubts the open slots in both cases, and a new generation closes nothing before it has judged a quorum.
+
+## The copy that reaches the witnesses
+
+**Cause.** Whichever generation started later took the register, although the earlier was running and had every upload.
+
+**Fix.** Only a leader repeats an unchanged watermark, once a second, and a keeper says whether it was written in the last 2.5 s. A generation writes nothing while two keepers say so of an earlier one, and its status says to stop one of the two.
+The time decides only who waits. If the group falls silent the copy takes over, and that is a restore, which is reported as before.
+Binding the register to the machines' identities was the other proposal. A trial that copies a machine's whole folder has those too, and a true restore to new machines would need one more command.
+
+**Test.** `r8l_a_copy_from_a_backup_takes_nothing_from_a_group_that_is_running`, in `attacks`.
+
+**Cost.** After a cold start, the first receipt comes no sooner than 2.5 s after the last generation's last write.
+
+**The first case stays.** The witnesses could say that the copy's upload got no receipt. But a copy with its own witnesses may have given one, and the tests of A22 demand that its disk be believed then. The two disks are alike.

@@ -12,4 +12,4 @@ Found by an independent test of `0a02a54c`.
 
 **Cost.** None.
 
-**What it does not cover.** A Raft replica's own checkpoint does not store that note. A group that restarts with no news of the log after its last checkpoint has the entries, and no proof of them.
+**What it left at first.** A Raft replica's own checkpoint did not store that note. So a group that restarted with no news of the log had the entries, and no proof of them. The note now follows the outline, where earlier releases pass over it. The test is `rs20_*`, in `aggregator-host`.

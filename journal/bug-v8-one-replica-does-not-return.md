@@ -16,3 +16,7 @@ The two that answer look exactly the same whether that happened or not. So any r
 ## The attempt to break it
 
 By reading, the argument holds: the two disks that answer are the same in both stories. A machine that falls silent less than 60 s before another restarts is the same case, and `docs/accidents.md` says so.
+
+## A fix was possible
+
+The argument holds only for a rule that goes by the group's disks. [A cold start now consults the witnesses](a-cold-start-consults-the-witnesses.md). The tests are `v8_*`, in `accidents`.

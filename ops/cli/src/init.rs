@@ -123,7 +123,7 @@ pub fn run(
 /// What it gives up, against keeping everything at the witnesses.
 fn cost_of(placement: Placement) -> Option<String> {
     let short = "No receipt waits for the witnesses. In exchange, if a group and two keepers are all restored from backups, a \
-                 release can silently lack about ten minutes of uploads, so never back the keepers up.";
+                 release is marked `unverified`, and can lack about ten minutes of uploads, so never back the keepers up.";
     let stranded = "Stock witnesses keep no entries. If the ledger and two keepers all lose their disks or are restored, the log \
                     stops until someone returns its witnessed entries, and for ever if nobody has them. If the issuer's disk \
                     goes too, an account can get a second token. Nor does a stock witness notice that its own disk is old.";

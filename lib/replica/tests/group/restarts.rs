@@ -383,3 +383,23 @@ async fn f13_a_disk_that_is_passed_over_still_shows_the_loss_of_its_commits() {
     let names_it = |loss: &Loss| matches!(loss, Loss::Of(lost) if lost.contains(&recovery));
     assert!(losses.iter().flatten().any(names_it), "its loss was not reported: {losses:?}");
 }
+
+/// The cut-off leader's last entries were never committed. They end before the checkpoint that it is sent, or beyond it.
+#[tokio::test]
+async fn kd32_a_checkpoint_replaces_a_conflicting_tail_for_good() {
+    for tail in [3, 2000] {
+        let group = Group::running(3, OFTEN).await;
+        let [a, b, c] = group.by_role().await;
+        group.network.isolate(a);
+        futures_util::future::join_all((0..tail).map(|_| group.try_write(a, 100))).await;
+        for machine in [b, c] {
+            group.write_past_a_purge(machine).await;
+        }
+        group.network.heal();
+        group.check_nothing_lost().await;
+        group.kill_all().await;
+        group.start_all().await;
+        group.check_nothing_lost().await;
+        assert_eq!(group.set_aside(a), 0);
+    }
+}

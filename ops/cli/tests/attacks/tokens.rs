@@ -392,6 +392,32 @@ fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss
     assert_eq!(operator.release(&job(), job().slots).err(), Some(front::api::ReleaseStanding::Lost));
 }
 
+/// The only record of the tokens that were spent is on the disks that are lost.
+#[test]
+#[should_panic(expected = "one token has counted twice")]
+fn known_issue_k8_a_token_whose_hour_is_out_counts_no_more_after_its_group_has_lost_its_disks() {
+    let job = edited(|job| (job.slots, job.releases[0].length) = (hours(0, 6), 1));
+    let shape = Shape { tokens: true, ..Shape::default() };
+    let operator = Setup { shape, jobs: vec![job.clone()], ..Setup::default() }.start();
+    let before = Stuffer::new(&operator);
+    let token = before.buy("mallory", 0, DAY);
+    operator.group().save(&[before.seal(0, 0, 1, &token)]);
+    operator.advance_to(2);
+    assert_eq!(operator.release(&job, hours(0, 1)).map(|it| uploads(&it)), Ok(once_each([1])));
+
+    operator.roll_back(&[(); 3].map(|()| files::Files::new()));
+    operator.group().start();
+    let offer = find("a new key", || {
+        let offer = operator.catalog().current_offer(hours(3, 1).start).cloned();
+        offer.filter(|it| it.offer().keys != before.offer.offer().keys)
+    });
+    operator.group().follow(&operator.advance_to(3));
+    operator.group().deliver(&[Stuffer { offer, ..before }.seal(0, 3, 2, &token)]);
+    operator.advance_to(5);
+    let later = operator.release(&job, hours(3, 1)).map(|it| uploads(&it));
+    assert_ne!(later, Ok(once_each([2])), "one token has counted twice");
+}
+
 #[test]
 fn a31_an_issuer_with_a_key_for_one_phone_gets_no_upload_out_of_it() {
     let operator = start(1);

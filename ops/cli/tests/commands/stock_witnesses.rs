@@ -122,17 +122,41 @@ async fn f10_a_ledger_behind_stock_witnesses_takes_its_entries_from_the_keepers_
 
     stage.site.ok("refill-ledger");
     grow(&stage.site, 5..6).await;
-    let (mut roots, log) =
-        (std::collections::BTreeMap::new(), stage.site.deployment().trust().unwrap().ledger.log);
-    for request in stage.witnesses.iter().flat_map(|witness| witness.requests.lock().unwrap().clone()) {
-        let note = AddCheckpoint::parse(str::from_utf8(&request.body).unwrap()).unwrap().note;
-        let signed = Signed::verify(&note, &log, &Ed25519).unwrap().checkpoint().clone();
-        assert_eq!(
-            *roots.entry(signed.size).or_insert(signed.root),
-            signed.root,
-            "two were signed of one size"
-        );
+    stage.assert_one_root_for_each_size();
+}
+
+/// No witness hears of the first, and every disk that knew of it goes back.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue JN11"]
+#[should_panic(expected = "two were signed of one size")]
+async fn known_issue_jn11_no_size_is_signed_again_after_the_ledger_and_its_keepers_are_restored() {
+    let (mut stage, operators) = (Stage::with_three_up().await, [Role::Ledger, Role::Keeper]);
+    stage.cluster.wait_until_planned(crate::site::PATIENCE).await.unwrap();
+    // From here on, nobody else logs anything.
+    stage.cluster.present().filter(|it| !operators.contains(&it.node().role)).for_each(|it| it.kill());
+    let (ledger, nonce) =
+        (stage.site.deployment().ledger().unwrap(), |name: &str| [Entry::Nonce(Hash::of(name.as_bytes()))]);
+    persist(async || ledger.append(&nonce("shared")).await).await;
+    stage.witnesses.iter_mut().for_each(|witness| witness.process = None);
+    for process in operators.iter().flat_map(|role| stage.cluster.with_role(*role)) {
+        let data = process.data_folder().display().to_string();
+        process.pause();
+        copy(&data, &format!("{data}.old"));
+        process.resume();
     }
+    let largest = |stage: &Stage| stage.signed().map(|it| it.size).max();
+    let before = largest(&stage);
+    persist(async || {
+        _ = ledger.append(&nonce("first")).await;
+        (largest(&stage) > before).then_some(()).ok_or("it is not signed")
+    })
+    .await;
+
+    stage.with_folders_of(&operators, |data| copy(&format!("{data}.old"), data));
+    stage.cluster.present().filter(|it| !operators.contains(&it.node().role)).for_each(|it| it.kill());
+    stage.witnesses[..3].iter_mut().for_each(|witness| witness.start(&stage.site));
+    persist(async || ledger.append(&nonce("second")).await).await;
+    stage.assert_one_root_for_each_size();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -206,6 +230,28 @@ impl Stage {
         let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
         open(&cluster).await;
         Self { cluster, witnesses, phones: Newcomers::of(site.deployment()), site }
+    }
+
+    /// Every checkpoint that was sent to a witness.
+    fn signed(&self) -> impl Iterator<Item = tlog::Checkpoint> {
+        let log = self.site.deployment().trust().unwrap().ledger.log;
+        self.witnesses.iter().flat_map(|witness| witness.requests.lock().unwrap().clone()).map(
+            move |request| {
+                let note = AddCheckpoint::parse(str::from_utf8(&request.body).unwrap()).unwrap().note;
+                Signed::verify(&note, &log, &Ed25519).unwrap().checkpoint().clone()
+            },
+        )
+    }
+
+    fn assert_one_root_for_each_size(&self) {
+        let mut roots = std::collections::BTreeMap::new();
+        for signed in self.signed() {
+            assert_eq!(
+                *roots.entry(signed.size).or_insert(signed.root),
+                signed.root,
+                "two were signed of one size"
+            );
+        }
     }
 
     async fn check_in(&self) {

@@ -1,0 +1,10 @@
+# K8's rest: a spent token is forgotten with its group's disks
+
+This bug is open. Found by the attack A30.
+
+**How it shows.** A token counts, and its hour is released. The group then loses most of its disks. A cheat sends the token again in a later hour of that day, and it counts in that hour too. No one release has both, since any that spans them is lost.
+
+**Why it is not fixed.** Only the lost disks knew which tokens were spent. The new group sees the same bytes from a cheat as from a phone that has not uploaded yet, so it must take both or neither.
+Taking neither would lose the rest of the day for every honest phone, to stop one more upload from each cheating account. Keeping the spent tokens elsewhere would only name more disks whose loss does the same, and the issuer's register, which has eight copies, is such a case. Neither was built.
+
+**Test.** `known_issue_k8_*`, in `attacks`.
