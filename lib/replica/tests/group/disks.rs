@@ -301,8 +301,10 @@ async fn q2_bits_that_flip_in_a_log_its_head_and_a_manifest_are_mended_before_th
         fs::File::options().write(true).open(file).unwrap().write_all(&bytes).unwrap();
         Some(bytes)
     });
-    let are_mended = || victims.iter().zip(&damaged).all(|(file, bytes)| first_block(file) != *bytes);
-    group.until("each file is written anew or deleted", are_mended).await;
+    let are_mended = || victims.iter().zip(&damaged).skip(1).all(|(file, bytes)| first_block(file) != *bytes);
+    group.until("the head and the manifest are written anew", are_mended).await;
+    let last = group.status(0).applied;
+    group.until("the segment is given up", || group.replica(0).has_deleted(last)).await;
 
     group.kill_all().await;
     group.start_all().await;

@@ -408,13 +408,13 @@ fn known_issue_k8_a_token_whose_hour_is_out_counts_no_more_after_its_group_has_l
     operator.roll_back(&[(); 3].map(|()| files::Files::new()));
     operator.group().start();
     let offer = find("a new key", || {
-        let offer = operator.catalog().current_offer(hours(3, 1).start).cloned();
+        let offer = operator.catalog().current_offer(hours(3, 4).start).cloned();
         offer.filter(|it| it.offer().keys != before.offer.offer().keys)
     });
     operator.group().follow(&operator.advance_to(3));
     operator.group().deliver(&[Stuffer { offer, ..before }.seal(0, 3, 2, &token)]);
     operator.advance_to(5);
-    let later = operator.release(&job, hours(3, 1)).map(|it| uploads(&it));
+    let later = operator.release(&job, hours(3, 4)).map(|it| uploads(&it));
     assert_ne!(later, Ok(once_each([2])), "one token has counted twice");
 }
 

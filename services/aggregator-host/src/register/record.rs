@@ -68,6 +68,18 @@ impl Record {
             .map_err(|_| "the ledger does not show what it has logged")?
     }
 
+    /// Adds the ledger's news to `holdings`, and fails if they lack anything that it shows.
+    async fn read_ledger(&self, holdings: &mut Holdings) -> Result<(), Setback> {
+        let catalog = &mut holdings.catalog;
+        let (news, _) = self.ledger.follow(catalog.position().clone(), &catalog.trust().ledger).await?;
+        let entries = Vec::from_iter(news.entries().iter().filter_map(|entry| decode(entry).ok()));
+        catalog.advance(news);
+        if entries.iter().any(|entry| holdings.lack(entry)) {
+            return Err(format!("the ledger knows of {OLD_DISKS}").into());
+        }
+        Ok(())
+    }
+
     /// The first `needed` answers.
     async fn ask(&self, needed: usize) -> Result<Vec<Answer<'_>>, Setback> {
         let Register { witnesses, writer, kept_by, .. } = &*self.register;
