@@ -275,8 +275,14 @@ impl Stage {
         let backup = |process: &Process| process.data_folder().with_extension("backup");
         processes.iter().for_each(|process| process.pause());
         for process in &processes {
-            let copy = Command::new("cp").arg("-a").args([process.data_folder(), backup(process)]).status();
-            assert!(copy.unwrap().success());
+            // A rename that was under way may still end.
+            eventually("a copy", async || {
+                _ = std::fs::remove_dir_all(backup(process));
+                let copy =
+                    Command::new("cp").arg("-a").args([process.data_folder(), backup(process)]).status();
+                copy.unwrap().success().then_some(()).ok_or("it has failed")
+            })
+            .await;
         }
         processes.iter().for_each(|process| process.resume());
         self.save_some().await;
