@@ -30,8 +30,10 @@
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
 mod config;
+pub mod given_up;
 mod revocations;
 mod segments;
+pub mod unverified;
 
 use std::time::Duration;
 
