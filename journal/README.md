@@ -682,6 +682,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back](bug-lg7-old-role-tokens-came-back.md)
 - [RS6, JN12, KD8, JN13: revocations waited for the log](bug-rs6-kd8-revocations-waited-for-the-log.md)
 - [KD1, JO1, JN3: links between servers were plain HTTP](bug-kd1-links-were-plain-http.md)
+- [OP50 to OP53, OP55: what TLS and its upgrade broke](bug-op50-what-tls-broke.md)
 - [KD30, JN24, JO6, A35: smaller gaps in privacy](bug-kd30-jn24-jo6-a35-smaller-gaps-in-privacy.md)
 - [ED9, JO10: strangers' connections](bug-ed9-jo10-strangers-connections.md)
 - [RS14: an old `admin/` dropped the marks of lost machines](bug-rs14-an-old-folder-dropped-marks.md)

@@ -44,7 +44,7 @@ def proving(seed: bytes) -> tuple[str, ssl.SSLContext]:
         subject_name=x509.Name.from_rfc4514_string(f"CN={name}"),
         public_key=key.public_key(),
         serial_number=1,
-        not_valid_before=datetime.datetime(1975, 1, 1),
+        not_valid_before=datetime.datetime(1970, 1, 1),
         not_valid_after=datetime.datetime(4096, 1, 1),
     ).add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), critical=False)
     secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())

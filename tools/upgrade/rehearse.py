@@ -60,8 +60,12 @@ def restart_from_0_1(site: LocalDeployment) -> None:
     site.stop(*ledgers)
     site.start()
     eventually(lambda: demand_no_fault_but_probes(site))
-    others = [name for name in site.machines() if name not in witnesses + ledgers]
-    site.restart(*sorted(others, key=lambda name: not name.startswith("aggregator")))
+    aggregators = [name for name in site.machines() if name.startswith("aggregator")]
+    for name in aggregators:
+        site.stop(name)
+        site.start()
+        eventually(lambda: demand_no_fault_but_probes(site))
+    site.restart(*(name for name in site.machines() if name not in witnesses + ledgers + aggregators))
 
 
 def demand_no_fault_but_probes(site: LocalDeployment) -> None:

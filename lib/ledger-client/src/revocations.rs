@@ -82,3 +82,30 @@ pub fn heed_revocations<R: Clone, F: Future<Output = Option<Bytes>>>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::sync::watch;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_token_is_judged_before_most_replicas_have_answered_and_one_word_is_enough_to_refuse_it() {
+        let (revoked, (awake, asleep)) = (Revoked::default(), watch::channel(1));
+        let mut heeding = Box::pin(heed_revocations(revoked.clone(), vec![0, 1, 2], move |replica, _| {
+            let mut asleep = asleep.clone();
+            async move {
+                asleep.wait_for(|awake| replica < *awake).await.ok()?;
+                let stolen = Revoked::id(&Hash::of(b"stolen").to_string());
+                Some(encode(&Vec::from_iter((replica == 1).then_some(stolen))).into())
+            }
+        }));
+        _ = (&mut heeding).now_or_never();
+        assert!(revoked.until_asked().now_or_never().is_none());
+        awake.send_replace(2);
+        _ = (&mut heeding).now_or_never();
+        assert!(revoked.until_asked().now_or_never().is_some());
+        assert!(revoked.contains("stolen") && !revoked.contains("another"));
+    }
+}

@@ -25,7 +25,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A longer request is given the time of a page.
 const SHORT_REQUEST_BYTES: usize = 64 << 10;
 
-const VACANT: &str = "none";
+/// The [address](Seat::address) of a seat that no keeper has ever filled.
+pub const VACANT: &str = "none";
 
 /// The place of one keeper. Every list of seats must be in the same order.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -44,7 +44,7 @@ mod wire;
 
 pub use call::{Call, Machine};
 pub use caller::{Caller, Refusal};
-pub use client::{BadSeats, Driver, Keepers, NoAnswer, Seat};
+pub use client::{BadSeats, Driver, Keepers, NoAnswer, Seat, VACANT};
 pub use disk::{Condition, Disk, Draft, OpenError};
 pub use keeper::Keeper;
 pub use keys::{Keys, PublicKey, Scheme, Signature, Signed};

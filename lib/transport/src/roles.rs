@@ -206,6 +206,11 @@ impl Callers {
         request.map(|body| Body::new(Revocable { body, hash, revoked }))
     }
 
+    /// Every token follows from an operator's, and 0a02a54c logged the revocation of that one alone.
+    fn are_all_retired(&self) -> bool {
+        self.hashes_of(Party::Operator).map(|hash| self.revoked.has_hash(hash)).min() == Some(true)
+    }
+
     /// Whose token a request shows.
     pub fn identify(&self, headers: &HeaderMap) -> Result<Party, Problem> {
         let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
@@ -215,7 +220,7 @@ impl Callers {
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
         // Hashes are compared, so the time taken says nothing of use about a token.
         let hash = fingerprint(shown.as_bytes());
-        if self.revoked.has_hash(&hash) {
+        if self.revoked.has_hash(&hash) || self.known.contains_key(&hash) && self.are_all_retired() {
             return Err(refuse(
                 "revoked_token",
                 "that token was rotated away; use the newest copy of `admin/`",

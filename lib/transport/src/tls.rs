@@ -278,6 +278,8 @@ fn certify(seed: &[u8; 32]) -> (String, Arc<CertifiedKey>) {
     let mut leaf = CertificateParams::new([public.name()]).expect("it is a host's name");
     leaf.distinguished_name.push(DnType::CommonName, public.name());
     leaf.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    // A caller's clock may be as wrong as can be.
+    leaf.not_before = rcgen::date_time_ymd(1970, 1, 1);
     leaf.use_authority_key_identifier_extension = true;
     let leaf = leaf.signed_by(&public, &Issuer::new(public.as_root(), &secret)).expect("it is well formed");
     let secret = any_eddsa_type(&secret.serialized_der().into()).expect("it is an Ed25519 key");
@@ -291,4 +293,27 @@ fn pair(seed: &[u8; 32]) -> Ed25519KeyPair {
 fn signer(seed: &[u8; 32]) -> KeyPair {
     let der = pair(seed).to_pkcs8v1().expect("a key can be encoded");
     KeyPair::try_from(der.as_ref()).expect("it is an Ed25519 key")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::{
+        client::{WebPkiServerVerifier, danger::ServerCertVerifier},
+        pki_types::UnixTime,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_good_by_any_clock_that_linux_can_have() {
+        let ((name, certified), mut roots) = (certify(&[1; 32]), RootCertStore::empty());
+        roots.add(ServerKey::of(&[1; 32]).root().into()).unwrap();
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into());
+        let (verifier, name) = (verifier.build().unwrap(), ServerName::try_from(name).unwrap());
+        for now in [Duration::ZERO, Duration::from_nanos(u64::MAX)].map(UnixTime::since_unix_epoch) {
+            verifier.verify_server_cert(&certified.cert[0], &[], &name, &[], now).unwrap();
+        }
+    }
 }

@@ -146,7 +146,7 @@ async fn main() -> ExitCode {
         Command::Up(args) => up::run(args).await,
         Command::Console(args) => door::run(args).await,
         Command::Status(args) => status::run(args).await,
-        Command::Monitoring(args) => monitoring::run(&args),
+        Command::Monitoring(args) => monitoring::run(&args).await,
         Command::Build(command) => build::run(command).await,
         Command::Schema(command) => schema::run(command).await,
         Command::Sdk(command) => sdk::run(command),

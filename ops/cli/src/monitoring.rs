@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use deployment::{Node, Role, Service};
+use deployment::{Node, Operator, Role, Service};
 
 use crate::{files::read_text, output::say, target::Folder};
 
@@ -28,7 +28,7 @@ pub struct Args {
     folder: Folder,
 }
 
-pub fn run(args: &Args) -> Result<()> {
+pub async fn run(args: &Args) -> Result<()> {
     let deployment = args.folder.open()?;
     let (others, ours): (Vec<_>, Vec<_>) =
         deployment.topology()?.nodes().into_iter().partition(|node| node.role.is_outside());
@@ -51,7 +51,12 @@ scrape_configs:
     );
     for node in others {
         config += &format!("  - job_name: {:?}\n", format!("tally-{}", node.name));
-        if let Some(key) = deployment.server_key(&node)? {
+        if Operator::new(&deployment)?.is_keyless_relay(&node).await {
+            say!(
+                "{} does not run from its folder, so it is scraped in plain HTTP, with no token.",
+                node.name
+            );
+        } else if let Some(key) = deployment.server_key(&node)? {
             roots += &key.root_pem();
             config += "    scheme: https\n";
             config += &format!("    tls_config: {{ ca_file: servers.pem, server_name: {} }}\n", key.name());

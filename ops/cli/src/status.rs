@@ -127,6 +127,11 @@ pub async fn run(args: Args) -> Result<()> {
                 );
             }
         }
+        for (node, _) in &up {
+            if operator.is_keyless_relay(node).await {
+                say!("\n{} does not run from its folder, so its status was read in plain HTTP.", node.name);
+            }
+        }
         for machine in back {
             say!(
                 "\n{machine} votes, but still counts as lost, so a cold start would wait for every machine: run `tally machine replace {machine}`."

@@ -84,12 +84,17 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
     let earlier = path.try_exists()?.then(|| read_toml::<witness::Config>(&path)).transpose()?;
     // An old copy of `public/` must not bring plain text back.
     let has_refused = earlier.as_ref().is_some_and(|earlier| !earlier.plain_text.is_tolerated());
+    // Only the party knows that a peer is no keeper.
+    let vacant =
+        earlier.iter().flat_map(|it| it.peers.clone()).filter(|(_, address)| address == register::VACANT);
+    let peers =
+        nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).chain(vacant).collect();
     let config = witness::Config {
         plain_text: if has_refused { PlainText::Refused } else { plain_text },
         listen: machine.listens_at(node, Service::Main),
         folder: earlier.map_or(MachineFolder::relative_data(Role::Witness), |earlier| earlier.folder),
         clock_plan: None,
-        peers: nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
+        peers,
         name: key.name,
         seed: key.seed,
         segments_key: deployment.segments_key()?,

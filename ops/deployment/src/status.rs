@@ -212,6 +212,18 @@ impl Operator {
             .map(drop)
     }
 
+    /// Whether `node` is a relay whose status port has no TLS, as when another party runs it with no secret of ours. That port is
+    /// sent no token, and anyone may read it.
+    pub async fn is_keyless_relay(&self, node: &Node) -> bool {
+        let (crate::Role::Relay, Ok(Some(key))) = (node.role, self.deployment.server_key(node)) else {
+            return false;
+        };
+        let (client, address) =
+            (Client::to(key, transport::PlainText::Tolerated), node.address(Service::Status));
+        let answer = client.call(Method::GET, &address, "/livez", Bytes::new(), COMMAND_TIMEOUT).await;
+        answer.is_ok_and(|answer| answer.peer.is_none())
+    }
+
     fn client(&self, node: &Node) -> Result<Client> {
         let mut clients = self.clients.lock().expect("no holder panics");
         if let Some(known) = clients.get(node) {
@@ -220,6 +232,8 @@ impl Operator {
         let client = match node.role.party() {
             Some(server) => Client::holding(self.token.shown_to(server)),
             // These may belong to other parties, who are not to see any token.
+            None if node.role == crate::Role::Relay => (self.deployment.server_key(node)?)
+                .map_or_else(Client::plain, |key| Client::to(key, transport::PlainText::Tolerated)),
             None => (self.deployment.server_key(node)?)
                 .map_or_else(Client::plain, |key| Client::to(key, self.token.plain_text())),
         };

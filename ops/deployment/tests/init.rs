@@ -229,3 +229,18 @@ async fn a_node_whose_first_answer_is_lost_is_not_called_down() {
     let operator = deployment::Operator::new(&deployment).unwrap();
     operator.patient_statuses(&[witness]).await.remove(0).unwrap();
 }
+
+#[test]
+fn joining_again_keeps_the_mark_of_a_peer_that_is_no_keeper() {
+    let (root, mut topology) = (tempdir().unwrap(), local(Shape::default()));
+    let (party, file) = (root.path().join("party"), root.path().join("party/witness.toml"));
+    let machine = topology.machines.iter_mut().find(|it| it.name == "witness-1").unwrap();
+    machine.witness_key = Some(deployment::make_witness_key(&party, "witness-1").unwrap());
+    let made = init(&topology, root.path().join("made"), Options::default()).unwrap();
+    deployment::join_as_witness(&party, &made).unwrap();
+    let mut config: witness::Config = read_toml(&file).unwrap();
+    config.peers.insert("witness-4".into(), "none".into());
+    fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+    deployment::join_as_witness(&party, &made).unwrap();
+    assert_eq!(read_toml::<witness::Config>(&file).unwrap().peers, config.peers);
+}

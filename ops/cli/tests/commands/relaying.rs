@@ -170,3 +170,25 @@ fn probes_go_unanswered_while_the_gateway_cannot_open_uploads() {
     cluster.process("front-1").unwrap().restart().unwrap();
     eventually(|| has(logs(), "answers probes again"));
 }
+
+#[test]
+fn another_partys_relay_may_take_the_place_of_the_topologys() {
+    use deployment::Service::{Main, Status};
+    let stage = crate::stage::Stage::serving("");
+    let (site, node) = (&stage.site, stage.site.node("relay-1"));
+    stage.cluster.process("relay-1").unwrap().kill();
+    let (main, status, files) =
+        (node.address(Main), node.address(Status), "tally-local/machines/relay-1/relay-p256");
+    let mut relay = site.start(&format!(
+        "relay --listen {main} --listen-status {status} --certificate {files}.pem --key {files}.key"
+    ));
+    relay.wait_for("started");
+    assert!(stage.insist("status").contains("its status was read in plain HTTP"));
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    site.ok("monitoring monitor");
+    let prometheus = crate::prometheus::Prometheus::start(site, 15);
+    stage.runtime.block_on(crate::running::persist(async || {
+        anyhow::ensure!(!prometheus.query(r#"up{role="relay"} == 1"#).await?.is_empty(), "it is not scraped");
+        Ok(())
+    }));
+}

@@ -284,3 +284,32 @@ fn the_roles_tokens_are_rotated_while_two_witnesses_are_down() {
     stage.insist("status");
     stage.check_in();
 }
+
+/// As 0a02a54c left it: the log revokes only what the first operator showed the ledger.
+fn rotated_by_the_last_release() -> (Stage, RoleToken) {
+    let stage = Stage::serving("");
+    let old = stage.site.deployment().operator_token().unwrap();
+    stage.copy("tally-local", "backup");
+    ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
+    let (ledger, hash) = (
+        stage.site.deployment().ledger().unwrap(),
+        Hash::of(old.shown_to(Party::Ledger).reveal().as_bytes()),
+    );
+    stage.runtime.block_on(persist(async || ledger.edit(|config| _ = config.revoked.insert(hash)).await));
+    (stage, old)
+}
+
+#[test]
+fn the_ledger_refuses_every_token_that_follows_from_a_revoked_operators() {
+    let (stage, old) = rotated_by_the_last_release();
+    restore_machine(&stage, SERVERS[0].0);
+    until_revoked(&stage, &old.for_role(Party::Front), SERVERS[0], "/status");
+}
+
+#[test]
+#[should_panic(expected = "it admits the retired token")]
+fn known_issue_op50_other_roles_cannot_tell_what_the_last_release_retired() {
+    let (stage, old) = rotated_by_the_last_release();
+    restore_machine(&stage, SERVERS[1].0);
+    assert!(!first_answer(&stage, &old, SERVERS[1]).is_empty(), "it admits the retired token");
+}

@@ -2,8 +2,10 @@
 
 use std::fs;
 
-use configuration::Configuration;
+use aws_lc_rs::hmac;
+use configuration::{Configuration, v0_1::Directory};
 use deployment::{Binaries, Cluster, Role};
+use protocol::{Hash, decode, encode};
 
 use super::fixture::{Fixture, with_fixture};
 use crate::{
@@ -44,5 +46,41 @@ fn without_any_copy_of_its_settings_it_waits_for_the_operators_word() {
         eventually(|| old.site.run("refill-ledger --settings-lost"));
         let config: Configuration = serde_json::from_value(old.json("config show")).unwrap();
         assert_eq!((weights(&config).len(), config.document.last_group), (1, 2));
+    });
+}
+
+#[test]
+fn known_issue_rs3_a_fronts_newer_copy_is_ignored_once_an_old_one_was_imported() {
+    with_fixture(|old| {
+        let deployment = old.site.deployment();
+        let path = deployment.machine("front-1").path().join("data/front");
+        let folder = || platform::DataFolder::claim(&path, &deployment.trust().unwrap().deployment).unwrap();
+        let newer = folder().load("directory").unwrap().unwrap();
+        // As the front held it before any token was made.
+        let ledger: ledger::Config =
+            deployment::read_toml(&deployment.machine("ledger-1").config(Role::Ledger)).unwrap();
+        let key = Hash::of_parts(&[b"tally directory copies v1\n", ledger.peer_seed.bytes()]);
+        let mut copies: Vec<(Directory, Vec<u8>)> = decode(&newer).unwrap();
+        for (directory, tag) in &mut copies {
+            let mut fields = serde_json::json!(directory);
+            fields["tokens"] = serde_json::json!({});
+            *directory = serde_json::from_str(&fields.to_string()).unwrap();
+            *tag =
+                hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.0), &encode(&*directory)).as_ref().into();
+        }
+        folder().store("directory", &encode(&copies)).unwrap();
+
+        let cluster = lose_the_ledgers_disks(old);
+        let front = cluster.process("front-1").unwrap();
+        front.start().unwrap();
+        old.json("config show");
+        front.kill();
+        folder().store("directory", &newer).unwrap();
+        front.start().unwrap();
+        // This test runs itself again, so it asserts the wrong outcome in place of `should_panic`.
+        eventually(|| match old.site.run(&format!("schema show --token {}", old.token("kept"))) {
+            Err(said) if said.contains("does not know that token") => Ok(()),
+            said => Err(format!("{said:?}")),
+        });
     });
 }
