@@ -32,25 +32,27 @@ An earlier implementation took only `a628eab1` for released. This one differs:
 Three more rounds of restarts for an older deployment. Auditors need this release to read a `witnesses.toml` that has `plain_text`. A handshake or a call whose caller has given up runs on
 for up to 5 s, so that a slow link keeps its connections (`lingering.rs`). Speed was not measured.
 
+## Handshakes under overload
+Each vote on its way to a keeper takes a connection, so a keeper that falls behind is sent handshakes. This is the register's `cost::of_a_vote`, twice each, on twelve shared cores. Each writer proposes 100 times a second.
+
+| Votes on their way | 30 writers: median wait | 100 writers: commits a second |
+|---|---|---|
+| 32 | 396 and 416 ms | 0 and 3 |
+| **8** | 45 and 31 ms | 9,323 and 9,096 |
+
+With eight, a vote for a far keeper may have to wait for a free place. That cost was not measured.
+
+## The issuer's tags
+Their key followed from the issuer's first tokens, so a lying witness that had captured all four could forge lines. It now follows from the tokens that never travel without TLS.
+Keepers still hold lines with the old tags, so `retire` sets `old_tags_before` to a day whose run the issuer cannot have opened yet. The old key is good only for earlier runs.
+
 ## Tests
-These passed, the first two before and after the other fixes of the time were merged:
 - `commands` `links::` captures every link of a new deployment through a check-in and a release, on each core. It finds only TLS records, no token and no release. **It was not run without the fix.**
-- `commands` `released::to_tls::` rotates the stored deployments of both releases. Plain text and the old tokens are taken before, and refused after.
-- `tools/upgrade/rehearse.py 0a02a54c-segments` (old and new programs side by side, before those merges) and `0a02a54c-raft-tls` (the upgrade and then the rotation), both under load.
-  Each counted all 9,660 uploads once.
-- `lib/transport`'s `tls`, the register's `routes::`, the keeper's `registers`, and `ops/deployment`'s `init`.
-- In `commands`: `revoking`, `roles`, `outsiders`, `true_status`, `monitoring`, and those of `mishaps` that name an update or a token. In `attacks`: `ledger`, `leaks`, `watermarks` and six of `clones`.
-  Two of `accidents` `rollbacks`, two of `stock_witnesses`, the ledger's `liars` and `sick_peers`, and the issuer's `accounts`.
-- Clippy. It and most of these ran before the last merge. After that, only the build, `to_tls` on Raft, the two updates and the two of `stock_witnesses` did. That merge also changed `rehearse.py`.
+- `commands` `released::to_tls::` rotates the stored deployments of both releases. Plain text and the old tokens are taken before, and refused after. In between, `tally status` names each witness that still takes them.
+- `tools/upgrade/rehearse.py` has passed from all six starts, and each counted all 9,660 uploads once. `0.1-tls` failed at first: the script waited for a status that the changelog says will fail, and the load ended meanwhile.
 
-Two existing tests failed at first, and the product was mended: the foreign witness, and `tally machine update` for a folder with no `witness.toml`. No test is known to fail.
+Four existing tests failed. For two the product was mended: a foreign witness, and `tally machine update` for a folder with no `witness.toml`. The other two expected a key or a refusal that TLS had changed.
+Three more checks had gone blind, and only reading found them: a flood of requests for keys and a burst at witnesses were refused for their plain text, and the search of links for a phone's counts saw only TLS.
+Each proxy or impostor that reads a link now has the key of the server that it stands for. An independent test found [five more bugs](bug-op50-what-tls-broke.md).
 
-Changed tests: each proxy or impostor that reads a link has the key of the server that it stands for. A seat with another keeper's address gives `Stranger`, where it gave `wrong_token`.
-
-## Left
-- **All other tests have not been run**: the rest of `commands`, `attacks` and `accidents`, `nodes`, `fleet`, the ledger's others, the witness's, the simulator, other unit tests,
-  `outside`, `promises`, `fuzz` and `tools/lint/run`. A test that calls a server with `Client::plain` and a token needs `Client::holding`. One that stands for a server needs `serve_as` and `Deployment::identity`.
-- The rehearsals `0.1`, `0.1-tls`, `0a02a54c-raft` and `0a02a54c-segments-tls` have not been run. No test rotates an older deployment whose keepers run alone.
-- `tally status` does not say whether another party's witness still tolerates plain text.
-- The key of the issuer's tags follows from its first tokens, and cannot change. A lying witness that captured all four before the rotation can forge tags.
-- The earlier implementation saw handshakes collapse with 100 writers and 32 votes in flight to each keeper, and lowered that to 8. That was neither taken nor measured again.
+No test rotates an older deployment whose keepers run alone.
