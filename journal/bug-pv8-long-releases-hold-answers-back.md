@@ -1,15 +1,17 @@
-# PV8. With typical noise and 20-day releases, busy phones hold back whole answers, with no caveat
+# PV8: with typical noise and long releases, busy phones held whole answers back
 
-Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried. `known_issue_pv8` shows it.
+**Found** by an independent test of `0a02a54c`, with `noise = 'typical', days = 60, releases = '20d'`. Phones with 18 and 20 warnings a day sent nothing on day 39, and the job had no caveat.
 
-**Kind:** wrong answer (small). **Takes:** documented options: `noise = 'typical', days = 60, releases = '20d'`.
+**Cause.** A job of over 28 days has a pace, and the narrow counters were given all of it that the others leave on average. But a section makes each later one in its release dearer. So 28 days can also pay for sections before them, in the wide counters and in the narrow ones.
 
-**What a user sees.** Four phones with the real SDK live the job's 60 days. Those with 18 and 20 warnings a day, which is within the wide cap, send nothing at all on day 39. That is 5% of their events in that release. Those with 22 and 24 lose none. The job has no `may_hold_back`, and no wide count measures the loss.
+**Fix.** The narrow counters leave the others that excess, which is at most `m²/4` sections for a release of `m` days. And a narrow charge is remembered from the last day of its release. Every narrow section that costs anything in some 28 days is then within the narrow pace, so the others always fit.
 
-**Promise:** D49 (only narrow counters become zeros), N23, N29.
+| Option, reckoned | Why not |
+|---|---|
+| Only the first half | It misses what earlier narrow counts add to later days |
+| Also set aside `m²/4` sections of narrow counts | With 28-day releases, it leaves a busy phone 2 days of narrow counts in 28 |
+| No pace for the wide counters | The job could pass the share of a phone's limit that it was admitted with |
 
-**Cause,** by reading. client/phone/src/price.rs:63 gives the narrow counters all that the others leave of the *budget*, and paces that evenly. The others' charges are uneven when a release's length does not divide 28 days, so together they pass the *pace*. `can_run_out` (lib/query/src/noise.rs:59) assumes that the narrow ones spent nothing.
+**Test.** `narrow_counts_never_take_the_pace_that_a_long_jobs_wide_counts_need` plays 1,800 lives.
 
-**Repeated:** 2 of 2, on the same day. A run takes six to nine minutes. **Control:** with `releases = '4d'`, no whole answer is held back.
-
-**Fix to try.** Take the others' worst 28 days, with `pace_margin`, from the narrow counters' pace.
+**Cost.** In such a job, a phone that is busy every day sends its narrow counts on fewer days, about one in five. No stored format changed. Apps have the old rule until they are updated.

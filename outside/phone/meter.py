@@ -41,10 +41,11 @@ class Meter:
             return "pace"
         if narrow := self.narrow_charge(job, slot, counts):
             narrow_budget = 0 if is_new else left_for_narrow(job)
-            own = [sent._replace(charge=sent.narrow) for sent in own]
+            own = [sent._replace(charge=sent.narrow, day=max(it[-1] for it in sent.prices) // 24) for sent in own]
             if self.total(own) + narrow > narrow_budget:
                 return "job"
-            if self.recent(own, day) + narrow > narrow_budget * PERIOD // max(days_touched(job.slots), PERIOD):
+            pace = narrow_budget * PERIOD // max(days_touched(job.slots), PERIOD) - kept_for_the_others(job)
+            if self.recent(own, day) + narrow > pace:
                 return "pace"
         if self.recent([sent._replace(day=sent.dated) for sent in self.sent], earlier) + charge > UNIT * limit:
             return "phone"
@@ -92,6 +93,17 @@ def affords_the_worst_case(job):
 
 def left_for_narrow(job):
     return left_after(job, sampling.without_narrow(job, jobs.caps(job)[1:]))
+
+
+def kept_for_the_others(job):
+    """What the narrow counters of a long job leave of their pace."""
+    if days_touched(job.slots) <= PERIOD:
+        return 0
+    most = [sampling.without_narrow(job, jobs.caps(job)[1:])] * job.max_cohorts
+    return sum(
+        max(m * m // 4 * Meter().price(most, it.variances) for m, it in kind.calibrations.items())
+        for kind in job.releases
+    )
 
 
 def left_after(job, counts):

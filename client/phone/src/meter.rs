@@ -69,6 +69,8 @@ struct Account {
 struct Debit {
     account: Hash,
     charge: u128,
+    /// The first of the 28 days after which the charge is forgotten.
+    day: Day,
     budget: u64,
     pace: u64,
     /// The account's contributions, once the section is sent.
@@ -129,11 +131,19 @@ impl Meter {
         }
         let earlier_sections = self.account(tariff.job).map_or(&[][..], |it| &it.releases);
         let (charge, releases) = charge(tariff, section, earlier_sections);
-        let whole = Debit { account: tariff.job, charge, budget: tariff.budget, pace: tariff.pace, releases };
+        let whole = Debit {
+            account: tariff.job,
+            charge,
+            day: today,
+            budget: tariff.budget,
+            pace: tariff.pace,
+            releases,
+        };
         let narrow = match tariff.rationed {
             Rationed::Narrow { budget, pace } => {
                 let (account, charge) = (narrow_account(tariff.job), tariff.narrow_charge(section));
-                (charge > 0).then(|| Debit { account, charge, budget, pace, releases: Vec::new() })
+                let day = tariff.last_day_of_releases();
+                (charge > 0).then(|| Debit { account, charge, day, budget, pace, releases: Vec::new() })
             }
             Rationed::Nothing | Rationed::Everything => None,
         };
@@ -155,7 +165,7 @@ impl Meter {
         for debit in [whole].into_iter().chain(narrow) {
             let account = self.open_account(debit.account, tariff.runs.end);
             (account.total, account.releases) = (account.total + debit.charge as u64, debit.releases);
-            account.recent.add(today, debit.charge as u64);
+            account.recent.add(debit.day, debit.charge as u64);
         }
         self.recent.add(later, charge as u64);
         Ok(charge as u64)

@@ -5,7 +5,7 @@
 //! 2^-40 ρ. Costs are rounded up and budgets down, so rounding never favours the operator.
 
 use privacy::METER_DAYS;
-use protocol::{Cell, CheckedJob, Hash, Slot, Slots};
+use protocol::{Cell, CheckedJob, Day, Hash, Slot, Slots};
 use question::Question;
 use zeroize::Zeroizing;
 
@@ -60,10 +60,11 @@ impl Tariff {
         let others = caps.iter().zip(&is_narrow).map(|(cap, is_narrow)| if *is_narrow { 0 } else { *cap });
         let rationed = if worst_case(job, caps.iter().copied()) <= budget.into() {
             Rationed::Nothing
-        } else if let Some(left) = u128::from(budget).checked_sub(worst_case(job, others))
+        } else if let Some(left) = u128::from(budget).checked_sub(worst_case(job, others.clone()))
             && is_narrow.contains(&true)
         {
-            Rationed::Narrow { budget: left as u64, pace: pace(left as u64) }
+            let pace = u128::from(pace(left as u64)).saturating_sub(unevenness(job, others));
+            Rationed::Narrow { budget: left as u64, pace: pace as u64 }
         } else {
             Rationed::Everything
         };
@@ -100,6 +101,12 @@ impl Tariff {
             .iter()
             .map(|(it, variances)| u128::from(it.days_touched()) * narrow.price(variances));
         charges.sum()
+    }
+
+    /// The last day of any release that covers the slot. Until then, a section makes each later one dearer.
+    pub(crate) fn last_day_of_releases(&self) -> Day {
+        let last_days = self.releases.iter().map(|(it, _)| Day(it.start.day().0 + it.days_touched() - 1));
+        last_days.fold(self.slot.day(), Day::max)
     }
 }
 
@@ -140,13 +147,24 @@ impl Squares {
 
 /// What `job` costs over its life, if each of its days has a section in which every cell holds `counts`.
 fn worst_case(job: &CheckedJob, counts: impl Iterator<Item = u32>) -> u128 {
+    // A release that touches m days holds at most m sections, which cost at most m times their price each.
+    in_every_kind(job, counts, |days| days) * u128::from(job.slots.days_touched())
+}
+
+/// By how much 28 such days can cost more than their share of that. If they hold the last r of a release's m days, each of
+/// those also pays for the m − r sections before.
+fn unevenness(job: &CheckedJob, counts: impl Iterator<Item = u32>) -> u128 {
+    u128::from(job.slots.days_touched() > METER_DAYS) * in_every_kind(job, counts, |days| days * days / 4)
+}
+
+/// The price of such a section in each kind of release, so many `times` for the days that the release touches.
+fn in_every_kind(job: &CheckedJob, counts: impl Iterator<Item = u32>, times: fn(u128) -> u128) -> u128 {
     let (mut most, counts) = (Squares::default(), counts.map(u64::from).collect::<Vec<_>>());
     (0..job.max_cohorts).for_each(|_| most.add(&counts));
-    // A release that touches m days holds at most m sections, which cost at most m times their price each.
-    let each_day = job.releases.iter().filter_map(|kind| {
-        kind.calibrations.iter().map(|(days, it)| u128::from(*days) * most.price(&it.variances)).max()
+    let dearest = job.releases.iter().filter_map(|kind| {
+        kind.calibrations.iter().map(|(days, it)| times((*days).into()) * most.price(&it.variances)).max()
     });
-    each_day.sum::<u128>() * u128::from(job.slots.days_touched())
+    dearest.sum()
 }
 
 /// Infinity becomes the largest amount.
