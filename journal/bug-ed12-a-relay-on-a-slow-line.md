@@ -18,4 +18,6 @@ To ask another front only after silence would let one slow front hold a download
 
 **Cost.** A download of over a minute is made twice, in part. A relay that is three minutes behind turns phones away, where it used to take their uploads for the older jobs.
 
-**What it does not cover.** In those three minutes phones do not answer the new job, and no mark says so.
+**The rest of ED12.** In those three minutes phones did not answer a job that had begun, and no mark said so. Now a relay refuses views at once if the log's offer has a running job that its own lacks.
+An offer that a phone has read is still shown for its minute. The first attempt missed that, and a view of the job's first hour had the old offer. So in that minute, the relay's copy of the log waits before an hour in which such a job may run.
+The test is `a_relay_that_lacks_a_running_jobs_list_shows_no_offer_without_that_job`. It costs phones that relay until the list has come.

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use log_copy::{LogCopy, Views};
 use platform::Clock;
-use protocol::{Advance, CheckedOffer, Day, Domain, Hash, Slot, Slots, Trust};
+use protocol::{Advance, CheckedOffer, Day, Domain, Entry, Hash, Slot, Slots, Trust, decode};
 use tlog::Witnessed;
 
 /// An offer is shown for at least this long after a phone first reads it. An upload names its offer, so an offer that was shown to few phones
@@ -79,10 +79,18 @@ impl Shown {
         Some(shown)
     }
 
-    /// Whether it knows what the log offers now, and has not long been showing something else.
+    /// Whether it knows what the log offers now, has not long been showing something else, and shows every job that runs.
     pub fn is_current(&self, now: Instant) -> bool {
-        self.hears_fronts(now) && self.behind_since.is_none_or(|since| now < since + LONGEST_LAG)
-            || self.is_on_hold(now)
+        let may_lag =
+            |since| now < since + LONGEST_LAG && !self.lacks_a_job_of(self.log.catalog.position().time());
+        self.hears_fronts(now) && self.behind_since.is_none_or(may_lag) || self.is_on_hold(now)
+    }
+
+    /// Whether the log's offer has a job that runs at `time`, and that ours lacks.
+    fn lacks_a_job_of(&self, time: u64) -> bool {
+        let is_shown = |job: &Hash| self.offer.as_ref().is_some_and(|it| it.offer().jobs.contains(job));
+        let mut jobs = self.log.current_offer().into_iter().flat_map(|offer| offer.layout().jobs());
+        jobs.any(|job| job.slots.contains(Slot::at(time)) && !is_shown(&job.id()))
     }
 
     /// Why phones get no view or no model, if they do not. Unlike [`views`](Self::views), this does not count as a phone's read.
@@ -119,14 +127,21 @@ impl Shown {
     pub fn hear(&mut self, news: Option<(Advance, Witnessed)>, now: Instant) {
         self.heard = Some(now);
         // The log waits, if its time would end an offer that has not had its own. A slot's grace is much longer.
-        let ends_offer = |time| {
-            self.views.is_some() && self.offer.as_ref().is_some_and(|it| it.slots().end.time() <= time)
-        };
-        let news = news.filter(|(advance, _)| !(self.is_on_hold(now) && ends_offer(advance.time())));
+        let news = news.filter(|(advance, _)| !(self.is_on_hold(now) && self.is_ended_by(advance)));
         let has_advanced = news.is_some_and(|(advance, witnessed)| self.log.advance(advance, &witnessed));
         if self.change_offer(now) || has_advanced {
             self.make_views();
         }
+    }
+
+    /// Whether `advance` passes our offer's end, or begins an hour in which a job may run that it lacks.
+    fn is_ended_by(&self, advance: &Advance) -> bool {
+        let Some(shown) = self.offer.as_ref().filter(|_| self.views.is_some()) else { return false };
+        let adds_a_job = |entry: &Bytes| matches!(decode(entry), Ok(Entry::Offer(it)) if it.jobs.iter().any(|job| !shown.offer().jobs.contains(job)));
+        let slot = Slot::at(advance.time());
+        shown.slots().end <= slot
+            || slot > Slot::at(self.log.catalog.position().time())
+                && (self.lacks_a_job_of(advance.time()) || advance.entries().iter().any(adds_a_job))
     }
 
     /// The lists that the current offer names, and that are not here.

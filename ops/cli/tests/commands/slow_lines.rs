@@ -3,7 +3,7 @@
 use std::{fs, sync::Arc, time::Duration};
 
 use deployment::{Role, Service};
-use protocol::Hash;
+use protocol::{Domain, Entry, Hash, Job, Slot, View, decode};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -94,6 +94,36 @@ fn a_relay_gets_a_model_whose_download_takes_over_half_a_minute() {
     stage.runtime.block_on(persist(async || {
         anyhow::Ok(client.call(Method::GET, &relay, &path, Bytes::new(), PATIENCE).await?.ok()?)
     }));
+}
+
+#[test]
+fn a_relay_that_lacks_a_running_jobs_list_shows_no_offer_without_that_job() {
+    let stage = Stage::serving("");
+    Line::Narrow(Mutex::new(100_000).into()).lay(&stage, Role::Relay, "relay.toml", &["front-1"]);
+    stage.insist("status");
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, start = 'next hour') \
+               platform FROM check_ins GROUP BY 1";
+    let start = Slot::at(stage.now()).plus(2);
+    let mut job = query::compile("long", sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap();
+    job.dimensions[0].domain = Domain::Names((0..30_000).map(|it| format!("{it:030}")).collect());
+    let (deployment, job) = (stage.site.deployment(), Job { budget: None, ..job }.calibrated().unwrap());
+    let api = deployment.api(front::api::Role::Engineer).unwrap();
+    let id = stage.runtime.block_on(persist(async || api.create_job(&job).await)).summary.id;
+    stage.runtime.block_on(stage.cluster.wait_until_planned(PATIENCE)).unwrap();
+    stage.skip_hours(2);
+
+    let (client, relay) = (Client::tls(deployment.tls().unwrap()), deployment.relays().unwrap().remove(0));
+    let ledger = deployment.trust().unwrap().ledger;
+    let view = stage.runtime.block_on(persist(async || {
+        let answer = client.call(Method::GET, &relay, "/v1/view/0", Bytes::new(), PATIENCE).await?.ok()?;
+        let view: View = decode(&answer.body)?;
+        anyhow::ensure!(
+            ledger.verify(&view.checkpoint, &tlog::Ed25519)?.time() >= start.time(),
+            "the job has not begun"
+        );
+        Ok(view)
+    }));
+    assert!(matches!(decode(&view.offer.entry), Ok(Entry::Offer(offer)) if offer.jobs.contains(&id)));
 }
 
 #[test]
