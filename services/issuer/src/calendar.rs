@@ -147,7 +147,7 @@ impl Calendar {
             };
             let runs: Vec<_> =
                 self.length.runs(days_around(today, days_published_ahead(self.length))).collect();
-            clerk.forget_before(runs[0]).await;
+            clerk.forget_before(runs[0]);
             let outcome = self.publish(ledger, &mut ring, accounts, &runs).await;
             if let (Err(why), false) = (&outcome, complained) {
                 tracing::warn!("keys cannot be published just now: {why}");
@@ -236,4 +236,34 @@ fn day_at(time: u64) -> Day {
 /// Yesterday is among them, since its last slot takes uploads for an hour of today.
 fn days_around(today: Day, ahead: u32) -> RangeInclusive<u32> {
     today.0.saturating_sub(1)..=today.0.saturating_add(ahead)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use platform::{DataFolder, IssuanceLog};
+    use protocol::{decode, encode};
+
+    use super::*;
+    use crate::copies::Copies;
+
+    #[tokio::test]
+    async fn keys_go_to_the_ledger_while_the_clerks_queue_is_full() {
+        let folder = tempfile::tempdir().unwrap();
+        let nobody = transport::Replicas::new(transport::Client::plain(), Vec::new());
+        let copies = Copies::new(IssuanceLog::open(folder.path()).unwrap(), &nobody, Vec::new(), 0);
+        let (clerk, _idle_desk) = Clerk::new(DataFolder::claim(&folder, "test").unwrap(), copies.into());
+        while tokio::task::unconstrained(clerk.pause()).now_or_never().is_some() {}
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let ledger =
+            Ledger::new(vec![listener.local_addr().unwrap().to_string()], &transport::RoleToken::generate());
+        let (calendar, seeds) = (Calendar::new(RunLength::DEFAULT), [Seed::generate()]);
+        let advance = decode(&encode(&(0u64, Day(9).slots().start.time(), Vec::<u8>::new()))).unwrap();
+        calendar.position.send_modify(|position| position.pass(&advance));
+        tokio::select! {
+            never = calendar.turn_pages(&ledger, &seeds, AccountsId::default(), &clerk) => match never {},
+            called = timeout(Duration::from_secs(120), listener.accept()) => assert!(called.is_ok()),
+        }
+    }
 }

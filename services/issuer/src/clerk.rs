@@ -106,8 +106,9 @@ impl Clerk {
         answer.await.ok()
     }
 
-    pub async fn forget_before(&self, day: Day) {
-        _ = self.errands.send(Errand::ForgetBefore(day)).await;
+    /// Does nothing while the desk is swamped, so it must be called again and again.
+    pub fn forget_before(&self, day: Day) {
+        _ = self.errands.try_send(Errand::ForgetBefore(day));
     }
 
     /// Ends the desk's [work](Desk::work). Later requests wait until it is put to work again.
@@ -210,7 +211,7 @@ mod tests {
         for day in [4, 5] {
             assert_eq!(enter(&clerk, day, line).await, Some(Use::First));
         }
-        clerk.forget_before(Day(5)).await;
+        clerk.forget_before(Day(5));
         assert_eq!(enter(&clerk, 5, line).await, Some(Use::Retry));
         assert_eq!(enter(&clerk, 4, line).await, None);
         let on_disk = platform::IssuanceLog::open(folder.path()).unwrap().lengths();
