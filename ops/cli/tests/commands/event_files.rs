@@ -258,6 +258,25 @@ fn an_ambiguous_file_is_refused_with_the_cause_and_the_row() {
 }
 
 #[test]
+fn two_stray_quotation_marks_swallow_no_rows_however_untidy() {
+    let site = site_with("", BY_ACTION);
+    for between in [
+        "a\nbob,none, ok\n",
+        "a\nbob,none,ok,\n",
+        "a\n  \n",
+        "a\nbob,none\n",
+        " a\n",
+        "a,\n",
+        "a,b\nbob,none,ok\n",
+    ] {
+        let text = format!("phone,action,note\nann,none,\"{between}cat,blocked,tablet 10\"\n");
+        refuses(&site, text, "in row 1: a quotation mark is not closed");
+    }
+    let prose = "phone,action,note\nann,none,\"Hello,\nred, green, blue\n\nBye\"\n";
+    assert_eq!(truth(&tried_on(&site, prose, "")), json!({ "none": [1] }));
+}
+
+#[test]
 fn was_blocked_and_was_reported_follow_from_the_action_unless_the_file_has_them() {
     let counts = "COUNTIF(was_blocked = 1) AS blocked, COUNTIF(was_reported = 1) AS reported FROM warnings";
     let site = site_with("", counts);

@@ -71,19 +71,23 @@ impl Rows {
         Ok(has_row && *row.as_slice() != END[1..])
     }
 
-    /// Refuses a row whose every line would be a row of this `width`, as between two stray quotation marks. The commas of
+    /// Refuses a row of which two lines would each be a row of this `width`, as between two stray quotation marks. The commas of
     /// prose, which have spaces after them, are not taken for delimiters.
     pub fn check_is_one(&self, row: &ByteRecord, width: usize) -> Result<()> {
         if memchr2(b'\n', b'\r', row.as_slice()).is_none() {
             return Ok(());
         }
         let text = Vec::from_iter(row).join(&self.delimiter);
-        let mut lines = text.split(|it| b"\r\n".contains(it)).filter(|line| !line.is_empty());
-        let is_row = |line: &[u8]| {
-            let cells = line.split(|it| *it == self.delimiter).skip(1);
-            1 + cells.filter(|cell| self.delimiter == b'\t' || !cell.starts_with(b" ")).count() == width
+        let is_row = |line: &&[u8]| {
+            let mut cells = Vec::from_iter(line.split(|it| *it == self.delimiter));
+            while cells.len() > width && cells.pop_if(|it| it.trim_ascii().is_empty()).is_some() {}
+            let of_prose =
+                cells[1..].iter().filter(|cell| self.delimiter != b'\t' && cell.starts_with(b" ")).count();
+            // One cell of several may begin with a space.
+            cells.len() - of_prose == width || (cells.len(), of_prose) == (width, 1) && width > 2
         };
-        ensure!(lines.clone().count() < 2 || !lines.all(is_row), "{OPEN_QUOTE} until a later row");
+        let lines = text.split(|it| b"\r\n".contains(it)).filter(|line| !line.is_empty());
+        ensure!(lines.filter(is_row).count() < 2, "{OPEN_QUOTE} until a later row");
         Ok(())
     }
 }
