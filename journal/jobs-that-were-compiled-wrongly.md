@@ -10,7 +10,10 @@
 
 **Chosen:** only a job whose form shows that it went through the faulty parts names its compiler's revision. That form is a tabulated expression, or a term that the SQL can make NULL. Such a job with no revision has the caveat `may_be_miscompiled`, which lists what to look for in its SQL.
 
-The mark is false for a right job of that form, such as one by `DIV(score, 2)`, until it is replaced. It misses a mistake that left nothing of that form: a lost backslash in a label, where the label shows it,
-a test that came out as a constant, and a plain test of one built-in column.
+The mark is false for a right job of that form, such as one by `DIV(score, 2)`, until it is replaced.
 
-Creating a logged job again still finds it, since the revision is left out of that comparison. `lib/query/tests/revision.rs` checks both on eleven jobs that `0a02a54c` compiled.
+**AN32.** That rule missed a test that came out as a constant, a plain test of one built-in column, and `1_000`, which was read as 1 with an alias. Each leaves a trace too: a constant test or the range of a column that no counter reads, a test with two ends, and a name such as `_000`.
+They are marked now, and so is a right job of such a form, as with `hours_ago BETWEEN 1 AND 3`.
+No rule can find the rest. `COALESCE(SUM(confidence), -1)` and `link_domain = '\x65xample.com'` became the very jobs that `SUM(confidence)` and `'x65xample.com'` rightly do, as `known_issue_an32_…` checks.
+
+Creating a logged job again still finds it, since the revision is left out of that comparison. `lib/query/tests/revision.rs` checks both on 21 jobs that `0a02a54c` compiled.

@@ -33,6 +33,8 @@ pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
                 .terms()
                 .any(|term| is_made_null(term, question.rollup).is_some() || tests_a_null(term, &question))
                 || may_be_tabulated(job, &question, &notes)
+                || may_have_become_constant(job, &question, &notes)
+                || has_digits_for_a_name(job, &notes)
         })
 }
 
@@ -55,6 +57,9 @@ fn may_be_tabulated(job: &Job, question: &Question, notes: &Notes) -> bool {
         buckets.filter_map(|column| Some(&job.counters.get(column.checked_sub(1)?)?.name)).collect();
     // The notes have the range of each column that was tabulated, unless it is built in.
     let is_step = |expr: &Expr| match expr {
+        Expr::Between(operand, Some(_), Some(_)) if matches!(&**operand, Expr::Column(name) if is_built_in_number(name)) => {
+            true
+        }
         Expr::In(operand, _) | Expr::Between(operand, Some(_), Some(_)) => {
             matches!(&**operand, Expr::Column(name) if notes.ranges.contains_key(name))
                 && !matches!(expr, Expr::In(_, values) if matches!(values[..], [Value::Integer(_), ..]))
@@ -71,6 +76,31 @@ fn may_be_tabulated(job: &Job, question: &Question, notes: &Notes) -> bool {
             .flat_map(Expr::nodes)
             .any(is_table)
         || labels(notes).flat_map(Expr::nodes).any(is_step)
+}
+
+fn is_built_in_number(column: &str) -> bool {
+    column.ends_with("_seen") || [phone::HOURS_AGO, phone::coverage::HOURS_COVERED].contains(&column)
+}
+
+/// A table whose results are all alike leaves a test that always holds, or only the range of a column that no counter reads.
+fn may_have_become_constant(job: &Job, question: &Question, notes: &Notes) -> bool {
+    let counted = job.counters.iter().filter_map(|it| question.select.get(&it.name));
+    let read: BTreeSet<_> = counted.flat_map(Expr::columns).collect();
+    let has_constant_test = |expr: &Expr| match expr {
+        Expr::And(tests) | Expr::Or(tests) => tests.contains(&Expr::ONE),
+        Expr::Not(test) => **test == Expr::ONE,
+        Expr::Case(cases) => cases.iter().rev().skip(1).any(|(test, _)| *test == Expr::ONE),
+        _ => false,
+    };
+    notes.ranges.keys().any(|column| !read.contains(column.as_str()))
+        || question.filter == Some(Expr::ONE)
+        || question.select.values().chain(&question.filter).flat_map(Expr::nodes).any(has_constant_test)
+}
+
+/// `1_000` was read as 1, with the alias `_000`.
+fn has_digits_for_a_name(job: &Job, notes: &Notes) -> bool {
+    let mut names = notes.derived.iter().map(|it| &it.0).chain(job.dimensions.iter().map(|it| &it.column));
+    names.any(|name| matches!(name.as_bytes(), [b'_', b'0'..=b'9', ..]))
 }
 
 fn labels(notes: &Notes) -> impl Iterator<Item = &Expr> {
