@@ -177,6 +177,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A timetable that guesses nothing](a-timetable-that-guesses-nothing.md)
 - [Intervals that hold for each cohort](intervals-for-each-cohort.md)
 - [Jobs that were compiled wrongly](jobs-that-were-compiled-wrongly.md)
+- [Numbers that no release holds](numbers-that-no-release-holds.md)
 - [The console draws what it is given](the-console-draws-what-it-is-given.md)
 - [The work that CI refused](the-refused-work.md)
 - [What a row lacks](what-a-row-lacks.md)
@@ -595,7 +596,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AN2, AN11: the caveat `unlisted` was missing where rows were lost, and given where none were](bug-an2-an11-unlisted-was-missing-or-false.md)
 - [AN20: a sum lost the `beyond_bounds` of its rows](bug-an20-a-sum-lost-beyond-bounds.md)
 - [AN21: a replaced job's `HAVING` dropped its successor's rows](bug-an21-a-replaced-having-dropped-rows.md)
-- [AN22: a cohort that has all of the few old phones is short, unmarked](bug-an22-old-phones-in-one-cohort.md)
+- [AN22: a cohort that had all of the few old phones was short, unmarked](bug-an22-old-phones-in-one-cohort.md)
 - [AN23: a difference of percentiles had an interval that missed](bug-an23-a-difference-of-percentiles.md)
 - [AN24: a retired job's newest release was an empty one](bug-an24-a-retired-jobs-empty-last-release.md)
 - [AN25: `older_apps` was dropped just when it mattered](bug-an25-older-apps-was-dropped-when-it-mattered.md)
@@ -616,6 +617,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP31: a shared run downloaded no model](bug-ap31-a-shared-run-had-no-download.md)
 - [AP32: a home that became read-only stopped uploads without tokens](bug-ap32-a-home-became-read-only.md)
 - [AP5, AP11: the history lost events on a nearly full disk, and had no checksum](bug-ap5-the-history-needed-too-much-room.md)
+- [AP54: one untidy row let two stray quotation marks swallow the others](bug-ap54-one-untidy-row-hid-a-stray-quote.md)
 - [AP6: a change of directory lost rows and an opt-out](bug-ap6-a-relative-folder.md)
 - [AP8: phones that never answer a long job again were counted as able to](bug-ap8-wiped-phones-in-a-long-job.md)
 - [AP9, PH9: an opt-out could be forgotten, or forged by damage](bug-ap9-consent-was-a-files-length.md)
@@ -648,6 +650,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [CS9, CS10, CS15, CS17 to CS20: numbers stood under another's heading, filter or link](bug-cs9-numbers-under-anothers-heading.md)
 - [DL13: one dead relay of two cost phones their check-in](bug-dl13-one-dead-relay.md)
 - [DL14: a missing timetable cost a pending upload its events](bug-dl14-a-lost-timetable-lost-an-upload.md)
+- [DL17: the issuer's keys waited for its register](bug-dl17-the-issuers-keys-waited.md)
+- [DL20: a name gave its successor's release](bug-dl20-a-name-gave-its-successors-release.md)
 - [DL5: a keeper was ready before it could vote](bug-dl5-a-keeper-was-ready-before-it-could-vote.md)
 - [DL9, DL18, DL21, DL22: failed reads counted as empty, and files were replaced in several ways](bug-dl9-failed-reads-and-unsafe-writes.md)
 - [ED12, ED6, ED4, ED10, ED7, RS9, DL16: what a relay failed to fetch, keep or pass on](bug-ed12-a-relay-on-a-slow-line.md)
@@ -672,6 +676,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD15, CS11: the demo's phones kept no events overnight](bug-kd15-the-demos-phones-kept-no-events.md)
 - [KD19: the shipped rules missed outbreaks](bug-kd19-the-rules-missed-outbreaks.md)
 - [KD21: the console's audit command accused an honest log](bug-kd21-the-audit-command-accused-an-honest-log.md)
+- [KD22: after years, a list of releases timed out](bug-kd22-a-list-of-releases-timed-out.md)
 - [KD3, JN6: an action over three hours after its warning was never counted](bug-kd3-late-actions.md)
 - [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
 - [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
@@ -727,6 +732,6 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RC10: late retries for a far triple get no verdict while over 64 pages are in use](bug-rc10-no-verdict-from-a-far-triple.md)
 - [RC11: one proposer's fast clock makes a lost seal take hours that have not begun](bug-rc11-a-fast-clock-dates-a-lost-seal.md)
 - [AP16. An older model that is still offered keeps the room that the newest needs](bug-ap16-an-older-model-keeps-the-room.md)
-- [PV8. With typical noise and 20-day releases, busy phones hold back whole answers, with no caveat](bug-pv8-long-releases-hold-answers-back.md)
+- [PV8: with typical noise and long releases, busy phones held whole answers back](bug-pv8-long-releases-hold-answers-back.md)
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)

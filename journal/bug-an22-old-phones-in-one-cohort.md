@@ -1,13 +1,21 @@
-# AN22: a cohort that has all of the few old phones is short, unmarked
+# AN22: a cohort that had all of the few old phones was short, unmarked
 
-**Open.** **Found** by an independent test of `0a02a54c`. Of 150,000 phones, 900 skipped the job, and all were among one region's 1,400. That region read 933 ± 136 for a true 2,800.
+**Found** by an independent test of `0a02a54c`. Of 150,000 phones, 900 skipped the job, and all were among one region's 1,400. That region read 933 ± 136 for a true 2,800.
 
-**Cause.** Every row is judged by the fleet's share of phones that can answer. A phone that cannot answer tells no job where it is, so no release shows which cohort lacks it.
+**Cause.** Every row was judged by the fleet's share of phones that can answer. A phone that cannot answer tells no job where it is, so no release shows which cohort lacks it.
 
-| Option, weighed on paper | Why not |
+| Option | Verdict |
 |---|---|
-| Mark each row that the phones which surely did not answer could be a third of | New installations alone are about 40,000 of 40 million. Every row of under 80,000 uploads would say "at least" for good, and hide the true marks |
-| Raise each upper end by those phones | The same rows would have useless intervals |
-| A second measuring job, by region, that every SDK answers | It would mend regions, and no other grouping. It takes budget from every phone, and is the one to try |
+| Mark each row that the phones which did not answer could be a third of | Not built. New installations alone are about 40,000 of 40 million, so every row of under 80,000 uploads would say "at least" for good |
+| Raise each upper end as if each of those phones had rows | Not built. It adds 60,000 to every row of such a fleet |
+| A second measuring job, by region, that every SDK answers | Not built. It would mend regions alone, and takes budget from every phone |
+| Raise it for all those phones, at the row's own share of its region's check-ins | 68% held in drawn fleets, since a row is only a part of its region |
+| **The same, at that share or the whole job's share of the fleet's, whichever is greater, times three** | Chosen. The three is that of [withheld instalments](bug-an6-an13-an19-late-instalments.md). A region that `coverage` withholds has a share of 1 |
 
-**Test.** `known_issue_an22_…`, which is expected to fail.
+**The same mistake elsewhere.** Apps that `coverage` shows to have an older schema gave only the caveat `older_apps`, which healthy jobs have too. A few now raise the upper ends likewise. If they are surely over 1%, counts say "at least".
+
+**Tests.** `a_cohorts_interval_holds_though_it_has_all_of_the_few_old_phones`, and `unmarked_intervals_and_lower_bounds_hold_on_any_fleet`, which judges such rows apart.
+
+**Cost.** If 0.1% of check-ins answer nothing, each upper end rises by about 0.3% of the job's total. That is 3,600 for the example fleet's warnings, whose small cohorts had 2,700 at epsilon 1.
+
+**Still open,** as `known_issue_an22_…`: old phones that are warned over three times as often as both the fleet and their region. A rate or an average is still that of the phones that answered.

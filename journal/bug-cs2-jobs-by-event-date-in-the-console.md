@@ -11,3 +11,7 @@
 **Test.** "a job by event_date keeps its clauses, its due time, and its counts where it has no rates", and `days.test.js`, which compares each day with the sum of all.
 
 **Cost.** None.
+
+**The rest of CS4.** One instalment with a missed hour still took its day's rate away, so a retired job's last week had none. Now an instalment for which no phone was asked is in neither the count nor the phone-days.
+One that missed some hours has the share of its phone-days that the other hours' check-ins have, and its interval allows for any number of the missed hours' phones. A day that was mostly missed has no rate, since that interval reaches zero.
+The tests are `a_retired_jobs_last_days_have_the_rates_of_the_phones_that_were_asked`, and the job `days` in `agreement.test.js`.

@@ -47,6 +47,7 @@ For the rate, phones with over three warnings overrule 90% of them, and others 1
 | 3.2 | 20000 × 1.5 | 99.3%, 0.05 | 98.4%, 0.05 | 99.8%, 0.19 | 99.9%, 0.33 |
 
 Large cohorts lose next to nothing: on the four fleets of `defaults.rs`, their counts' half-widths went from 2.3%, 2.5%, 2.7% and 6.1% to 2.2%, 2.5%, 2.7% and 6.5%. The last had a bar of 6.2%, which is kept as a test that is expected to fail.
+**That bar is a cost of this fix.** An attempt to win it back widened the cohort's own interval only to the estimate, and not to the whole borrowed interval. It reached 6.4%, and the worst wave's counts fell from 96.8% to 95.5%, so it was not kept. Those cohorts' own wide totals allow no less.
 Small calm cohorts pay: a count's upper end is about 2,700 above it at epsilon 1, however small it is, and a rate's interval is up to three times as wide. No estimate changed.
 
 `±` with the upper margin would now reach far below zero, so tables give a lopsided interval by its ends.

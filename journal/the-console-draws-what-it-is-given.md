@@ -13,7 +13,7 @@ A served report also has its caveats in words, so the page has no list of their 
 **What it cost.**
 
 - A chart of a job with bounds of its own makes two requests for each release, where it made one.
-- A job that groups by `hours_ago` has its estimate for an hour only cohort by cohort, as on the command line. The page had averaged those.
+- A job that groups by `hours_ago` at first had its estimate for an hour only cohort by cohort. Sums now add it up over cohorts and average it over hours, as the page had done.
 - Two models that lack different cohorts are compared by the weighted mean of the differences in the cohorts that both have. The page had weighed the counters and divided afterwards. For a rate the two agree but for their weights. For a percentile it is a mean of differences.
 
 `console_results.rs` compares the chart, the tables and the CSV with `tally release`, for every number of four jobs under every set of filters.

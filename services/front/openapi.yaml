@@ -222,6 +222,13 @@ paths:
     get:
       operationId: listReleases
       summary: The whole schedule of a job, or of every job with a name, by first slot and then by length
+      parameters:
+        - name: from
+          in: query
+          description: >-
+            Asks for one page: the first 1,000 releases that start in this slot or later, and any others that start with the last.
+            A page of fewer is the last. Otherwise go on from the slot after its last release's first
+          schema: { $ref: "#/components/schemas/U32" }
       responses:
         "200":
           description: Past and to come

@@ -1,6 +1,7 @@
 // What the console's tests share. `ops/cli/tests/commands/console.rs` starts a cluster and then runs them.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { test } from "node:test";
@@ -45,6 +46,17 @@ export function browse(name, steps, provider) {
 }
 
 export const see = (within, words) => within.getByText(words).filter({ visible: true }).first().waitFor();
+
+export const tally = (...words) => execFileSync(process.env.TALLY, words, { encoding: "utf8" });
+
+/** Shows the results of `job`. */
+export async function open(page, job, choices = {}) {
+  if (page.url() === "about:blank") await page.goto(link).then(() => page.locator("main h1").waitFor());
+  const before = await page.locator("main h1").elementHandle();
+  await page.goto(`${origin}/#/results/${job}?${new URLSearchParams(choices)}`);
+  await before.waitForElementState("hidden");
+  await page.locator(".chart svg").waitFor();
+}
 
 /** Presses Tab until `control` has the keyboard. */
 export async function tabTo(page, control) {

@@ -63,7 +63,7 @@ function presented(job, report, query) {
 async function serve(page, job, report, summary = { id: "large", name: "large" }) {
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
   await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job, running_cost: summary.cost } }));
-  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json: releases }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: releases }));
   const earlier = { ...job, slots: { start: START, end: START + 6 * 80 } };
   await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier } }));
   await page.route("**/api/jobs/*/releases/*/*", (route) => {
@@ -123,7 +123,7 @@ browse("the share held back is shown beside a release, and is a warning when it 
   }
 });
 
-browse("an hourly estimate is the front's, for one cohort", async (page) => {
+browse("an hourly estimate is the front's", async (page) => {
   const measures = [{ name: "warnings_per_hour", hourly: { column: 1, hours_ago: [1, 2], dimension: 0 } }];
   const dimensions = [{ column: "hours_ago", domain: { range: { first: 1, count: 2 } } }];
   const row = (integer, value) => ({ labels: [{ integer }], estimates: [around(500, 9), around(600, 9)], measures: [around(value, 134)] });
@@ -131,7 +131,6 @@ browse("an hourly estimate is the front's, for one cohort", async (page) => {
   const name = "warnings_per_hour_per_1000";
   await serve(page, hourly, (start) => ({ ...report(start), measures: [{ ...measures[0], name }], rows: [row(1, 3000), row(2, 1000)], withheld: 0 }));
   await page.goto(link);
-  await page.getByLabel("Show").selectOption(name);
   await see(page, "what 1,000 phones saw in an hour");
   await see(page.getByRole("row", { name: /^1 / }), /3000 \(2866\sto\s3134\)/);
 });
@@ -175,7 +174,7 @@ browse("what the front says that a row lacks is marked, on whichever model it is
 });
 
 browse("each of a release's caveats is shown, in the front's words", async (page) => {
-  const caveats = [...["may_hold_back", "older_apps", "may_be_outgrown", "of_a_later_version"].map((kind) => ({ kind })), { kind: "outgrown", column: "score" }];
+  const caveats = [...["may_hold_back", "shared_limit", "older_apps", "may_be_outgrown", "of_a_later_version"].map((kind) => ({ kind })), { kind: "outgrown", column: "score" }];
   const explanations = caveats.map(({ kind }) => `This explains ${kind}.`);
   await serve(page, job, (start) => ({ ...report(start), caveats, explanations }));
   await page.goto(link);
@@ -196,7 +195,7 @@ browse("a term's last week is marked if it is short", async (page) => {
   await serve(page, weekly, report);
   const week = (start, end) => ({ job: "large", slots: { start, end }, standing: "released" });
   const json = [week(START, START + 168), week(START + 168, START + 192)];
-  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json }));
   await page.goto(link);
   await see(page, "short, 24 h");
   await page.locator(".chart svg").waitFor();
@@ -327,7 +326,7 @@ browse("an open page follows the job's cost, and says when it cannot", async (pa
 browse("a retired job's releases end with the last that it collected for", async (page) => {
   await serve(page, job, report, { id: "large", name: "large", state: "retired" });
   const json = releases.slice(80, 84).map((it, at) => ({ ...it, ...(at < 2 ? { hours_missed: 0 } : { hours_missed: 6, standing: "open" }) }));
-  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   assert.equal(await page.locator("#at option").count(), 2);
@@ -352,7 +351,7 @@ browse("a job by event_date keeps its clauses, its due time, and its counts wher
   const byDay = { ...job, question, dimensions, releases: [{ length: 24 }], notes: '{"limit":1}' };
   await serve(page, byDay, report);
   const json = ["released", "open"].map((standing, at) => ({ job: "large", slots: { start: START + 24 * at, end: START + 24 * at + 24 }, standing }));
-  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json: json.map((it) => ({ ...it, job: "earlier" })) }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: json.map((it) => ({ ...it, job: "earlier" })) }));
   await page.route("**/api/jobs/large/sum?*", (route) => route.fulfill({ status: 400, json: { detail: "jobs of this name asked different questions" } }));
   await page.route("**/api/jobs/earlier/sum?*", (route) => {
     const query = new URL(route.request().url()).searchParams;

@@ -2,66 +2,14 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFile } from "node:fs/promises";
+import { writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { setTimeout } from "node:timers/promises";
 
-import { PATIENCE_MS, api, browse, inspect, link, origin, see } from "./browser.js";
+import { PATIENCE_MS, api, browse, inspect, link, open, origin, see, tally } from "./browser.js";
 
 const { TALLY, TALLY_DIR, PATH } = process.env;
-const tally = (...words) => execFileSync(TALLY, words, { encoding: "utf8" });
-const label = ({ name, integer }) => String(name ?? integer);
 const rowOf = (page, name) => page.getByRole("row").filter({ has: page.getByRole("rowheader", { name }) });
-
-async function open(page, job, choices = {}) {
-  if (page.url() === "about:blank") await page.goto(link).then(() => page.locator("main h1").waitFor());
-  const before = await page.locator("main h1").elementHandle();
-  await page.goto(`${origin}/#/results/${job}?${new URLSearchParams(choices)}`);
-  await before.waitForElementState("hidden");
-  await page.locator(".chart svg").waitFor();
-}
-
-/** Checks that `text` has the value and both ends, to as many decimals as it shows. */
-function assertReads(text, { value, low, high }, where) {
-  const [first, ...rest] = text.replaceAll("−", "-").replaceAll(",", "").match(/-?[\d.]+/g);
-  const scale = text.includes("%") ? 100 : 1;
-  const shown = text.includes("±") ? [+first, first - rest[0], +first + +rest[0]] : [first, ...rest].map(Number);
-  const rounding = 0.5001 / 10 ** (first.split(".")[1]?.length ?? 0);
-  const isRight = [value, low, high].every((it, at) => Math.abs(scale * it - shown[at]) <= (low === high ? 1e-6 : rounding));
-  assert.ok(isRight, `${where}: ${text} for ${value} (${low} to ${high})`);
-}
-
-/** A row's numbers, by their names. */
-const numbersIn = ({ columns, measures }, row) => [
-  ...columns.flatMap(({ name, is_part: isPart }, at) => (isPart ? [] : [[name, row.estimates[at]]])),
-  ...measures.map(({ name }, at) => [name, row.measures[at]]),
-];
-
-for (const job of ["rates", "rollup", "scores", "top"]) {
-  browse(`under each filter, the chart and the tables of ${job} have the command's numbers`, async (page) => {
-    const { dimensions } = JSON.parse(tally("release", "get", job, "1", "--json"));
-    const subsets = dimensions.reduce((all, name) => all.flatMap((it) => [it, [...it, name]]), [[]]);
-    for (const kept of subsets) {
-      const sum = JSON.parse(tally("release", "sum", job, "--json", "--to", "2030-01-01T01:00:00Z", "--by", ...(kept.length > 0 ? [String(kept)] : [])));
-      const row = [...sum.rows, ...(sum.left_out ?? [])].at(-1);
-      const filters = kept.map((name, at) => [name === "model_version" ? "model" : `where.${name}`, label(row.labels[at])]);
-      const by = kept.find((name) => name !== "model_version");
-      for (const [count, number] of numbersIn(sum, row)) {
-        await open(page, job, { count, by, model: "", against: "", ...Object.fromEntries(filters) });
-        const listed = await page.locator("details tbody td").first().textContent();
-        assertReads(listed, number, page.url());
-        assert.equal(listed.includes("*"), Boolean(row.lacks?.includes("cohorts")), page.url());
-        if ("at_least" in number) assert.equal(listed.includes("at least"), number.at_least, page.url());
-        if (by) assert.equal(await page.locator(".breakdown td").textContent(), listed, page.url());
-        const charted = await page.locator(".chart svg").evaluate((plot) => plot.scale("y").invert(plot.querySelector(".point circle").getAttribute("cy")));
-        assert.ok(Math.abs(charted - number.value) < 1e-6, `${page.url()}: ${charted} is drawn for ${number.value}`);
-      }
-    }
-    const saved = page.waitForEvent("download");
-    await page.getByRole("button", { name: "Download CSV" }).click();
-    assert.equal(await readFile(await (await saved).path(), "utf8"), tally("release", "export", job));
-  });
-}
 
 browse("equal models are not shown as different because one has more cohorts, or another mix of them", async (page) => {
   for (const [choices, unit] of [[{}, "%"], [{ count: "percent" }, ""]]) {
@@ -112,4 +60,23 @@ browse("the command that Transparency gives passes an honest log", async (page) 
   await page.goto(origin);
   const command = await page.getByText("tally audit --url").innerText();
   execFileSync("sh", ["-c", command], { cwd: `${TALLY_DIR}/public`, env: { PATH: `${dirname(TALLY)}:${PATH}` } });
+});
+
+browse("once the schema has grown, the page marks the sums and the jobs that lack its values, and no others", async (page) => {
+  const isMarked = async (job, choices) => {
+    await open(page, job, choices);
+    return (await page.locator(".legend").textContent()).includes("outgrown");
+  };
+  assert.equal(await isMarked("rates"), false);
+  await open(page, "scores");
+  for (const words of ["phones whose app lacks them are left out", "cuts the newer values"]) await see(page, words);
+
+  const file = `${dirname(TALLY_DIR)}/grown.toml`;
+  await writeFile(file, tally("schema", "show").replace('"android", "ios"', '"android", "ios", "web"').replace("from = 5\n", "from = 4\n"));
+  tally("schema", "apply", file);
+  assert.equal(await isMarked("rates"), true);
+  for (const [job, choices] of [["rates", { "where.platform": "ios" }], ["rollup"], ["top"]]) assert.equal(await isMarked(job, choices), false, job);
+  await open(page, "scores");
+  await see(page.locator(".legend"), "score outgrown");
+  await see(page, "made when score ran from 5 to 9");
 });

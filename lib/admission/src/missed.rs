@@ -64,6 +64,11 @@ pub fn needs_dating(catalog: &Catalog, offer: &Offer, now: Slot) -> bool {
 ///
 /// Once the release of `slots` is charged, this never changes, and does not depend on the catalog's time.
 pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
+    missed_slots(catalog, job, slots).len() as u32
+}
+
+/// Those that [`hours_missed`] counts.
+pub fn missed_slots(catalog: &Catalog, job: &Hash, slots: Slots) -> Vec<Slot> {
     let (size, now) = match charged_at(catalog, job, slots) {
         Some(index) => (index, slots.end),
         None => (u64::MAX, Slot::at(catalog.position().time())),
@@ -80,5 +85,5 @@ pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
                     && !expected_limits(catalog.trust(), &jobs).declined(&jobs, slot).contains(job)
             })
     };
-    slots.iter().take_while(|slot| *slot <= now).filter(|slot| !is_answered(*slot)).count() as u32
+    slots.iter().take_while(|slot| *slot <= now).filter(|slot| !is_answered(*slot)).collect()
 }

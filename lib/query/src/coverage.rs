@@ -126,6 +126,11 @@ pub fn is_nearly_all(share: Interval) -> bool {
     share.value >= NEARLY_ALL && share.low >= SURELY
 }
 
+/// Whether more phones are left out than that, whatever the noise.
+pub fn is_surely_short(share: Interval) -> bool {
+    share.high + (share.high - share.value) < NEARLY_ALL
+}
+
 /// The sum of some counts of phone-days. Most late days have none, so their noise is kept out of all but the upper end.
 pub fn sum(counts: impl Iterator<Item = Total> + Clone) -> Interval {
     let (sure, all) = (Total::sum(counts.clone().filter(is_sure)).interval(), Total::sum(counts).interval());
@@ -177,6 +182,12 @@ impl Census {
     /// The share of all `uploads` that answered.
     pub fn share(&self, uploads: u64) -> Option<Interval> {
         share(self.fleet[0].interval(), uploads as f64)
+    }
+
+    /// The share of those that are in `region`, which is 0 if it was withheld. `None` if regions are not measured.
+    pub fn share_in(&self, region: &Value) -> Option<f64> {
+        let uploads = self.regions.as_ref()?.get(region).map_or(0.0, |row| row[0].value);
+        Some(uploads / self.fleet[0].value.max(1.0))
     }
 
     /// The share of those whose app has the schema that `job` was made for. `None` if another schema was measured.

@@ -477,6 +477,32 @@ fn every_cap_is_affordable_every_day_and_typical_noise_costs_only_the_narrow_cou
 }
 
 #[test]
+fn narrow_counts_never_take_the_pace_that_a_long_jobs_wide_counts_need() {
+    let dice = &mut ChaCha8Rng::seed_from_u64(4);
+    for (days, releases) in [(60, "20d"), (84, "4w"), (90, "9d"), (84, "1d, 3w"), (65, "13d"), (60, "30h")] {
+        let options = format!("epsilon = 2, noise = 'typical', days = {days}, releases = '{releases}'");
+        let job = job(&options, "COUNT(*) AS n FROM warnings");
+        let tariffs = Vec::from_iter((0..days).map(|day| Tariff::of(&job, Slot(24 * day)).unwrap()));
+        let mut whole = 0;
+        for _ in 0..300 {
+            // It is quiet at first, and then about as busy on every day.
+            let (mut meter, quiet, usual) =
+                (Meter::default(), dice.random_range(0..20), dice.random_range(10..=26));
+            for (day, tariff) in tariffs.iter().enumerate().skip(quiet) {
+                let count = usual + dice.random_range(0..2);
+                let counts = vec![count, count, (count > job.counters[0].cap).into()];
+                let mut cells = vec![protocol::Cell { cohort: 0.into(), counts }];
+                let sent = meter.admit(tariff, &mut cells, &Limits::for_tests());
+                assert!(!matches!(sent, Admitted::Nothing(_)), "{options}: {count} on day {day}: {sent:?}");
+                whole += u32::from(sent == Admitted::Whole);
+            }
+        }
+        println!("{options}: narrow counts are sent on {:.1} days", f64::from(whole) / 300.0);
+        assert!(whole >= 300 * days / 7, "{options}: {whole}");
+    }
+}
+
+#[test]
 fn a_job_is_marked_as_bounded_if_its_bounds_can_cut_what_nothing_measures() {
     for (options, what, is_sampled, is_bounded) in [
         ("", "sender, COUNT(*) AS n FROM warnings GROUP BY 1", true, false),
@@ -553,4 +579,31 @@ fn known_issue_kd14_a_count_with_a_few_very_busy_phones_holds_or_is_marked() {
     let numbers = fleet.day(job("epsilon = 1", "region, COUNT(*) AS n FROM warnings GROUP BY 1")).numbers(1);
     let unmarked = numbers.iter().filter(|it| it.cohort == 19.into() && !it.is_beyond_bounds);
     assert!(10 * unmarked.filter(|it| !it.holds()).count() <= RELEASES, "short, and unmarked");
+}
+
+/// No reader can tell the two fleets apart, so no upper end short of the larger truth holds for both.
+#[test]
+#[should_panic(expected = "the upper end is too low")]
+fn known_issue_jn5_a_marked_counts_upper_end_holds_however_busy_its_phones_are() {
+    let [calmer, busier] = [25, 1000].map(|each| {
+        let mut fleet = Fleet::new(Kind::Guessed);
+        for phone in fleet.phones.iter_mut().filter(|phone| phone.region == 19).take(50) {
+            phone.warnings = (0..each).map(|_| Warning(phone.warnings[0].0.clone())).collect();
+        }
+        fleet.day(job("epsilon = 1", "region, COUNT(*) AS n FROM warnings GROUP BY 1"))
+    });
+    assert_eq!(calmer.sent, busier.sent);
+    let numbers = busier.numbers(1);
+    assert!(
+        share_holding(numbers.iter().filter(|it| it.cohort == 19.into())) >= 0.9,
+        "the upper end is too low"
+    );
+}
+
+/// See journal/numbers-that-no-release-holds.md.
+#[test]
+#[should_panic(expected = "it skips the job")]
+fn known_issue_k4_a_new_installation_answers_a_running_job_that_has_less_noise() {
+    let job = job("epsilon = 1, noise = 20", "COUNT(*) AS n FROM warnings");
+    assert!(Tariff::of(&job, Slot(48)).unwrap().for_new_installation().is_some(), "it skips the job");
 }

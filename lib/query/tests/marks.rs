@@ -155,3 +155,50 @@ fn a_case_with_no_else_lacks_no_values_of_a_column_however_wide() {
         assert_eq!(is_unlisted(&key, "", &wide), lacks, "{key}");
     }
 }
+
+#[test]
+fn a_filter_or_a_branch_that_no_new_value_reaches_spares_a_key() {
+    let grown = |from: &str, to: &str| Some(schema().replace(from, to)).filter(|it| *it != schema()).unwrap();
+    let platforms = |more: &str| grown(r#""android", "ios"]"#, &format!(r#""android", "ios"{more}"#));
+    let (web, optional) = (platforms(r#", "web"]"#), platforms("]\noptional = true"));
+    let (higher, unscored) = (grown("to = 9\n", "to = 20\n"), grown("to = 9\n", "to = 9\noptional = true\n"));
+    for (key, filter, schema, lacks) in [
+        ("platform", "", &web, true),
+        ("platform", "", &optional, true),
+        ("platform", "WHERE platform <> 'ios'", &optional, false),
+        ("platform", "WHERE platform <> 'ios'", &web, true),
+        ("IF(score >= 8, platform, 'other')", "", &higher, false),
+        ("IF(score >= 8, platform, 'other')", "", &unscored, false),
+        ("IF(score >= 8, platform, 'other')", "", &web, true),
+        ("IF(score >= 8, 'other', IF(score > 5, platform, 'other'))", "", &web, true),
+        ("IF(platform = 'ios', platform, 'other')", "", &web, false),
+        ("IF(score >= 8, 1, score)", "", &higher, false),
+        ("IF(score >= 8, 1, score)", "", &unscored, true),
+        ("score >= 8", "", &higher, false),
+        ("score >= 8", "", &unscored, true),
+        // Neither end of the new values passes this filter, but some between them do.
+        ("score", "WHERE score < 8 OR score BETWEEN 12 AND 13", &higher, true),
+    ] {
+        assert_eq!(is_unlisted(key, filter, schema), lacks, "{key} {filter}");
+    }
+}
+
+#[test]
+fn a_list_that_is_too_long_for_its_jobs_entry_lacks_values_once_the_schema_has_more() {
+    let web = schema().replace(r#""android", "ios""#, r#""android", "ios", "web""#);
+    for (key, filter, lacks) in [
+        ("platform", "", true),
+        ("platform", "WHERE platform IN ('android', 'ios')", false),
+        ("platform", "WHERE platform <> 'ios'", true),
+        ("IF(score <= 8, platform, 'ios')", "", true),
+    ] {
+        let mut job = job(&format!("{key} AS k, COUNT(*) FROM warnings {filter} GROUP BY 1"));
+        let count = job.dimensions[0].domain.size();
+        job.dimensions[0].domain = protocol::Domain::Listed { blob: Default::default(), count, bytes: 9 };
+        let is_unlisted = |schema: &String| {
+            Caveat::outgrown(&job, &schema.parse().unwrap())
+                .contains(&Caveat::Unlisted { column: "k".into() })
+        };
+        assert_eq!([&schema(), &web].map(is_unlisted), [false, lacks], "{key} {filter}");
+    }
+}

@@ -42,7 +42,7 @@ pub use export::{Export, Format, Table};
 pub use lists::move_long_lists_out;
 pub use presented::Presented;
 pub(crate) use prometheus::Samples;
-pub use selection::{Selection, SumQuery, summed_by};
+pub use selection::{RELEASES_ON_A_PAGE, Selection, SumQuery, page_start, summed_by};
 pub use verified_log::VerifiedLog;
 pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 
@@ -335,6 +335,9 @@ pub struct Coverage {
     /// The check-ins of each hour, so that a sum has none twice.
     #[serde(skip)]
     pub hourly: BTreeMap<Slot, u64>,
+    /// Those of the hours that its job missed. It is 0 in a sum of releases.
+    #[serde(skip)]
+    pub check_ins_missed: u64,
     /// Whether its job gets a day [only after its actions](query::days::awaits_actions).
     #[serde(skip)]
     pub awaits_actions: bool,

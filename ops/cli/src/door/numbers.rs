@@ -13,7 +13,7 @@ use axum::{
 use deployment::Deployment;
 use front::api::{
     Client, Error, Format, JobReport, Presented, Query, ReleaseSummary, Selection, SumQuery, UnknownShare,
-    VerifiedLog, VerifyingClient, summed_by,
+    VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
@@ -79,8 +79,16 @@ async fn job(
 async fn releases(
     State(reader): State<Arc<Reader>>,
     Path(series): Path<String>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let verify = async { reader.verifying().await?.releases(&series).await };
+    let from = page_start(&query.unwrap_or_default())?;
+    let verify = async {
+        let verifying = reader.verifying().await?;
+        match from {
+            Some(from) => verifying.releases_from(&series, from).await,
+            None => verifying.releases(&series).await,
+        }
+    };
     verify.await.map(Json).map_err(as_problem)
 }
 

@@ -123,6 +123,9 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
         assert!(String::from_utf8_lossy(&audit.stdout).starts_with(expected), "{}: {audit:?}", job.name);
     }
 
+    let door = wait(Door::open(operator.cluster.deployment(), 0)).unwrap();
+    in_a_browser("refused.test.js", &[("LINK", &door.link), ("JOBS", &FORGERIES.join(" "))]);
+
     // Endorsers of his own make one of them pending, as withholding its numbers would. Still none is served.
     let subjects = [protocol::Subject::Build(own_build.measurement)];
     let vouch = |seed| endorsing::Signer::new(&[seed; 32]).endorse(&operator.trust, subjects.into(), DAY);

@@ -1,18 +1,20 @@
 //! The console shows the numbers that the command line and the exports give, for every kind of job.
 
-use deployment::Options;
-use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Warning};
+use front::api::Role;
+use phone::{Action, Columns, Config, Event, Limits, MemoryStorage, Phone, Warning};
 
 use crate::{
-    admission::{START, Stage},
+    admission::START,
     console::{in_a_browser, link},
+    lacks,
     questions::create,
     releases::Phones,
-    running::{to_front, wait_until_offered},
+    running::{persist, to_front, wait_until_offered},
     site::TALLY,
 };
 
-const JOBS: [(&str, &str); 4] = [
+const JOBS: [(&str, &str); 5] = [
+    ("ages", "platform, hours_ago, COUNT(*) AS n FROM warnings WHERE hours_ago IN (5, 6) GROUP BY ALL"),
     (
         "rates",
         "model_version, platform, region, COUNT(*) AS n, COUNT(*) / 24 AS hourly, 100 * share AS percent, \
@@ -27,6 +29,8 @@ const JOBS: [(&str, &str); 4] = [
     ),
     ("top", "region, COUNT(*) AS n FROM warnings GROUP BY 1 HAVING n > 5 ORDER BY n DESC LIMIT 1"),
 ];
+const BY_DAY: &str =
+    "event_date, platform, region, COUNT(*) AS n, n / 10 AS tenth FROM warnings GROUP BY ALL HAVING n > 20";
 
 /// A model, a platform and a region; how many phones have them; and how many of those trusted their warning. On Android the
 /// models are alike in each region. On iOS the newer one is trusted 20 points more often in each.
@@ -46,7 +50,8 @@ const CROWDS: [(i64, &str, &str, u32, u32); 11] = [
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_chart_the_tables_the_csv_and_the_command_agree_under_every_filter() {
-    let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
+    let stage = lacks::start().await;
+    let days = lacks::create(&stage, "days", "days = 3", BY_DAY).await;
     let mut ids = Vec::new();
     for (name, what) in JOBS {
         ids.push(create(&stage, name, what).await);
@@ -55,7 +60,8 @@ async fn the_chart_the_tables_the_csv_and_the_command_agree_under_every_filter()
     wait_until_offered(&stage.site, *ids.last().unwrap()).await;
     let ((https, front), deployment) = (to_front(&stage.site), stage.site.deployment());
     let config =
-        Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
+        Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests())
+            .with_schema(phone::Schema::EXAMPLE.parse().unwrap());
     let phones = Phones { config: config.clone(), https, front };
     for (model, platform, region, count, trusting) in CROWDS {
         for number in 0..count {
@@ -64,7 +70,8 @@ async fn the_chart_the_tables_the_csv_and_the_command_agree_under_every_filter()
             phone.describe(own.integer("model_version", model)).unwrap();
             let columns = Columns::default().integer("score", (5 + number % 5).into());
             let action = if number < trusting { Action::Trusted } else { Action::Blocked };
-            phone.record(Warning { columns, action }).unwrap();
+            let evening = START.time() - 3600 * u64::from(5 + number % 2);
+            phone.record_events(vec![Event::from(Warning { columns, action }).at(evening)]).unwrap();
             phones.upload(phone, START.time()).await;
         }
     }
@@ -74,5 +81,17 @@ async fn the_chart_the_tables_the_csv_and_the_command_agree_under_every_filter()
     }
     let (mut door, folder) =
         (stage.site.start("console"), stage.site.path("tally-local").display().to_string());
-    in_a_browser("results.test.js", &[("LINK", &link(&mut door)), ("TALLY", TALLY), ("TALLY_DIR", &folder)]);
+    let settings = [("LINK", &*link(&mut door)), ("TALLY", TALLY), ("TALLY_DIR", &folder)];
+    let browse = |steps, more: (&str, &str)| in_a_browser(steps, &[&settings[..], &[more]].concat());
+    let names = JOBS.map(|it| it.0).join(" ");
+    browse("agreement.test.js", ("JOBS", &*names));
+    in_a_browser("results.test.js", &settings);
+
+    persist(async || stage.api.retire_job(days).await).await;
+    lacks::settle(&stage, START.plus(24), &["coverage", "days"]).await;
+    browse("agreement.test.js", ("JOBS", "days"));
+
+    let token = deployment.token(Role::Reader).unwrap();
+    let mut readers_door = stage.site.start(&format!("console --token {}", token.reveal()));
+    browse("reader.test.js", ("LINK", &link(&mut readers_door)));
 }

@@ -6,7 +6,7 @@ use deployment::{Options, Role};
 use front::api::{Denominator, Lack, ReleaseReport, ReleaseStanding};
 use futures_util::future::join_all;
 use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
-use protocol::{Hash, Job, Slot, Slots};
+use protocol::{Entry, Hash, Job, Slot, Slots};
 use query::Caveat;
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A deployment that measures coverage.
-async fn start() -> Stage {
+pub async fn start() -> Stage {
     let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
     log(&stage, query::coverage::job("coverage", START, &Schema::EXAMPLE.parse().unwrap())).await;
     stage
@@ -30,7 +30,7 @@ async fn log(stage: &Stage, job: Job) -> Hash {
     persist(async || stage.api.create_job(&exact).await).await.summary.id
 }
 
-async fn create(stage: &Stage, name: &str, options: &str, what: &str) -> Hash {
+pub async fn create(stage: &Stage, name: &str, options: &str, what: &str) -> Hash {
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, {options}) {what}");
     log(stage, query::compile(name, &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap()).await
 }
@@ -61,7 +61,7 @@ async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform
 }
 
 /// Moves the clock past `end`, and waits until both fronts have settled every release of these jobs that ends by then.
-async fn settle(stage: &Stage, end: Slot, names: &[&str]) {
+pub async fn settle(stage: &Stage, end: Slot, names: &[&str]) {
     stage.advance_to(end.plus(2)).await;
     for (front, name) in stage.fronts().iter().flat_map(|front| names.iter().map(move |name| (front, name))) {
         persist(async || {
@@ -76,7 +76,7 @@ async fn settle(stage: &Stage, end: Slot, names: &[&str]) {
     }
 }
 
-fn read(stage: &Stage, command: &str) -> ReleaseReport {
+pub fn read(stage: &Stage, command: &str) -> ReleaseReport {
     serde_json::from_str(&eventually(|| stage.site.run(&format!("release {command} --json")))).unwrap()
 }
 
@@ -272,4 +272,58 @@ async fn a_retired_job_ends_with_its_last_numbers() {
     }
     let page = served(&stage, "/api/metrics").await;
     assert!(page.contains(r#"tally_result{name="n",hours="24",column="n"} 3"#), "{page}");
+}
+
+/// The successor is logged by hand, as if the ledger had made no offer from before their start until the third hour.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_gives_the_release_that_phones_were_asked_for_or_else_names_both_jobs() {
+    let stage = start().await;
+    let mut retired = Vec::new();
+    for name in ["one", "both"] {
+        retired.push(create(&stage, name, "days = 1", "COUNT(*) AS n FROM check_ins").await);
+    }
+    check_in(&stage, START, retired[1], Limits::for_tests(), "ios", &[0; 3]).await;
+    stage.advance_to(START.plus(2)).await;
+    let mut successors = Vec::new();
+    for id in &retired {
+        persist(async || stage.api.retire_job(id).await).await;
+        let job = persist(async || stage.api.job(id).await).await.job;
+        let successor = Entry::Job(Job { k: 4, ..job }.calibrated().unwrap());
+        successors.push(successor.id());
+        crate::running::log(&stage.site, &[successor]).await;
+    }
+    persist(async || stage.api.retire_job(successors[0]).await).await;
+    wait_until_withdrawn(&stage, successors[0]).await;
+    check_in(&stage, START.plus(3), successors[1], Limits::for_tests(), "ios", &[0; 5]).await;
+    settle(&stage, START.plus(24), &["one", "both"]).await;
+
+    let day = Slots::starting(START, 24);
+    let one = stage.api.release("one", day).await.unwrap();
+    assert_eq!((one.job, first(&one).0), (retired[0], 3));
+    let refusal = stage.api.release("both", day).await.unwrap_err();
+    assert_eq!(refusal.code(), Some("ambiguous_release"));
+    assert!([retired[1], successors[1]].iter().all(|id| refusal.to_string().contains(&id.to_string())));
+}
+
+async fn wait_until_withdrawn(stage: &Stage, job: Hash) {
+    let is_withdrawn = async || !stage.offer().await.jobs.contains(&job);
+    persist(async || is_withdrawn().await.then_some(()).ok_or("it is still offered")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_list_of_releases_comes_in_pages_that_have_each_release_once() {
+    let stage = start().await;
+    create(&stage, "n", "days = 100, releases = '1h, 2h, 1d'", "COUNT(*) AS n FROM check_ins").await;
+    let listed = async |query: &str| -> Vec<front::api::ReleaseSummary> {
+        serde_json::from_str(&served(&stage, &format!("/api/jobs/n/releases{query}")).await).unwrap()
+    };
+    let whole = listed("").await;
+    assert_eq!(whole.len(), 2400 + 1200 + 100);
+    for from in [0, 1, 2, 3, 1000].map(|hours| START.plus(hours)) {
+        let (page, rest) =
+            (listed(&format!("?from={}", from.0)).await, whole.partition_point(|it| it.slots.start < from));
+        assert!((1000..1003).contains(&page.len()) && whole[rest..].starts_with(&page), "{}", page.len());
+        assert!(page.last().unwrap().slots.start < whole[rest + page.len()].slots.start);
+    }
+    assert_eq!(stage.api.releases("n").await.unwrap(), whole);
 }

@@ -26,6 +26,7 @@ mod lab;
 mod lacks;
 mod lasting;
 mod links;
+mod losses;
 mod measuring;
 mod metering;
 mod mishaps;

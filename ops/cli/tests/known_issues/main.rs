@@ -33,7 +33,6 @@ macro_rules! known_issues {
 }
 
 known_issues! {
-    known_issue_an22: "answers/AN22.py",
     known_issue_ap8: "apps/AP8.py",
     known_issue_ap16: "apps/AP16.py",
     known_issue_ap40: "apps/AP40.py",
@@ -48,7 +47,6 @@ known_issues! {
     known_issue_lg12: "ledger/LG12.py",
     known_issue_ph12: "phones/PH12.py",
     known_issue_ph30: "phones/PH30.py",
-    known_issue_pv8: "apps/PV8.py",
     known_issue_rc8: "ledger/RC8.py",
     known_issue_rc10: "ledger/RC10.py",
     known_issue_rc11: "ledger/RC11.py",

@@ -7,7 +7,7 @@ import { chart } from "../results/chart.js";
 import { hasClauses, result } from "../results/result.js";
 import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
-import { difference, isOfOneCohort, isSampled, size, total } from "../results/totals.js";
+import { difference, isSampled, size, total } from "../results/totals.js";
 import { isProvisional, load } from "../results/view.js";
 import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
@@ -325,7 +325,6 @@ function cohorts({ job, release, metric, series, filter, by }) {
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
         "This estimates what 1,000 phones saw in an hour, from those that had uploaded. ",
-      isOfOneCohort(metric) && "It is given only for one cohort, so choose a value in each list above. ",
       isOfCounts
         ? series.length > 1 && `These are ${metric.measure ? "worked out from counts" : "counts, not rates for each model"}: a model that runs on more phones has more of everything.`
         : "An interval covers both the noise and the chance of which phones had anything to report.",

@@ -32,19 +32,15 @@ export function metrics(job, denominator) {
   const own = [
     ...measures.filter((it) => it.isRate),
     ...derived.map(([name, arithmetic]) => ({ name, measure: { name, arithmetic } })),
-    ...measures.filter((it) => !it.isRate && !isOfOneCohort(it)),
+    ...measures.filter((it) => !it.isRate),
     ...counts,
     uploads,
-    ...measures.filter(isOfOneCohort),
   ];
   const unit = denominator?.replace("_", "-");
   const unused = (name) => (own.some((it) => it.name === name) ? unused(`${name}_`) : name);
   const perThousand = ({ name, column }, rate) => ({ name: unused(`${name}_per_1000`), words: `${spaced(name)} per 1,000 ${unit}`, unit, denominator, column, rate });
   return [...own, ...(unit ? (job.counters.length > 0 ? counts : [uploads]).map(perThousand) : [])];
 }
-
-/** Cohorts that are about different hours have no estimate for an hour together. */
-export const isOfOneCohort = ({ measure }) => Number.isInteger(measure?.hourly?.dimension);
 
 /** Whether this release of the job is one of those of `length` hours. The last of them may be cut short. */
 export const isOfLength = ({ slots: life, releases }, { slots: { start, end } }, length) =>

@@ -7,13 +7,15 @@ import { withEveryRow } from "./result.js";
 import { isComparable, isOfLength, isSampled, keptBy, metrics, releasedValues, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
+/** The API gives a job's list in parts of at least so many releases, but for the last. */
+const RELEASES_IN_A_PART = 1000;
 const MODEL = "model_version";
 const COLOURS = ["var(--newer)", "var(--older)"];
 
 /** `series` is a name or an id, as in a path. `fetched` keeps the answers that will not change. */
 export async function load(series, { summary, job: logged }, query, fetched) {
   const job = withoutDate(logged);
-  const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), get(`jobs/${series}/releases`)]);
+  const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), listed(series, 0)]);
   const jobs = new Map([[summary.id, logged]]);
   for (const id of new Set(schedule.map((release) => release.job))) {
     if (!jobs.has(id)) jobs.set(id, (await once(fetched, `jobs/${id}`)).job);
@@ -53,6 +55,12 @@ export async function load(series, { summary, job: logged }, query, fetched) {
   const { job: id, slots, report } = chosen.release;
   const heldBack = report && !isSampled(job) && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
   return { job, now, length, back, pages, releases, heldBack, rate, openingRate, ...chosen };
+}
+
+/** The releases of `series` that start in the slot `from` or later. */
+async function listed(series, from) {
+  const part = (await get(`jobs/${series}/releases?from=${from}`)).filter(({ slots }) => slots.start >= from);
+  return part.length < RELEASES_IN_A_PART ? part : part.concat(await listed(series, part.at(-1).slots.start + 1));
 }
 
 /** Whether a report will read otherwise in a moment. */

@@ -11,8 +11,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode};
 
 use super::{
-    Format, JobReport, JobSummary, NewBuild, Published, Query, ReleaseReport, ReleaseSummary, Selection,
-    Stored, Time,
+    Format, JobReport, JobSummary, NewBuild, Published, Query, RELEASES_ON_A_PAGE, ReleaseReport,
+    ReleaseSummary, Selection, Stored, Time,
 };
 
 /// Longer than a front waits for the ledger, so that its reason arrives.
@@ -187,7 +187,26 @@ impl Client {
 
     /// The whole schedule of the job with this id, or of every job with this name, by first slot and then by length.
     pub async fn releases(&self, job: impl Display) -> Result<Vec<ReleaseSummary>, Error> {
-        self.get(&format!("{}/releases", job_path(job))).await
+        let (job, mut all, mut from) = (job.to_string(), Vec::new(), Some(Slot(0)));
+        while let Some(start) = from {
+            let page = self.releases_from(&job, start).await?;
+            let last = page.last().filter(|_| page.len() >= RELEASES_ON_A_PAGE);
+            from = last.and_then(|it| it.slots.start.0.checked_add(1)).map(Slot);
+            all.extend(page);
+            if all.len() > MAX_ANSWER_BYTES / size_of::<ReleaseSummary>() {
+                return Err(Error::Garbled("its list of releases has no end".into()));
+            }
+        }
+        Ok(all)
+    }
+
+    /// One page of those, which takes the same time however old the job is.
+    pub async fn releases_from(&self, job: impl Display, from: Slot) -> Result<Vec<ReleaseSummary>, Error> {
+        let mut page: Vec<ReleaseSummary> =
+            self.get(&format!("{}/releases?from={}", job_path(job), from.0)).await?;
+        // A front of an earlier release gives them all.
+        page.retain(|it| it.slots.start >= from);
+        Ok(page)
     }
 
     /// One release's numbers, on the front's word. A [`VerifyingClient`](super::VerifyingClient) checks them.

@@ -20,6 +20,15 @@ pub struct Selection {
     pub to: Option<u32>,
 }
 
+/// A page of a job's list has at least so many, unless it is the last.
+pub const RELEASES_ON_A_PAGE: usize = 1000;
+
+/// Where the page begins that a list's query string asks for. `None` if it asks for the whole list.
+pub fn page_start(query: &str) -> Result<Option<Slot>, Problem> {
+    let from = query.split('&').find(|pair| pair.starts_with("from=")).unwrap_or_default();
+    Ok(Selection::parse(from)?.from.map(Slot))
+}
+
 /// The report that a release's query string asks for: with `by=a,b`, its cohorts are added up by those dimensions.
 pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result<Presented, Problem> {
     match SumQuery::parse(query)? {

@@ -126,7 +126,19 @@ impl VerifyingClient {
 
     /// The schedule of `series`. Each release is of a job of that series, and has the log's marks.
     pub async fn releases(&self, series: &str) -> Result<Vec<ReleaseSummary>, Error> {
-        let mut releases = self.client.releases(series).await?;
+        self.of_series(series, self.client.releases(series).await?).await
+    }
+
+    /// One page of those.
+    pub async fn releases_from(&self, series: &str, from: Slot) -> Result<Vec<ReleaseSummary>, Error> {
+        self.of_series(series, self.client.releases_from(series, from).await?).await
+    }
+
+    async fn of_series(
+        &self,
+        series: &str,
+        mut releases: Vec<ReleaseSummary>,
+    ) -> Result<Vec<ReleaseSummary>, Error> {
         for id in releases.iter().map(|release| release.job).collect::<BTreeSet<_>>() {
             check_job(self.client.job(id).await?.job, id, series, &self.log.trust)?;
         }

@@ -72,7 +72,10 @@ impl Logged {
             Slot(slots.start.0.saturating_sub(slots.len().next_multiple_of(24))),
             slots.len(),
         );
+        let missed = admission::missed_slots(catalog, &job.id(), slots);
+        let in_missed = missed.iter().map(|slot| uploads_in(catalog, Slots::starting(*slot, 1)));
         let coverage = Coverage {
+            check_ins_missed: in_missed.fold(0, u64::saturating_add),
             check_ins: uploads_in(catalog, slots),
             check_ins_before: uploads_in(catalog, earlier),
             hourly: hourly_uploads(catalog, slots).collect(),
@@ -80,8 +83,7 @@ impl Logged {
             awaits_actions: awaits_actions(job, schema),
             ..Coverage::default()
         };
-        let hours_missed = admission::hours_missed(catalog, &job.id(), slots);
-        let context = Context { hours_missed, caveats, can_answer: None, coverage };
+        let context = Context { hours_missed: missed.len() as u32, caveats, can_answer: None, coverage };
         if !coverage::matters_to(job) {
             return Self { context, ..Self::default() };
         }
@@ -202,6 +204,11 @@ impl Coverage {
         }
         let days = self.censuses.iter().map(|it| it.phone_days(region));
         Some(Total::sum(days.collect::<Option<Vec<_>>>()?.into_iter()).interval())
+    }
+
+    /// The least share that `region` had of any day's answers, if that is measured.
+    pub(super) fn share_in(&self, region: &Value) -> Option<f64> {
+        self.censuses.iter().filter_map(|it| it.share_in(region)).reduce(f64::min)
     }
 
     fn measure(&mut self, censuses: Vec<Arc<Census>>) {

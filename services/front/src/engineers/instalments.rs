@@ -13,10 +13,10 @@ use query::{
 use question::{Expr, Question, Value};
 
 use super::report::Columns;
-use crate::api::{LabelledRow, ReleaseReport};
+use crate::api::{Coverage, LabelledRow, ReleaseReport};
 
-/// Phones whose instalment was withheld are taken to have had from none to so many times the others' events in a day.
-const LATE_PHONES_AT_MOST: f64 = 3.0;
+/// Phones whose events are in no release are taken to have had from none to so many times the others' in a day.
+pub(super) const UNSEEN_PHONES_AT_MOST: f64 = 3.0;
 
 /// The releases of one such job.
 pub(super) struct Instalments<'a> {
@@ -45,6 +45,11 @@ pub(super) struct Completion {
 }
 
 impl ReleaseReport {
+    /// A retired job may have a last release in which no phone was asked. It is as if it had not been collected.
+    pub(super) fn was_asked(&self) -> bool {
+        self.hours_missed < self.slots.len() || self.every_row().next().is_some()
+    }
+
     /// Keeps only the first instalment, under one label on every day, so that a cohort makes one time series.
     pub(super) fn of_yesterday(mut self, by_day: Option<ByDay>) -> Self {
         if let Some(ByDay { dimension, .. }) = by_day {
@@ -165,7 +170,7 @@ impl<'a> Instalments<'a> {
                 }
             }
         }
-        Interval { value: likely, low: 0.0, high: likely.max(LATE_PHONES_AT_MOST * most) }
+        Interval { value: likely, low: 0.0, high: likely.max(UNSEEN_PHONES_AT_MOST * most) }
     }
 
     /// The phone-days of the phones that kept `day` for its actions until it was too old. They did send it to the jobs
@@ -187,15 +192,28 @@ impl<'a> Instalments<'a> {
     }
 }
 
-/// Those that some `instalments` stand for, if all are known.
+/// Those that some `instalments` stand for, if all are known. Phones that were not asked are in neither them nor the counts.
 fn phone_days<'a>(
     instalments: impl Iterator<Item = (u32, &'a ReleaseReport)>,
     region: Option<&Value>,
 ) -> Option<Interval> {
-    let each = |(days_ago, it): (u32, &ReleaseReport)| {
-        it.coverage.of_instalment(region, days_ago).filter(|_| is_answered(it))
-    };
-    Some(coverage::sum(instalments.map(each).collect::<Option<Vec<_>>>()?.into_iter()))
+    let (mut whole, mut partial) = (Vec::new(), Interval::exactly(0.0));
+    for (days_ago, release) in instalments {
+        let sent = release.coverage.of_instalment(region, days_ago);
+        if is_answered(release) {
+            whole.push(sent?);
+        } else if release.was_asked() {
+            partial = partial.plus(in_answered_hours(coverage::sum([sent?].into_iter()), &release.coverage));
+        }
+    }
+    Some(coverage::sum(whole.into_iter()).plus(partial))
+}
+
+/// How many of the phone-days that were `sent` came with an answer. Any or none of the missed hours' check-ins may have lacked one.
+fn in_answered_hours(sent: Interval, coverage: &Coverage) -> Interval {
+    let missed = coverage.check_ins_missed as f64;
+    let value = sent.value * (1.0 - missed / coverage.check_ins as f64);
+    Interval { value, low: (sent.low - missed).max(0.0).min(value), ..sent }
 }
 
 /// Whether no phone can have uploaded in an hour that `release` missed.

@@ -51,7 +51,10 @@ impl Lack {
 impl ReleaseReport {
     /// Gives `row` what it lacks, which is its `own` and what the caveats say, and divides its counts by its `base`.
     pub(super) fn finish(&self, row: &mut LabelledRow, base: Option<Interval>, own: &[(Lack, bool)]) {
-        let own = own.iter().copied().chain([(Lack::Events, row.beyond_bounds.is_some())]);
+        let own = own
+            .iter()
+            .copied()
+            .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, self.has_many_old_apps())]);
         let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
         row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
         row.base = base.filter(|it| it.low > 0.0 && !self.caveats.contains(&Caveat::CoveragePending));
@@ -65,6 +68,12 @@ impl ReleaseReport {
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }
 
+    /// Whether over 1% of apps surely have an older schema than the job, which reads something that they may lack.
+    fn has_many_old_apps(&self) -> bool {
+        self.caveats.contains(&Caveat::OlderApps)
+            && self.coverage.has_schema.is_some_and(coverage::is_surely_short)
+    }
+
     /// Whether a base has the phones whose events the counts `lack`, so that counts for each 1,000 are too low as well.
     fn is_in_base(&self, lack: Lack) -> bool {
         match lack {
@@ -72,7 +81,9 @@ impl ReleaseReport {
             // Phones with an older SDK skip the job that measures phone-days, too.
             Lack::Phones => {
                 let has_days = |it: &Caveat| Lack::of(it) == Some(Lack::Phones) && *it != Caveat::OlderSdks;
-                self.coverage.denominator == Denominator::CheckIns || self.caveats.iter().any(has_days)
+                self.coverage.denominator == Denominator::CheckIns
+                    || self.caveats.iter().any(has_days)
+                    || self.has_many_old_apps()
             }
             Lack::Hours | Lack::Instalments | Lack::Events => false,
         }

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, ledger_down, report::label_rows, room::Room, series::Listed};
-use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
+use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, page_start, summed_by};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -38,9 +38,14 @@ type ReleasePath = Path<(String, String, String)>;
 pub(super) async fn list(
     State(shared): State<Shared>,
     Path(job): Path<String>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let reader = shared.clone();
-    let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
+    let (reader, from) = (shared.clone(), page_start(&query.unwrap_or_default())?);
+    let schedule = compute(move || {
+        reader.read_series(&job, |_, series| {
+            Ok(from.map_or_else(|| series.releases(|_, _| true), |from| series.page(from)))
+        })
+    });
     let shared = &shared;
     let summarise = |release: Listed| async move {
         Ok(release.summary(match charged(release.standing.clone()) {
@@ -128,7 +133,7 @@ impl Shared {
         let release = compute(move || {
             reader.read_series(&job, |_, series| {
                 let detail = "the job has no release of those slots; see `tally release list`";
-                let release = slots.and_then(|slots| series.release(slots));
+                let release = slots.map_or(Ok(None), |slots| series.release(slots))?;
                 release.ok_or_else(|| Problem::not_found("unknown_release", detail))
             })
         })

@@ -76,6 +76,8 @@ pub fn label_rows(
         left_out: Vec::new(),
     };
     report.set_shares(job, can_answer);
+    let mut uploads = vec![0.0; 1 + job.dimensions.len()];
+    release.rows.iter().for_each(|row| uploads[columns.level(job, row.cohort)] += row.values[0] as f64);
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
         let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
@@ -98,6 +100,7 @@ pub fn label_rows(
             base,
             &[(Lack::Hours, hours_missed > 0), (Lack::Instalments, columns.by_day.is_some())],
         );
+        report.allow_for_silent_phones(&mut row, region.as_ref(), uploads[level], &columns);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
@@ -215,15 +218,29 @@ impl Columns {
             .fold(1, u64::saturating_mul)
     }
 
-    /// Whether some estimate for each hour goes by a dimension's labels.
-    pub(super) fn is_grouped_by_age(&self) -> bool {
-        self.notes.measures.iter().any(|it| matches!(it.formula, Formula::Hourly { dimension: Some(_), .. }))
+    /// For rows that have labels in only the `kept` dimensions. One with no age has the mean of all its hours.
+    pub(super) fn keeping(mut self, kept: &[usize]) -> Self {
+        for measure in &mut self.notes.measures {
+            if let Formula::Hourly { dimension, .. } = &mut measure.formula {
+                *dimension = kept.iter().position(|at| Some(*at) == *dimension);
+            }
+        }
+        self
+    }
+
+    /// The estimates for each hour among a row's `measures`, each with the column that it is from.
+    pub(super) fn hourly<'a>(
+        &self,
+        measures: &'a mut [Option<Interval>],
+    ) -> impl Iterator<Item = (usize, &'a mut Option<Interval>)> {
+        self.notes.measures.iter().zip(measures).filter_map(|(measure, found)| match measure.formula {
+            Formula::Hourly { column, .. } => Some((column, found)),
+            _ => None,
+        })
     }
 
     pub(super) fn drop_hourly(&self, row: &mut LabelledRow) {
-        for (found, measure) in row.measures.iter_mut().zip(&self.notes.measures) {
-            *found = found.filter(|_| !matches!(measure.formula, Formula::Hourly { .. }));
-        }
+        self.hourly(&mut row.measures).for_each(|(_, found)| *found = None);
     }
 
     fn described(&self, variances: &[u64]) -> Vec<Column> {
@@ -359,6 +376,34 @@ mod tests {
         assert_eq!(estimates(0, 100), [Some(447.0), Some(468.0)]);
         assert_eq!(estimates(0, 1000), [Some(45.0), Some(47.0)]);
         assert_eq!([estimates(1, 100), estimates(0, 0)], [[None, None], [None, None]]);
+    }
+
+    #[test]
+    fn an_estimate_for_each_hour_is_added_up_over_cohorts_and_averaged_over_hours() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1, releases = '1h') \
+                   platform, hours_ago, COUNT(*) FROM warnings WHERE hours_ago IN (1, 2) GROUP BY ALL";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(60)).unwrap();
+        let domains = Vec::from_iter(job.dimensions.iter().map(|it| it.domain.clone()));
+        let (job, slots) = (job.check_for(false).unwrap(), Slots::starting(Slot(60), 1));
+        let row = |(platform, age, count)| {
+            let age = (0..).find(|at| value_at(&domains[1], *at) == Some(Value::Integer(age))).unwrap();
+            Row { cohort: job.cohort(&[platform, age]).into(), values: vec![500, count] }
+        };
+        let rows = [(0, 1, 3000), (0, 2, 1000), (1, 1, 700), (1, 2, 300)].map(row).into();
+        let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+        let coverage = crate::api::Coverage { check_ins: 1000, ..Default::default() };
+        let report =
+            label(&job, &domains, &release, Hash::default(), Context { coverage, ..Context::default() })
+                .unwrap();
+        let by = |name: &str| {
+            let sum =
+                crate::api::sum(&[(&job, &report)], &[], Some(&[name.into()]), Default::default()).unwrap();
+            Vec::from_iter(sum.rows.iter().map(|row| row.measures[0].map(|it| it.value.round())))
+        };
+        assert_eq!(
+            [by("platform"), by("hours_ago")],
+            [[2000.0, 500.0], [3700.0, 1300.0]].map(|it| it.map(Some))
+        );
     }
 
     #[test]

@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use admission::hours_missed;
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, ReleaseStatus, Scheduled, Slot, Slots};
+use transport::Problem;
 
-use crate::api::{ReleaseStanding, ReleaseSummary};
+use crate::api::{RELEASES_ON_A_PAGE, ReleaseStanding, ReleaseSummary};
 
 /// One job or more, oldest first.
 pub(super) struct Series<'a> {
@@ -59,6 +60,35 @@ impl<'a> Series<'a> {
 
     /// The releases that are `wanted`, by first slot and then by length.
     pub fn releases(&self, wanted: impl Fn(&CheckedJob, Slots) -> bool) -> Vec<Listed> {
+        self.in_order(wanted).collect()
+    }
+
+    /// The first [`RELEASES_ON_A_PAGE`] that start in the slot `from` or later, and any others that start with the last.
+    pub fn page(&self, from: Slot) -> Vec<Listed> {
+        let mut rest = self.in_order(|_, slots| slots.start >= from);
+        let mut page = Vec::from_iter(rest.by_ref().take(RELEASES_ON_A_PAGE));
+        let last = page.last().map(|it| it.slots.start);
+        page.extend(rest.take_while(|it| Some(it.slots.start) == last));
+        page
+    }
+
+    /// The release of exactly these slots. A retired job and its successor may each have one, and it is then the one for which
+    /// phones were asked.
+    pub fn release(&self, slots: Slots) -> Result<Option<Listed>, Problem> {
+        let all =
+            self.jobs.iter().filter_map(|logged| Some(self.list(logged, &logged.job.scheduled(slots)?)));
+        let (mut asked, mut others): (Vec<_>, Vec<_>) = all.partition(|it| self.has_uploads(it));
+        if asked.len() > 1 {
+            let ids = Vec::from_iter(asked.iter().map(|it| it.job.id().to_string())).join(" and ");
+            let detail =
+                format!("jobs {ids} have this name, and each has some of those hours; ask for one by its id");
+            return Err(Problem::bad_request("ambiguous_release", detail));
+        }
+        Ok(asked.pop().or(others.pop()))
+    }
+
+    /// Each is looked up in the log only when it is taken.
+    fn in_order(&self, wanted: impl Fn(&CheckedJob, Slots) -> bool) -> impl Iterator<Item = Listed> {
         let mut all = Vec::new();
         for (at, logged) in self.jobs.iter().enumerate() {
             // A job that was retired early may have given its place to another. From then on, its releases are
@@ -66,20 +96,16 @@ impl<'a> Series<'a> {
             let successors = self.jobs[at + 1..].iter().map(|it| it.job.slots.start);
             let replaced_at = successors.min().filter(|_| self.retired.contains(&logged.job.id()));
             let end = replaced_at.map_or(logged.job.slots.end, |slot| slot.max(self.now().plus(1)));
-            let schedule = logged.job.schedule_during(Slots { end, ..logged.job.slots });
-            let listed =
-                schedule.iter().filter(|it| wanted(&logged.job, it.slots)).map(|it| self.list(logged, it));
+            let schedule = logged.job.schedule_during(Slots { end, ..logged.job.slots }).into_iter();
             all.extend(
-                listed.filter(|it| replaced_at.is_none_or(|at| it.slots.start < at) || self.has_uploads(it)),
+                schedule.filter(|it| wanted(&logged.job, it.slots)).map(|it| (logged, it, replaced_at)),
             );
         }
-        all.sort_by_key(|release| release.slots);
-        all
-    }
-
-    /// The release of exactly these slots. If two jobs have one, it is the newer job's.
-    pub fn release(&self, slots: Slots) -> Option<Listed> {
-        self.jobs.iter().rev().find_map(|logged| Some(self.list(logged, &logged.job.scheduled(slots)?)))
+        all.sort_by_key(|(_, release, _)| release.slots);
+        all.into_iter().filter_map(|(logged, release, replaced_at)| {
+            Some(self.list(logged, &release))
+                .filter(|it| replaced_at.is_none_or(|at| it.slots.start < at) || self.has_uploads(it))
+        })
     }
 
     fn list(&self, logged: &LoggedJob, release: &Scheduled<'_>) -> Listed {

@@ -50,10 +50,7 @@ pub fn sum(
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
-    // A retired job may have a last release in which no phone was asked. It is as if it had not been collected.
-    let was_asked =
-        |(_, it): &(_, &ReleaseReport)| it.hours_missed < it.slots.len() || it.every_row().next().is_some();
-    let last = releases.iter().rposition(was_asked).filter(|_| selection.to.is_none());
+    let last = releases.iter().rposition(|(_, it)| it.was_asked()).filter(|_| selection.to.is_none());
     let releases = last.map_or(releases, |last| &releases[..=last]);
     let &(job, first) = releases.first().ok_or(SumError::Nothing)?;
     if !releases.iter().all(|(other, _)| asks_the_same(job, other)) {
@@ -64,7 +61,7 @@ pub fn sum(
     }
     let is_kept = |name: &String| by.is_none_or(|names| names.contains(name));
     let kept: Vec<_> = (0..first.dimensions.len()).filter(|at| is_kept(&first.dimensions[*at])).collect();
-    let adding = Adding { job, columns: &Columns::of(job), kept: &kept };
+    let adding = Adding { job, columns: &Columns::of(job).keeping(&kept), kept: &kept };
     let mut report = adding.report(releases, not_out, selection).ok_or(SumError::Nothing)?;
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
         report.caveats.push(Caveat::WithheldCohorts);
@@ -222,6 +219,8 @@ impl Adding<'_> {
         let estimator =
             Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
         sums.sort_by_key(|(_, sum)| sum.cohort);
+        let mut uploads = vec![0.0; 1 + kept.len()];
+        sums.iter().for_each(|(labels, it)| uploads[level(labels)] += it.totals[0].value);
 
         let is_unlisted = |at: usize| {
             report.caveats.contains(&Caveat::Unlisted { column: job.dimensions[at].column.clone() })
@@ -239,15 +238,13 @@ impl Adding<'_> {
             let mut row =
                 columns.row(&estimator.sum(level, &sum.totals, beyond_bounds), &sum.totals, labels, report);
             row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
-            if !keeps_all && columns.is_grouped_by_age() || has_gaps {
+            if has_gaps {
                 columns.drop_hourly(&mut row);
             }
+            let region = region.and_then(|at| row.labels.get(at).cloned());
             let by_upload = || Completion {
                 withheld: Interval::exactly(0.0),
-                phone_days: report
-                    .coverage
-                    .base(region.and_then(|at| row.labels.get(at)))
-                    .filter(|_| is_answered),
+                phone_days: report.coverage.base(region.as_ref()).filter(|_| is_answered),
                 cohorts: sum.rows.len() as u64,
                 is_final: true,
             };
@@ -263,6 +260,7 @@ impl Adding<'_> {
             ];
             report.finish(&mut row, base, &lacks);
             row.allow_for(withheld, columns);
+            report.allow_for_silent_phones(&mut row, region.as_ref(), uploads[level], columns);
             if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
         }
     }

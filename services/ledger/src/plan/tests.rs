@@ -570,6 +570,21 @@ fn a_new_weight_that_overtakes_a_days_first_offer_does_not_give_its_tokens_a_sec
     assert_eq!(lists, [[50, 50]]);
 }
 
+/// A holder commits the charge first. See journal/bug-dl17-the-issuers-keys-waited.md.
+#[test]
+#[should_panic(expected = "it is charged twice")]
+fn known_issue_jn33_a_job_whose_holder_crashed_after_its_charge_is_charged_once() {
+    let trust = World::new(&[OLD]).catalog.trust().clone();
+    let [mut crashed, mut next] =
+        [(); 2].map(|()| State::new(trust.clone(), configuration::Key::new(&[0; 32]).into()));
+    let entry = encode(&entry(job("a", Slots::starting(hour(0), 48), 24))).into();
+    let command = Command::AppendJob { jobs: 0, entry };
+    assert!(crashed.accept(command.clone()));
+    next.adopt(&crashed.head);
+    assert!(next.accept(command));
+    assert!(next.head.quotas == crashed.head.quotas, "it is charged twice");
+}
+
 #[test]
 fn a_job_is_renewed_a_day_ahead_until_it_is_retired_or_replaced() {
     let mut world = World::new(&[OLD]);

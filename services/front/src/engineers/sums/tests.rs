@@ -13,6 +13,8 @@ use crate::api::{
     Selection, label, sum,
 };
 
+mod fleets;
+
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
                                 { name = 'platform', of = 'phone', from = 0, to = 1 }]";
 const FIRST_DAY: Selection = Selection { hours: None, from: None, to: Some(8 * 24) };
@@ -30,6 +32,8 @@ struct Crowd {
     delay: u32,
     /// Otherwise they skip every job.
     can_answer: bool,
+    /// Their app has an older schema, so they answer only the job that measures coverage.
+    has_old_app: bool,
 }
 
 const CALM: Crowd = Crowd {
@@ -40,6 +44,7 @@ const CALM: Crowd = Crowd {
     warnings: 1,
     delay: 1,
     can_answer: true,
+    has_old_app: false,
 };
 
 /// A check-in of a crowd's phone, or one of its warnings.
@@ -69,23 +74,35 @@ impl Jobs {
 
     /// Of days 8 to 14, which have all the instalments of day 7.
     fn week(&self, fleet: &[Crowd], seed: u8) -> Vec<ReleaseReport> {
-        let ([job, measuring], noise) = (&self.0, &mut Noise::from_seed([seed; 32]));
+        let noise = &mut Noise::from_seed([seed; 32]);
+        (8..=14).map(|day| self.day(Day(day), fleet, 0, noise)).collect()
+    }
+
+    /// Phones check in evenly, and the job is not on offer in so many hours.
+    fn day(&self, day: Day, fleet: &[Crowd], hours_missed: u32, noise: &mut Noise) -> ReleaseReport {
+        let [job, measuring] = &self.0;
         let platforms = fleet.iter().map(|it| it.platform).fold(1, i64::max);
         let caveats =
             Caveat::outgrown(job, &SCHEMA.replace("to = 1", &format!("to = {platforms}")).parse().unwrap());
         let domains: Vec<_> = job.dimensions.iter().map(|it| it.domain.clone()).collect();
-        let check_ins = fleet.iter().map(|it| it.phones).sum();
-        let report = |day| {
-            let census =
-                Census::of(measuring, &release(measuring, day, fleet, |it| (it.phones, 1), noise)).unwrap();
-            let (can_answer, censuses) = (census.share(check_ins), vec![Arc::new(census)]);
-            let coverage =
-                Coverage { check_ins, denominator: Denominator::PhoneDays, censuses, ..Coverage::default() };
-            let context = Context { can_answer, coverage, caveats: caveats.clone(), hours_missed: 0 };
-            let release = release(job, day, fleet, |it| (it.warned, it.warnings), noise);
-            label(job, &domains, &release, Hash::default(), context).unwrap()
+        let (check_ins, missed) =
+            (fleet.iter().map(|it| it.phones).sum(), |all| all * u64::from(hours_missed) / 24);
+        let census =
+            Census::of(measuring, &release(measuring, day, fleet, |it| (it.phones, 1), noise)).unwrap();
+        let can_answer = census.share(check_ins);
+        let coverage = Coverage {
+            check_ins,
+            check_ins_missed: missed(check_ins),
+            denominator: Denominator::PhoneDays,
+            has_schema: census.share_with_schema_of(job),
+            censuses: vec![Arc::new(census)],
+            ..Coverage::default()
         };
-        (8..=14).map(Day).map(report).collect()
+        let asked =
+            |it: &Crowd| (if it.has_old_app { 0 } else { it.warned - missed(it.warned) }, it.warnings);
+        let (release, context) =
+            (release(job, day, fleet, asked, noise), Context { can_answer, coverage, caveats, hours_missed });
+        label(job, &domains, &release, Hash::default(), context).unwrap()
     }
 
     /// Of the `week`, less any release that is `lost`.
@@ -116,7 +133,7 @@ fn release(
     job: &CheckedJob,
     day: Day,
     fleet: &[Crowd],
-    rows: fn(&Crowd) -> (u64, usize),
+    rows: impl Fn(&Crowd) -> (u64, usize),
     noise: &mut Noise,
 ) -> Release {
     let (question, mut sums) =
@@ -125,7 +142,10 @@ fn release(
         let carried = format!("day_{}_covered", crowd.delay);
         let columns =
             [("region", crowd.region), ("platform", crowd.platform), ("event_date", crowd.delay.into())];
-        let columns = columns.into_iter().chain([("hours_covered", 24), (&carried, 1)]);
+        let columns = columns
+            .into_iter()
+            .chain([("hours_covered", 24), (&carried, 1)])
+            .chain(crowd.has_old_app.then_some(("schema_size", 0)));
         let row = Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).collect());
         let (phones, each) = rows(crowd);
         for cell in question.cells(job, std::iter::repeat_n(&row, each), &(), || 0) {
@@ -218,6 +238,24 @@ fn a_day_reads_the_same_whichever_others_are_asked_for() {
 }
 
 #[test]
+fn a_retired_jobs_last_days_have_the_rates_of_the_phones_that_were_asked() {
+    let fleet = [CALM, Crowd { phones: 100_000, warned: 6000, delay: 2, ..CALM }];
+    let jobs = Jobs::grouped_by("event_date, region");
+    // It is retired so many hours into its second release.
+    for hours in [0, 12, 18] {
+        let last = jobs.day(Day(9), &fleet, 24 - hours, &mut Noise::from_seed([1; 32]));
+        let days = [jobs.week(&fleet, 0).remove(0), last];
+        let rows = jobs.sum(&days, None, &["event_date", "region"], Selection::default()).rows;
+        assert_eq!(rows.len(), 1 + usize::from(hours > 0));
+        for row in rows {
+            let rate = row.per_1000.first().expect("it has a rate").interval;
+            assert!(row.estimates[1].at_least && (rate.low..rate.high).contains(&60.0), "{row:?}");
+            assert!((rate.value - 60.0).abs() < 15.0, "{row:?}");
+        }
+    }
+}
+
+#[test]
 fn a_region_that_is_a_number_has_its_own_phone_days() {
     let week = Jobs::grouped_by("region").week(&[CALM, Crowd { region: 2, phones: 50_000, ..CALM }], 0);
     let bases = week[0].rows.iter().map(|row| (row.base.unwrap().value / 10_000.0).round());
@@ -264,55 +302,37 @@ fn a_replaced_jobs_having_drops_no_rows_and_each_exported_day_has_its_own_headin
     assert_eq!(Vec::from_iter(found), [0, 0, 0, 0, 1, 1]);
 }
 
+/// Under 1% of phones skip every job, and they are three quarters of one cohort.
+#[test]
+fn a_cohorts_interval_holds_though_it_has_all_of_the_few_old_phones() {
+    let small = Crowd { region: 1, platform: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
+    let old = Crowd { phones: 6000, warned: 6000, can_answer: false, ..small };
+    // Only a region's own share of warned phones is measured.
+    for (key, warned) in [("region", 12_000), ("platform", 350_000)] {
+        let fleet = [Crowd { phones: 1_000_000, warned, ..CALM }, small, old];
+        let [by_upload, by_day] = [key, &format!("event_date, {key}")].map(Jobs::grouped_by);
+        for seed in 0..5 {
+            let week = by_upload.week(&fleet, seed);
+            for (report, days) in [
+                (&week[0], 1),
+                (&by_upload.sum(&week, None, &[key], Selection::default()), 7),
+                (&by_day.sum(&by_day.week(&fleet, seed), None, &[key], FIRST_DAY), 1),
+            ] {
+                let (count, truth) = with_truth(report, &fleet, days)[1];
+                assert!(!count.at_least && holds(&(count, truth)), "{key}: {count:?} for {truth}");
+            }
+            assert!(week[0].rows[1].estimates[1].high < 4 * 16_000, "{:?}", week[0].rows[1]);
+        }
+    }
+}
+
 /// See journal/bug-an22-old-phones-in-one-cohort.md.
 #[test]
 #[should_panic(expected = "short, and unmarked")]
-fn known_issue_an22_a_cohort_that_has_all_of_the_few_old_phones_is_marked() {
-    let small = Crowd { region: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
-    let fleet = [
-        Crowd { phones: 1_000_000, ..CALM },
-        small,
-        Crowd { phones: 6000, warned: 6000, can_answer: false, ..small },
-    ];
-    let counts = with_truth(&Jobs::grouped_by("region").week(&fleet, 0)[0], &fleet, 1);
+fn known_issue_an22_a_cohort_holds_though_its_few_old_phones_are_warned_far_more_often_than_the_fleet() {
+    let small = Crowd { platform: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
+    let old = Crowd { phones: 6000, warned: 6000, can_answer: false, ..small };
+    let fleet = [Crowd { phones: 1_000_000, ..CALM }, small, old];
+    let counts = with_truth(&Jobs::grouped_by("platform").week(&fleet, 0)[0], &fleet, 1);
     assert!(holds(&counts[1]), "short, and unmarked");
-}
-
-/// With waves, late phones, old SDKs, and a platform that the schema has gained.
-fn drawn_fleet(mut below: impl FnMut(u64) -> u64) -> Vec<Crowd> {
-    let (mut fleet, platforms) = (vec![CALM], 2 + i64::from(below(5) == 0));
-    for (region, platform) in (0..3).flat_map(|region| (0..platforms).map(move |it| (region, it))) {
-        let warned = [300, 1000, 1000, 3000, 3000, 10_000, 10_000, 30_000][below(8) as usize];
-        let warnings = [1, 1, 2, 4, 9][below(5) as usize];
-        let crowd = Crowd { region, platform, phones: warned * (1 + below(20)), warned, warnings, ..CALM };
-        fleet.push(Crowd { delay: 1 + u32::from(below(6) == 0), ..crowd });
-        fleet.extend(stragglers(crowd, 0, [0, 0, 100, 500][below(4) as usize]).filter(|it| it.phones > 0));
-    }
-    fleet.extend((below(5) == 0).then_some(Crowd { can_answer: false, ..CALM }));
-    fleet
-}
-
-#[test]
-fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
-    let [by_upload, by_day] = ["region, platform", "event_date, region, platform"].map(Jobs::grouped_by);
-    let mut found: [Vec<_>; 3] = Default::default();
-    for seed in 0..200 {
-        let mut dice = (0u8..).flat_map(|at| Hash::of(&[seed, at]).0).map(u64::from);
-        let mut below = |end| dice.next().unwrap() % end;
-        let (fleet, lost) = (drawn_fleet(&mut below), Some(Day(below(32) as u32)));
-        let [uploaded, dated] = [&by_upload, &by_day].map(|it| it.week(&fleet, seed));
-        found[0].extend(with_truth(&uploaded[0], &fleet, 1));
-        for by in [&["region", "platform"][..], &["region"], &["platform"], &[]] {
-            found[1].extend(with_truth(&by_upload.sum(&uploaded, lost, by, Selection::default()), &fleet, 7));
-            found[2].extend(with_truth(&by_day.sum(&dated, lost, by, FIRST_DAY), &fleet, 1));
-        }
-    }
-    for (what, counts) in ["releases", "sums", "days"].iter().zip(found) {
-        for is_marked in [false, true] {
-            let those: Vec<_> = counts.iter().filter(|it| it.0.at_least == is_marked).collect();
-            let held = those.iter().filter(|it| holds(it)).count() as f64 / those.len() as f64;
-            println!("{what}, marked {is_marked}: {held:.3} of {} hold", those.len());
-            assert!(held >= 0.937 && those.len() >= counts.len() / 8, "{what}");
-        }
-    }
 }
