@@ -237,18 +237,14 @@ fn days_around(today: Day, ahead: u32) -> RangeInclusive<u32> {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use platform::{DataFolder, IssuanceLog};
     use protocol::{decode, encode};
 
     use super::*;
-    use crate::copies::Copies;
 
     #[tokio::test]
     async fn keys_go_to_the_ledger_while_the_clerks_queue_is_full() {
         let folder = tempfile::tempdir().unwrap();
-        let nobody = transport::Replicas::new(transport::Client::plain(), Vec::new());
-        let copies = Copies::new(IssuanceLog::open(folder.path()).unwrap(), &nobody, Vec::new(), 0);
-        let (clerk, _idle_desk) = Clerk::new(DataFolder::claim(&folder, "test").unwrap(), copies.into());
+        let (clerk, _desk) = crate::clerk::tests::with_idle_desk(&folder);
         while tokio::task::unconstrained(clerk.pause()).now_or_never().is_some() {}
 
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

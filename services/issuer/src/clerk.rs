@@ -176,13 +176,13 @@ impl Desk {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use futures_util::future::join_all;
 
     use super::*;
 
     /// It has no ledger, so only its own disk is waited for.
-    fn clerk(folder: &tempfile::TempDir) -> Clerk {
+    pub fn with_idle_desk(folder: &tempfile::TempDir) -> (Clerk, Desk) {
         let nobody = transport::Replicas::new(transport::Client::plain(), Vec::new());
         let copies = Copies::new(
             platform::IssuanceLog::open(folder.path()).unwrap(),
@@ -191,7 +191,11 @@ mod tests {
             &crate::tags::Tags::new(&[], &[], None),
             0,
         );
-        let (clerk, desk) = Clerk::new(DataFolder::claim(folder, "test").unwrap(), copies.into());
+        Clerk::new(DataFolder::claim(folder, "test").unwrap(), copies.into())
+    }
+
+    fn clerk(folder: &tempfile::TempDir) -> Clerk {
+        let (clerk, desk) = with_idle_desk(folder);
         std::thread::spawn(|| desk.work());
         clerk
     }
