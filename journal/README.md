@@ -674,6 +674,9 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD19: the shipped rules missed outbreaks](bug-kd19-the-rules-missed-outbreaks.md)
 - [KD21: the console's audit command accused an honest log](bug-kd21-the-audit-command-accused-an-honest-log.md)
 - [KD3, JN6: an action over three hours after its warning was never counted](bug-kd3-late-actions.md)
+- [KD10, JN1: events that had not counted were given up after seven days](bug-kd10-carried-for-only-seven-days.md)
+- [KD11, KD12 and others: what a phone cannot keep or know](bug-kd11-what-a-phone-cannot-keep.md)
+- [A column named `companion` gave Kotlin that did not compile](bug-kotlin-companion.md)
 - [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
 - [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
 - [LG2, DL6, RS10: slow witnesses stopped revocations, releases and the import](bug-lg2-slow-witnesses.md)

@@ -11,3 +11,6 @@
 **Test.** `ap13_` in `phone`.
 
 **Cost, and what is left.** 4 KiB of the state file. One of format 2 has no such block, so there the receipt lasts only as long as the process (AP41).
+
+## AP41
+Such a phone now [asks for the verdict again](verdicts-without-a-key.md), for seven days. `ap41_` in `phone` shows it.

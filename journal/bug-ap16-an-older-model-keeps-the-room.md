@@ -1,6 +1,6 @@
 # AP16. An older model that is still offered keeps the room that the newest needs
 
-Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried. `known_issue_ap16` shows it.
+Found by an independent test of `0a02a54c`.
 
 **Kind:** a phone stays on an old classifier (minor; no count is wrong). **Takes:** a phone with room for one model.
 
@@ -13,3 +13,9 @@ Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried
 **Repeated:** 2 of 2. **Control:** once model 1 is retired, the phone gets model 2.
 
 **Fix to try.** Keep only the model in use and the one wanted. Check the room before a download. Mind AP4.
+
+**Fix.** A file that finds no room stays in memory. Once the whole model has come, the other models' files are deleted, if that makes it fit. A manifest gives no sizes, so room cannot be checked before the download.
+
+**Test.** `ap16_` in `sdk`.
+
+**Cost.** An app that is killed between that deletion and the write has no model until its next run.

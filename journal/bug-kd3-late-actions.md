@@ -11,3 +11,7 @@
 **Test.** `kd3_` in `phone`.
 
 **Cost, and what is left.** Warnings stay on the phone for a week, where it was about two days. No upload can take a count back. So a count of `none` stays too high, and `GROUP BY action` leaves the warning in its first cohort, since to add it to the second would count it twice. An action after a week is dropped with no error.
+
+## Why the rest cannot be fixed for logged jobs
+Take two phones whose users have done nothing for three hours. One reports the warning a day later. The job's definition has both send it as `none` in their next upload, and that release never changes (P2).
+Later uploads can only add, so no sum of releases can move the warning to another cohort, or lower `none`. A longer wait, or a counter for what is taken back, would be another job. `known_issue_kd3_` shows it.

@@ -11,3 +11,13 @@
 **Test.** `jn19_` in `sdk`, and `ph14_` and `ph15_` in `phone`.
 
 **Cost, and what is left.** After a wait of over eight days, sums of days are right. The first day's rate is still high, and the next ones' are low.
+
+## The rest
+The events now wait with their hours. An upload that owes more than 192 leaves the events of as many hours as it leaves, and takes them from the oldest. Jobs on `hours_ago` cannot tell those apart, and would have found nothing had we left the newest.
+A phone does not fall behind for good, since a backlog that has not shrunk by the next upload is sent whole.
+
+We tried to work the backlog out from the hours that are owed. That is wrong by a day from the second upload on, so the state keeps it, in format 4.
+
+**Test.** `ph14_each_upload_` in `phone`. Without the fix, its first upload had 20 warnings for 8 days.
+
+**Cost, and what is left.** After a wait of 20 days, the oldest events come two days later. A phone that runs daily and never uploads within eight days still has more events than hours (PH14b), since logged jobs take only 192.

@@ -1,6 +1,6 @@
 # PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)
 
-Found by an independent test of `2b38ab9c`. **It is open**, and no fix was tried. `known_issue_ph30` shows it.
+Found by an independent test of `2b38ab9c`.
 
 **Promise:** N44; protocol.md, "two accounts on one device never send the same one".
 
@@ -11,3 +11,10 @@ By reading: an issuer can say 409 to anyone, to list every account of a device. 
 **Cause:** `take_tokens` (client/phone/src/issuing.rs) tries all of `vault.secrets_for(run)`. Nothing ties a secret to an account.
 
 **0a02a54c:** has it, as PH8. **Control** (Bob has had no token): passes.
+
+## The fix, for apps that name the account
+The SDK's core never sees a credential, and an issuer may lie, so only the app can say who is signed in. With `nameAccount`, a request follows from the secret and that name. Alice's secret then gives Bob a request that nobody can link to hers.
+
+**Test.** `ph30_` in `phone`.
+
+**Cost, and what is left.** A token that was fetched before the app named its account cannot be recovered after a reinstall. The issuer can still count a device's secrets. An app that names no account is as it was, which `known_issue_ph8_` and `known_issue_ph30` show.

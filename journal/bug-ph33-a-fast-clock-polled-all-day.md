@@ -11,3 +11,10 @@
 **Test.** `ph33_` in `sdk`.
 
 **Cost, and what is left.** A clock that is some hours fast still polls until the true midnight on some days.
+
+## The rest
+A run whose check-in is done, while the ledger is still in that upload's day, now asks to be woken just after the ledger's midnight. The ledger's time may be standing still, so it never waits for more than half of what is left of its own day.
+
+**Test.** `ph33_a_phone_whose_clock_is_hours_fast_` in `sdk`. Without the fix, the next run said `day-used` again.
+
+**Cost.** After an outage of the ledger across midnight, a phone's check-in can come hours later in that day.

@@ -57,3 +57,5 @@ Two designs would end the match, and neither is the phone's alone. We built neit
 
 ## Later
 In [the timetable's redesign](a-timetable-that-guesses-nothing.md) we tried again to skip that check-in. It made jobs on check-ins wrong, so runs are still shared.
+
+A later upload cannot make up for it: a job on `check_ins` takes one row from an upload, and its noise is drawn for that. So a phone with one run a day must share a run, or be missing from a day's count. `known_issue_s10_` shows the shared run.
