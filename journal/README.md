@@ -180,6 +180,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Jobs that were compiled wrongly](jobs-that-were-compiled-wrongly.md)
 - [The console draws what it is given](the-console-draws-what-it-is-given.md)
 - [The work that CI refused](the-refused-work.md)
+- [A cold start consults the witnesses](a-cold-start-consults-the-witnesses.md)
 - [What a row lacks](what-a-row-lacks.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
@@ -686,6 +687,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back](bug-lg7-old-role-tokens-came-back.md)
 - [RS6, JN12, KD8, JN13: revocations waited for the log](bug-rs6-kd8-revocations-waited-for-the-log.md)
 - [KD1, JO1, JN3: links between servers were plain HTTP](bug-kd1-links-were-plain-http.md)
+- [OP50 to OP53, OP55: what TLS and its upgrade broke](bug-op50-what-tls-broke.md)
 - [KD30, JN24, JO6, A35: smaller gaps in privacy](bug-kd30-jn24-jo6-a35-smaller-gaps-in-privacy.md)
 - [ED9, JO10: strangers' connections](bug-ed9-jo10-strangers-connections.md)
 - [RS14: an old `admin/` dropped the marks of lost machines](bug-rs14-an-old-folder-dropped-marks.md)
@@ -730,6 +732,10 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RS16: a dead group that was drained took two more days with it](bug-rs16-a-dead-group-took-later-hours.md)
 - [RS17: on the last endorsed day, the lead went round and no slow draft ended](bug-rs17-the-lead-went-round-during-a-sort.md)
 - [RS18: the import took its endorsers from one replica's old file](bug-rs18-the-import-took-an-old-files-endorsers.md)
+- [JN11: the log's key can sign one size twice](bug-jn11-one-size-signed-twice.md)
+- [K8's rest: a spent token is forgotten with its group's disks](bug-k8-a-spent-token-is-forgotten.md)
+- [KD23: a far larger fleet was thought to lose a large job's release](bug-kd23-a-large-fleet-gives-up-no-release.md)
+- [KD32: openraft has fixes that are in no release](bug-kd32-unreleased-fixes-in-openraft.md)
 - [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)
@@ -740,3 +746,4 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PV8. With typical noise and 20-day releases, busy phones hold back whole answers, with no caveat](bug-pv8-long-releases-hold-answers-back.md)
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
+- [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)

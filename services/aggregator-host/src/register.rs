@@ -11,7 +11,7 @@
 //! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
 //!
 //! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
-//! take the register from the other, which can then neither give a receipt nor log a close.
+//! take the register from the other, and only while that is silent. The other can then neither give a receipt nor log a close.
 //!
 //! Nor may the earlier copy go on writing to a witness that the later has yet to reach, since that would look like a rollback. So a
 //! watermark is written only once it is *cleared*: after it was committed, a quorum said that no later generation had taken over.
@@ -25,6 +25,11 @@
 //!
 //! A new group must start even while a witness is down. So it may instead have the ledger confirm, after it has seen the blank, that
 //! no other generation has started. None writes before the ledger has its first watermark, so that register has lost nothing.
+//!
+//! All this rests on the witnesses' disks. See [`vouching`] for a restore of those too.
+
+mod record;
+mod vouching;
 
 use std::time::Duration;
 
@@ -36,8 +41,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use transport::StatusCode;
-use witness_client::{Error, Keeper, Seat, WatermarkWriter};
+use witness_client::{Error, Keeper, Seat, WatermarkWriter, watermarks::Contact};
 
+pub(crate) use self::record::Record;
+use self::record::unsealed;
 use crate::{
     HostConfig,
     node::{Node, Setback},
@@ -53,6 +60,7 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 /// In place of an address, the operator's word that this witness is not Tally's own program. Its refusals are not signed.
 const KEEPS_NONE: &str = "none";
 const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
+const IN_USE: &str = "an earlier start of this group has only just written to it; if that is still running, stop one of the two";
 const SLOW: &str = "it answers too slowly for receipts to be given in time";
 const EMPTY: &str = "its register is empty, and too few of the others answer to refill it";
 
@@ -68,12 +76,15 @@ pub(crate) struct Register {
     wanted: watch::Sender<Option<Watermark>>,
     /// For each witness.
     heard: watch::Sender<Vec<Heard>>,
+    wait_for_vouchers: vouching::Wait,
 }
 
 #[derive(Clone, Default)]
 struct Heard {
     /// What it held when it last answered.
     held: Option<Watermark>,
+    /// When it had been told that.
+    contact: Contact,
     /// When it first gave that answer.
     held_since: Option<Instant>,
     /// When the call began that it last answered.
@@ -105,6 +116,7 @@ impl Register {
             quorum: policy.quorum,
             wanted: watch::Sender::new(None),
             heard: watch::Sender::new(heard),
+            wait_for_vouchers: Default::default(),
             witnesses,
         })
     }
@@ -228,7 +240,8 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
             // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
             let reading = node.replica.read(|state| {
                 let is_ours = |held: &Watermark| held.generation == state.watermark().generation;
-                let replaces = held.filter(|held| is_empty || is_ours(held) || state.may_replace(*held));
+                let replaces =
+                    held.filter(|held| is_empty || is_ours(held) || state.may_replace(unsealed(*held)));
                 (state.awaits_ledger(), state.cleared_watermark(), replaces)
             });
             // A generation writes only once the ledger has its first watermark, which says what it came after.
@@ -246,12 +259,16 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     let must_wait = is_empty
         && !register.has_heard_enough(ours.generation, held_since)
         && !(is_overdue && is_only_start(node, ours.generation, held).await);
-    let only_asks = must_wait || replaces.is_none();
-    let (written, replaces) = if only_asks { (blank(), None) } else { (ours, replaces) };
+    let only_asks = must_wait || replaces.is_none() || !vouching::may_write(node, ours.generation).await?;
+    // A repeated write says that the generation lives, which only a leader knows.
+    let is_spared = held.is_some_and(|held| held.covers(ours)) && !node.replica.leads();
+    let (written, replaces) = if only_asks || is_spared { (blank(), None) } else { (ours, replaces) };
     let asked_at = Instant::now();
     let write =
         register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
-    let answer = write.await.map(received);
+    let answer = write.await;
+    let contact = answer.as_ref().map_or(Contact::Never, |it| it.contact);
+    let answer = answer.map(|it| received(it.watermark));
     if matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::CONFLICT) && replaces.is_some()
     {
         // It has lost its disk.
@@ -260,11 +277,13 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     }
     let found = answer.as_ref().ok().copied();
     let foreign = found.filter(|held| held.generation != ours.generation && !is_blank(*held));
-    let comes_after = foreign.map_or(Ok(true), |held| node.replica.read(|state| state.comes_after(held)));
+    let comes_after =
+        foreign.map_or(Ok(true), |held| node.replica.read(|state| state.comes_after(unsealed(held))));
     let is_later = comes_after == Ok(false);
     let is_news = found != held;
     let stays_empty = must_wait && !is_news && is_overdue;
     let trouble = is_later.then_some(TAKEN_OVER).or(stays_empty.then_some(EMPTY));
+    let trouble = trouble.or(foreign.filter(|_| contact == Contact::Recent).and(Some(IN_USE)));
     register.heard.send_modify(|heard| {
         let heard = &mut heard[witness];
         // One slow call may have been a stall of our own.
@@ -272,7 +291,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
-            heard.took = asked_at.elapsed();
+            (heard.took, heard.contact) = (asked_at.elapsed(), contact);
             heard.holds_nothing_later = comes_after == Ok(true);
             heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }
@@ -288,6 +307,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     if is_later {
         return Err(TAKEN_OVER.into());
     }
+    let held = unsealed(held);
     if held.generation != ours.generation && !node.replica.read(|state| state.accounts_for(held))? {
         // This replica may only be behind, so the decision is made in the log's order.
         node.replica.propose(Command::CheckWatermark(held)).await?;
@@ -344,6 +364,7 @@ mod tests {
             writer: witness_client::WatermarkKey::generate(&platform::Seed::generate()).writer(0),
             witnesses: Vec::new(),
             quorum: 3,
+            wait_for_vouchers: Default::default(),
             wanted: watch::Sender::new(None),
             heard: watch::Sender::new(vec![blank(ours), blank(ours), blank(ours), blank(fourth)]),
         };

@@ -8,6 +8,7 @@ mod closing;
 mod digests;
 mod enclave_state;
 mod history;
+mod holdings;
 mod kept;
 mod keys;
 mod outages;
@@ -36,6 +37,7 @@ pub(crate) use self::{
     closing::CloseStatus,
     digests::Digests,
     enclave_state::role_of_cells,
+    holdings::Holdings,
     keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
     releases::{HeldDraft, Piece},
     uploads::BatchDigests,
@@ -47,7 +49,7 @@ use self::{
     kept::Kept,
     keys::{HeldKey, SealingKeys},
 };
-use crate::keyring::Keyring;
+use crate::{keyring::Keyring, register::Record};
 
 pub(crate) struct State {
     group: GroupId,
@@ -74,7 +76,7 @@ pub(crate) struct State {
     has_stale_files: bool,
     /// How many uploads this replica has counted since it started or was restored. This is not replicated either.
     counted_uploads: u64,
-    /// The last witnessed checkpoint that it has taken in since then, for a ledger that has lost those entries.
+    /// The last witnessed checkpoint that it has taken in, for a ledger that has lost those entries.
     pub witnessed: String,
 }
 
@@ -85,6 +87,8 @@ pub(crate) struct Context {
     pub enclave: Enclave,
     pub keyring: Arc<Keyring>,
     pub day_in_use: DayInUse,
+    /// Only tests of the state alone have none.
+    pub record: Option<Record>,
 }
 
 /// Each is idempotent: applying it a second time does no harm.
@@ -209,10 +213,22 @@ impl State {
     }
 }
 
+/// What the ledger and the witnesses call a generation.
+fn name(replica::Generation { number, tag }: replica::Generation) -> Generation {
+    Generation { number, nonce: tag }
+}
+
 impl StateMachine for State {
     type Context = Context;
     type Command = Command;
     type Reply = Reply;
+
+    const RECORD: Option<replica::record::Consult<Self>> = Some(|state, context, candidate| {
+        let (record, holdings) = (context.record.clone(), Holdings::of(state, candidate));
+        Box::pin(async move {
+            record.ok_or("it has no witnesses")?.check(holdings).await.map_err(|why| why.to_string())
+        })
+    });
 
     fn new(context: &Context) -> Self {
         context.day_in_use.set(None);
@@ -302,7 +318,6 @@ impl StateMachine for State {
     }
 
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
-        let name = |replica::Generation { number, tag }| Generation { number, nonce: tag };
         self.history.begin(name(generation));
         if !self.keys.is_empty() {
             self.history.note_inherited_keys();
