@@ -16,6 +16,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use postcard::ser_flavors::Size;
 use tlog::Hash;
 
 use crate::{Change, ProcessId, Stored};
@@ -29,6 +30,8 @@ const MAGIC: &[u8; 16] = b"tally registers\n";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 44;
 const FRAME_HEADER_BYTES: usize = 32;
+/// What a new file leaves free for the small files beside it, on which receipts depend.
+const RESERVE_BYTES: u64 = 64 << 10;
 
 /// A keeper's file, open for appending. After any error it must be [created](Self::create) anew.
 pub struct Disk {
@@ -126,6 +129,22 @@ impl Disk {
 impl Draft {
     /// Writes `snapshot` beside the file that is in use, which can be appended to meanwhile.
     pub fn write(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
+        // One that a crash has left takes room.
+        _ = fs::remove_file(folder.join(DRAFT));
+        let space = rustix::fs::statvfs(folder)?;
+        Self::write_within(folder, snapshot, space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    /// The same on a disk with so many bytes free. It writes nothing unless that would leave room for watermarks.
+    pub fn write_within(folder: &Path, snapshot: &[Change], free_bytes: u64) -> io::Result<Self> {
+        let changes =
+            postcard::serialize_with_flavor(snapshot, Size::default()).expect("changes always encode");
+        let needed = (changes + snapshot.len() * (FRAME_HEADER_BYTES + 1)) as u64 + RESERVE_BYTES;
+        if free_bytes < needed {
+            let why =
+                format!("No space left on device: {needed} bytes are needed, and {free_bytes} are free");
+            return Err(io::Error::new(ErrorKind::StorageFull, why));
+        }
         // What was written may have taken the last of the room, which watermarks need.
         Self::write_whole(folder, snapshot).inspect_err(|_| _ = fs::remove_file(folder.join(DRAFT)))
     }

@@ -154,6 +154,15 @@ fn a_file_of_format_1_opens_whole() {
 fn a_draft_that_finds_the_disk_full_is_removed() {
     let folder = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("/dev/full", folder.path().join("registers.new")).unwrap();
-    assert!(Draft::write(folder.path(), &history()).is_err());
+    assert!(Draft::write_within(folder.path(), &history(), u64::MAX).is_err());
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn lg11_a_draft_that_would_take_the_last_of_the_room_is_not_begun() {
+    let folder = tempfile::tempdir().unwrap();
+    let length = Disk::create(folder.path(), &history()).unwrap().length();
+    let refusal = Draft::write_within(folder.path(), &history(), length).err().expect("it fills the disk");
+    assert_eq!(refusal.kind(), std::io::ErrorKind::StorageFull);
+    assert!(Draft::write_within(folder.path(), &history(), length + (1 << 20)).is_ok());
 }
