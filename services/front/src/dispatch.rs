@@ -22,7 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
     service::{
@@ -193,18 +193,20 @@ impl Dispatcher {
                 break;
             }
             let hedge_after = self.hedge_after(calls.len());
-            calls.push(replica.call_until(body.clone(), deadline));
+            calls.push(
+                replica.call_until(body.clone(), deadline).map(move |answer| Some(replica).zip(answer)),
+            );
             tokio::select! {
-                answer = calls.next() => if let Some(Some(outcomes)) = answer {
-                    return Some(self.with_second_opinion(replica, body, outcomes).await);
+                answer = calls.next() => if let Some(Some((answerer, outcomes))) = answer {
+                    return Some(self.with_second_opinion(answerer, body, outcomes).await);
                 },
                 () = replica.fails_to_answer(), if !self.are_nodes => {}
                 () = replica.falls_silent(hedge_after), if self.are_nodes => {}
             }
         }
         while let Some(answer) = calls.next().await {
-            if answer.is_some() {
-                return answer;
+            if let Some((answerer, outcomes)) = answer {
+                return Some(self.with_second_opinion(answerer, body, outcomes).await);
             }
         }
         None

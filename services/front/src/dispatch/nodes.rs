@@ -175,6 +175,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_answer_that_comes_after_every_node_was_asked_gets_a_second_opinion() {
+        let fakes = Fake::group([Mood::Frozen, Mood::Refusing]).await;
+        let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
+        let thaw = async {
+            eventually(async || {
+                dispatcher.replicas[1].is_passed_over().then_some(()).filter(|()| fakes[1].batches() > 0)
+            })
+            .await;
+            fakes[1].mood.send_replace(Mood::Well);
+            fakes[0].mood.send_replace(Mood::Behind);
+        };
+        let (body, deadline) = (encode(&vec![upload(0)]).into(), Instant::now() + Duration::from_secs(60));
+        assert_eq!(tokio::join!(dispatcher.round(&body, deadline), thaw).0.unwrap(), [receipt(&upload(0))]);
+    }
+
+    #[tokio::test]
     async fn a_node_that_says_it_can_commit_is_passed_over_if_it_is_silent_or_lacks_the_key() {
         for bad in [Mood::Losing, Mood::Behind] {
             let fakes = Fake::group([bad, Mood::Well]).await;
