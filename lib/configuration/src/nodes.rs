@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Catalog, Day, GroupId, Hash, Slot, Slots};
+use protocol::{Catalog, Day, Endorsers, GroupId, Hash, Slot, Slots, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::Document;
@@ -46,7 +46,14 @@ impl Document {
             catalog.first_token_offer(day).and_then(|it| it.keys().iter().find(|key| key.group == shard));
         let last_offered = || {
             let offers = catalog.offers_during(Slots { start: Slot(0), ..day.slots() }).rev();
-            offers.flat_map(|offer| offer.keys()).find(|key| self.is_shard(key.group)).map(|key| key.build())
+            let mut keys =
+                offers.flat_map(|offer| offer.keys()).filter(|key| self.is_shard(key.group)).peekable();
+            // An offer by hand may name a build that no node runs. One endorser's word will do, since the quorum may have risen.
+            let any = Endorsers { quorum: 1, ..self.endorsers.clone() };
+            let is_endorsed =
+                |build, day| any.require(Subject::Build(build), day, catalog.endorsements().values()).is_ok();
+            let last = keys.peek().copied();
+            keys.find(|key| is_endorsed(key.build(), key.slots.start.day())).or(last).map(|key| key.build())
         };
         first.map(|key| key.build()).or(self.build).or_else(last_offered)
     }

@@ -198,7 +198,13 @@ impl Ledger {
 
     /// The hashes of the charged releases whose numbers the blob store lacks, perhaps as of a moment ago.
     pub async fn unstored_releases(&self) -> Result<Vec<Hash>, LedgerError> {
-        let answer = self.0.call(Method::GET, "/v1/unstored", Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        self.unstored_releases_as_of(0).await
+    }
+
+    /// The same, from a replica that has at least so many entries. Only this shows that a release which those charge is stored.
+    pub async fn unstored_releases_as_of(&self, log_size: u64) -> Result<Vec<Hash>, LedgerError> {
+        let path = format!("/v1/unstored?{log_size}");
+        let answer = self.0.call(Method::GET, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
         Ok(decode(&answer.ok()?.body)?)
     }
 

@@ -70,6 +70,14 @@ impl Open {
         Seats::of(self.keepers.len()).expect("no other Open has an effect")
     }
 
+    /// Whether too few of the keepers' processes that it names can be left to commit anything, given that some quorum of those
+    /// that `later` names has voted since they all answered. Both must be well formed.
+    pub fn is_outlived_by(&self, later: &Self) -> bool {
+        let spare = |open: &Self| open.keepers.iter().flatten().count() - open.seats().quorum();
+        let in_both = self.keepers.iter().zip(&later.keepers).filter_map(|(ours, theirs)| ours.zip(*theirs));
+        in_both.filter(|(ours, theirs)| ours != theirs).count() > spare(self) + spare(later)
+    }
+
     /// Whether it names a quorum of keepers, and enough stores, each of them once.
     pub fn is_well_formed(&self) -> bool {
         let keepers = self.keepers.iter().flatten().count();

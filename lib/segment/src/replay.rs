@@ -129,6 +129,11 @@ impl Segments {
         Some(holders.map(chain).collect::<Option<_>>().map_or(Contents::Lost, Contents::Chains))
     }
 
+    /// Whether a lost seal covers `slot`, so that nothing in it will be counted, though it may not be finished yet.
+    pub fn has_lost(&self, slot: Slot) -> bool {
+        self.iter().any(|it| matches!(it.seal, Some(Seal::Lost(slots)) if slots.contains(slot)))
+    }
+
     /// Frees the memory of finished slots below `slot`, once they are counted. It changes nothing about later slots.
     pub fn forget_below(&mut self, slot: Slot) {
         self.forgotten_below = slot.min(self.finished_below()).max(self.forgotten_below);

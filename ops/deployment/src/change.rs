@@ -209,11 +209,7 @@ impl Survey {
             let mut offered = offer.into_iter().flat_map(|offer| offer.weights());
             offered.any(|place| hurried.contains(&place.0) && !staying.contains(&place))
         };
-        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await?;
-        for group in hurried {
-            self.close_coming_slots_if_down(group).await?;
-        }
-        Ok(())
+        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
     }
 
     /// Those that are drained, and not removed.
@@ -453,11 +449,7 @@ impl Survey {
         let lags = |survey: &Self, group| {
             !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
         };
-        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await?;
-        for group in drained {
-            self.close_coming_slots_if_down(group).await?;
-        }
-        Ok(())
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
     }
 
     /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.

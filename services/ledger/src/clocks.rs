@@ -1,6 +1,7 @@
 //! The clocks of the other proposers, and how far witnessed time may leap.
 //!
-//! A leader whose clock is slow cannot tell a pause of the ledger from witnesses that are ahead. The other proposers can.
+//! A leader whose clock is slow cannot tell a pause of the ledger from witnesses that are ahead, and one whose clock is fast
+//! would side with two fast witnesses. The other proposers can tell.
 
 use std::{collections::BTreeMap, sync::Mutex};
 
@@ -20,11 +21,13 @@ impl Clocks {
         self.0.lock().expect("no holder panics").insert(rank, time);
     }
 
-    /// The latest time that the clocks of most of `machines` have reached, without our own, or zero.
-    pub fn reached_by_most(&self, machines: usize) -> u64 {
-        let mut times = Vec::from_iter(self.0.lock().expect("no holder panics").values().copied());
+    /// The medians of our `own` clock and those of the `peers`, by rank. They differ if the number is even: more than half have
+    /// reached the first, and at least half the second.
+    pub fn medians(&self, own: u64, peers: impl Iterator<Item = usize>) -> (u64, u64) {
+        let told = self.0.lock().expect("no holder panics");
+        let mut times = Vec::from_iter(peers.filter_map(|rank| told.get(&rank).copied()).chain([own]));
         times.sort_unstable();
-        times.into_iter().nth_back(machines / 2).unwrap_or(0)
+        (times[(times.len() - 1) / 2], times[times.len() / 2])
     }
 }
 

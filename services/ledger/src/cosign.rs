@@ -29,6 +29,7 @@ use crate::{
     reconcile::{ASK_AGAIN_AFTER, Claims},
     state::{Command, State},
     timekeeping::{Answer, Reckoning, Reference, WrongClocks},
+    turns,
 };
 
 /// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
@@ -121,6 +122,7 @@ impl Cosigning {
                     Stall::Unavailable(_) => sleep(SHORTEST_PAUSE).await,
                     Stall::NoQuorum { .. } => {
                         sleep(ASK_AGAIN_AFTER).await;
+                        turns::until_confirmed(node).await;
                         let claims = self.claims(node).await;
                         if let Some(Err(objections)) = node.read_copy(|state| claims.verdict(state)) {
                             return objections;
@@ -206,7 +208,7 @@ impl Cosigning {
         let note = signed.note().to_owned() + &self.gather(node, &round, last_witnessed, reckoning).await?;
         let witnessed =
             self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came");
-        let reckoned = reckoning.correct(witnessed.time(), self.clock(node).time);
+        let reckoned = reckoning.correct(witnessed.time(), clocks(node).0.time);
         // Commit point. From here every replica serves this checkpoint, or a later one.
         node.propose(Command::Publish(Published::of(&witnessed, reckoned))).await?;
         Ok(witnessed)
@@ -226,7 +228,8 @@ impl Cosigning {
             let answers = round.answers.borrow().clone();
             let credible = node.read(|state| latest_credible(node, state)).unwrap_or(0);
             let reckoned = reckoning.at(Instant::now(), node.clock.inner().speed());
-            Reference { last_witnessed, clock: self.clock(node), reckoned, credible }.choose(answers, need)
+            let (clock, agreed) = clocks(node);
+            Reference { last_witnessed, clock, agreed, reckoned, credible }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
             return Err(self.no_quorum(round));
@@ -239,13 +242,6 @@ impl Cosigning {
         Ok(choice?.lines)
     }
 
-    /// This replica's clock, unless most replicas have said that it is later.
-    fn clock(&self, node: &Node) -> ClockReading {
-        let own = node.clock.read();
-        let most = node.clocks.reached_by_most(node.config.machines.len());
-        ClockReading { time: own.time.max(most), ..own }
-    }
-
     fn no_quorum(&self, round: &Round) -> Stall {
         let (answers, failures) = (round.answers.borrow(), round.failures.borrow());
         let names = self.witnesses.iter().map(|witness| witness.key().name());
@@ -254,6 +250,14 @@ impl Cosigning {
             |name| format!("; {name}: {:.MAX_QUOTED$}", failures.get(name).map_or("no answer", |why| why));
         Stall::NoQuorum { have: answers.len(), need: self.policy.quorum, silent: silent.map(why).collect() }
     }
+}
+
+/// [`Reference::clock`], which is ours unless half of the running proposers say that it is later, and [`Reference::agreed`].
+fn clocks(node: &Node) -> (ClockReading, u64) {
+    let own = node.clock.read();
+    let (agreed, of_half) =
+        node.clocks.medians(own.time, node.heard_peers().into_iter().map(|peer| peer.rank));
+    (ClockReading { time: own.time.max(of_half), ..own }, agreed)
 }
 
 /// A new leader carries on the last one's reckoning. If it began with the time last witnessed, witnesses that run fast would
@@ -282,6 +286,7 @@ async fn call(node: &Node, witness: &Witness, mut rounds: watch::Receiver<Option
         let _ = timeout(pause.unwrap_or(idle), rounds.changed()).await;
         // First, so that its next turn goes to the newest round.
         witness.ready().await;
+        turns::until_confirmed(node).await;
         let Some(round) = rounds.borrow_and_update().clone() else { continue };
         let prove = |old| node.read_copy(|state| state.tree.consistency(old, round.signed.checkpoint().size));
         match witness.cosign(&round.signed, prove).await {

@@ -60,6 +60,8 @@ pub(crate) struct Election {
     pub failures: usize,
     /// When it last gave way for that, and for how long.
     aside: Option<(Instant, Duration)>,
+    /// Whether every proposer that it hears has been unfit too, since the last checkpoint. The fault was then not its own.
+    were_all_unfit: bool,
     /// When it last lost the registers, and how many defeats had led up to that.
     defeat: Option<(Instant, u32)>,
     not_before: Instant,
@@ -89,6 +91,7 @@ impl Election {
             lead: None,
             failures: 0,
             aside: None,
+            were_all_unfit: false,
             defeat: None,
             not_before: now,
             vacant_since: None,
@@ -130,9 +133,17 @@ impl Election {
         self.give_way(now);
     }
 
+    /// A checkpoint has been published. If all had failed, their common fault is over, and none need stand aside for it.
+    pub fn note_progress(&mut self) {
+        if std::mem::take(&mut self.were_all_unfit) {
+            self.aside = None;
+        }
+    }
+
     /// Takes the lead or gives it up, if that is due. Call it after each change, and several times a second.
     pub fn step(&mut self, now: Instant) -> Standing {
         let is_fit = self.is_fit(now);
+        self.were_all_unfit |= !is_fit && self.heard(now).map(|(_, peer)| peer.is_fit).max() == Some(false);
         if self.lead.is_some() {
             // A holder stays until it is outbid, since whoever would replace it may never get that far.
             let is_better = |(rank, peer): (usize, &Standing)| match self.ballot(now) {

@@ -100,9 +100,17 @@ async fn follow(node: &Node, peer: &Peer) {
 /// Asks once, and returns the next [`Question::seen`].
 async fn learn(node: &Node, peer: &Peer, seen: Option<u64>) -> Result<Option<u64>> {
     let asked = node.read_copy(State::checkpoint);
-    let question = Question { seen, end: (asked.size, asked.root) };
+    let is_replaced = *node.is_replaced.borrow();
+    // No log has the default root, so no entries come.
+    let question =
+        Question { seen, end: (asked.size, if is_replaced { Hash::default() } else { asked.root }) };
     let News { version, standing, clock, size, head, entries } =
         peer.ask(NEWS_PATH, &question, TIMEOUT).await?;
+    if is_replaced {
+        // It goes on listening only so that it learns if it is put back.
+        node.elect(|election, now| election.hear(peer.rank, standing, false, now));
+        return Ok(Some(version));
+    }
     let has_entries = !entries.is_empty();
     if has_entries || node.read_copy(|state| head.order() > state.head.order()) {
         let is_later = node.change_copy(|state| {

@@ -12,7 +12,7 @@ use std::{convert::Infallible, pin::pin, time::Duration};
 use register::{Driver, Leader, Machine, Refusal};
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// How often an idle holder asks whether it still is one. That also refills keepers that have lost their disks.
-const CONFIRM_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const CONFIRM_EVERY: Duration = Duration::from_secs(1);
 const EXPLAIN_EVERY: Duration = Duration::from_millis(500);
 /// Further commands wait to be queued.
 const MAX_QUEUED: usize = 256;
@@ -76,7 +76,12 @@ impl Holder {
                 let verdicts = Vec::from_iter(waiting.map(judge));
                 // Even a refusal holds only if nobody had taken over.
                 self.log.machine.confirm_again();
+                if crate::turns::must_show_life(node) {
+                    self.propose_head();
+                }
+                let began = Instant::now();
                 self.commit(node).await?;
+                node.last_commit_took.send_replace(began.elapsed());
                 for (is_accepted, reply) in verdicts {
                     _ = reply.send(Outcome::new(is_accepted, &self.draft));
                 }

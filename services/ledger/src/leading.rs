@@ -34,7 +34,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Leading {
     pub cosigning: Cosigning,
-    keepers: Keepers,
+    pub keepers: Keepers,
     /// The same, as release 0.1 left its entries with them.
     old_keepers: Vec<Keeper>,
 }
@@ -95,10 +95,14 @@ impl Leading {
 
     /// Waits for as long as it takes, unless another proposer comes between.
     async fn take_over(&self, node: &Node) -> Result<Holder, Deposed> {
-        self.cosigning.miss_a_turn().await;
+        let mut has_its_turn = false;
         loop {
             stop_if_shut_out(node, node.read_copy(|state| state.config.require_readable())).await;
             crate::succession::wait_while_replaced(node).await;
+            if !std::mem::replace(&mut has_its_turn, true) {
+                crate::turns::wait_for_the_last_holder(node).await?;
+                self.cosigning.miss_a_turn().await;
+            }
             let waiting = "the ledger has a new leader, which waits to hear what its witnesses hold: see that they are up";
             node.explain(Obstacle::Waiting(waiting.to_owned()));
             // First, so that the keepers have all that the witnesses show, and one who cannot reach those outbids nobody.

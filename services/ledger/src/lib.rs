@@ -20,6 +20,7 @@ mod complaints;
 mod config;
 mod configuring;
 mod cosign;
+mod distance;
 mod duty;
 mod election;
 mod fitness;
@@ -49,6 +50,8 @@ mod status;
 mod stores;
 mod succession;
 mod timekeeping;
+mod turns;
+mod withdrawn_keys;
 
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};

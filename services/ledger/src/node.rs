@@ -62,6 +62,9 @@ pub(crate) struct Node {
     pub peers: Vec<Peer>,
     /// The keepers of the ledger's registers.
     pub seats: Vec<witness_client::Seat>,
+    pub keepers: register::Keepers,
+    /// While it holds the registers.
+    pub last_commit_took: watch::Sender<Duration>,
     /// Held while a named change to the configuration is made.
     pub changing: Arc<tokio::sync::Mutex<()>>,
     /// While this proposer leads: what keeps its checkpoints from being witnessed.
@@ -128,7 +131,11 @@ async fn serve(config: Config) -> Result<()> {
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 
     let lead = || async {
-        tokio::join!(offering.run(&node));
+        tokio::join!(
+            offering.run(&node),
+            crate::withdrawn_keys::keep_closing(&node),
+            crate::distance::give_way_while_far(&node)
+        );
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
@@ -142,6 +149,7 @@ async fn serve(config: Config) -> Result<()> {
         .merge(proposing::routes())
         .merge(blobs::routes())
         .merge(import::routes())
+        .merge(crate::distance::routes())
         .merge(crate::succession::routes());
     tokio::select! {
         never = transport::serve_within(clients, identity, routes, limits) => match never {},
@@ -189,6 +197,8 @@ impl Node {
             is_replaced: watch::Sender::default(),
             peers: Peer::all(config),
             seats: config.seats()?,
+            keepers: leading.keepers.clone(),
+            last_commit_took: watch::Sender::default(),
             changing: Arc::default(),
             key_failures: watch::Sender::default(),
             keeper_problems: watch::Sender::default(),
@@ -295,8 +305,11 @@ impl Node {
     }
 
     async fn keep_electing(&self) -> Infallible {
+        let mut last = self.read_copy(|state| state.published_at);
         loop {
-            self.elect(|_, _| ());
+            let published_at = self.read_copy(|state| state.published_at);
+            let is_new = std::mem::replace(&mut last, published_at) != published_at;
+            self.elect(|election, _| _ = is_new.then(|| election.note_progress()));
             sleep(ELECTION_TICK).await;
         }
     }

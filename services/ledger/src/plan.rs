@@ -17,6 +17,7 @@ use protocol::{
     Catalog, CheckedKey, Closing, Day, Endorsers, Entry, GroupId, Hash, IssuerKey, Key, Offer, OfferedKey,
     PublicKey, Slot, Slots, Subject, Weight, service::KeyRequest,
 };
+use transport::{Problem, StatusCode};
 
 pub(crate) use self::lineup::Waits;
 pub use self::lineup::{Lineup, retired_on_offer, settled_lineup, slots_ahead};
@@ -154,6 +155,28 @@ fn is_worth_waiting_for(catalog: &Catalog, slots: Slots, staying: &Lineup, missi
 /// Whether phones would accept `chip` as the one that quotes a key for `day`.
 pub(crate) fn may_quote(catalog: &Catalog, endorsers: &Endorsers, chip: Hash, day: Day) -> bool {
     endorsers.require(Subject::Chip(chip), day, catalog.endorsements().values()).is_ok()
+}
+
+/// Refuses an offer by hand for a build that has the [usual quorum](USUAL_QUORUM), and not ours. The planner could not tell that
+/// phones had refused it, and would keep that build as a reader, which stops all offers.
+pub(crate) fn require_no_doubtful_reader(
+    catalog: &Catalog,
+    endorsers: &Endorsers,
+    offer: &Offer,
+) -> Result<(), Problem> {
+    let (usual, day) = (Endorsers { quorum: USUAL_QUORUM, ..endorsers.clone() }, offer.slots.start.day());
+    for build in offer.builds.iter().filter_map(|id| catalog.builds().get(id)) {
+        let require = |by: &Endorsers| {
+            by.require(Subject::Build(build.measurement), day, catalog.endorsements().values())
+        };
+        if let (Ok(()), Err(lack)) = (require(&usual), require(endorsers)) {
+            let detail = format!(
+                "that offer would stop later ones, since {lack}: ask the endorsers to run `tally endorse`"
+            );
+            return Err(Problem::new(StatusCode::CONFLICT, "unendorsed", detail));
+        }
+    }
+    Ok(())
 }
 
 /// Whether `build` holds a key in the release of `job` over `slots`, and could yet be its [coordinator](protocol::coordinator).

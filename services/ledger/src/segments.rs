@@ -1,18 +1,20 @@
 //! Logging where nodes' segments begin and end, and raising the floor. See `docs/segments.md`.
 
+mod rounds;
+
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, extract, routing::post};
-use bytes::Bytes;
 use ledger_client::{APPEND_WAIT, SEGMENTS_PATH};
 use protocol::{Slot, decode};
-use segment::{Record, Round, Segments};
+use segment::{Record, Round};
 use tokio::{
     sync::{Mutex, mpsc, oneshot},
     time::{sleep, timeout},
 };
 use transport::{Problem, read_body};
 
+pub(crate) use self::rounds::{Rounds, replay};
 use crate::{
     node::Node,
     server::{not_witnessed, require_in_touch, unavailable},
@@ -21,8 +23,6 @@ use crate::{
 
 /// A rise of the floor makes every node send records at once. They have this long to join one entry.
 const LINGER: Duration = Duration::from_millis(20);
-/// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
-const TIME_SLACK_SECONDS: u64 = 600;
 const MAX_WAITING: usize = 4096;
 const MAX_RECORD_BYTES: usize = 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,29 +47,6 @@ impl Queue {
         let answer = timeout(APPEND_WAIT, answered).await.ok().and_then(Result::ok);
         answer.unwrap_or_else(|| Err(not_witnessed()))
     }
-}
-
-/// Takes in the log's next entry. What becomes of a finished slot is the counters' affair, so its segments are forgotten.
-pub(crate) fn replay(segments: &mut Option<Segments>, entry: &[u8]) {
-    if let Some(known) = segments {
-        match known.push(entry) {
-            Ok(()) => known.forget_below(known.finished_below()),
-            Err(why) => {
-                tracing::error!("{why}");
-                *segments = None;
-            }
-        }
-    }
-}
-
-/// The entries that hold those of a round's records which have an effect.
-pub(crate) fn entries(segments: &Segments, mut round: Round) -> Vec<Bytes> {
-    let mut after = segments.clone();
-    // A segment that opened before the first floor would reach back to 1970.
-    round.records.retain(|record| {
-        (after.floor() > Slot(0) || matches!(record, Record::Floor(_))) && after.apply(record, round.present)
-    });
-    round.entries().into_iter().map(Bytes::from).collect()
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
@@ -109,24 +86,13 @@ async fn keep_logging(node: &Node) -> Infallible {
 }
 
 async fn log(node: &Node, records: Vec<Record>) -> Result<(), Problem> {
-    let clock = node.clock.read().time;
-    let present = node.read(|state| present(state, clock)).map_err(unavailable)?;
+    // Only the holder of an earlier release goes by this date.
+    let present = node.read(|state| rounds::date_at(state.catalog.position().time())).map_err(unavailable)?;
     if !node.propose(Command::Record(Round { present, records })).await.map_err(unavailable)? {
         return Err(not_witnessed());
     }
     let size = node.read(|state| state.tree.size()).map_err(unavailable)?;
     node.wait_for(|state| (state.published_size() >= size).then_some(())).await.map_err(unavailable)
-}
-
-/// A lost segment loses every slot up to the one after this. Witnessed time may be from a backup, and a clock may be years ahead.
-fn present(state: &State, clock: u64) -> Slot {
-    let last_with_a_key = state.catalog.keys().map(|key| key.slots.end).max().unwrap_or(Slot(0));
-    before_the_last_in_use(clock.min(last_with_a_key.time()).max(state.catalog.position().time()))
-}
-
-/// No phone has sealed an upload for any slot beyond the next, so a loss need not take the uploads of a later hour with it.
-fn before_the_last_in_use(time: u64) -> Slot {
-    Slot(Slot::at(time.saturating_add(TIME_SLACK_SECONDS)).0.saturating_sub(1))
 }
 
 async fn keep_raising_the_floor(node: &Node) -> Infallible {
@@ -146,50 +112,4 @@ fn higher_floor(node: &Node, state: &State) -> Option<Slot> {
     let probed = document.shards().map(|shard| node.prober.floor_at(shard, &state.catalog, Slot::at(time)));
     let (floor, logged) = (probe::first_not_due(time, probed.min()?), state.segments.as_ref()?.floor());
     (floor > logged).then_some(floor)
-}
-
-#[cfg(test)]
-mod tests {
-    use segment::{NodeId, Open, ProcessId, SegmentId};
-
-    use super::*;
-
-    fn open(first_slot: u32) -> Record {
-        Record::Open(Open {
-            segment: SegmentId { first_slot: Slot(first_slot), nonce: [1; 16] },
-            node: NodeId(1),
-            writer: ProcessId(1),
-            stores: vec![NodeId(1), NodeId(2)],
-            copies: 2,
-            keepers: vec![Some(ProcessId(2)); 4],
-        })
-    }
-
-    #[test]
-    fn a_lost_segment_costs_the_next_hour_only_in_the_last_ten_minutes_of_this_one() {
-        for (minute, end) in [(0, 10), (49, 10), (50, 11)] {
-            let (mut segments, present) =
-                (Segments::default(), before_the_last_in_use(Slot(9).time() + 60 * minute));
-            let id = SegmentId { first_slot: Slot(8), nonce: [1; 16] };
-            let records = [Record::Floor(Slot(8)), open(8), Record::Seal(id, None)];
-            assert!(records.iter().all(|record| segments.apply(record, present)));
-            let lost = protocol::Slots { start: Slot(8), end: Slot(end) };
-            assert_eq!(segments.get(id).unwrap().seal(), Some(segment::Seal::Lost(lost)));
-        }
-    }
-
-    #[test]
-    fn only_records_with_an_effect_are_logged_and_none_before_the_first_floor() {
-        let round = |records| Round { present: Slot(9), records };
-        let floor = |slot| Record::Floor(Slot(slot));
-        let asked = vec![open(0), floor(10), floor(5), open(4), open(5), open(5), floor(5)];
-        let logged = entries(&Segments::default(), round(asked.clone()));
-        assert_eq!(logged, round(vec![floor(5), open(5)]).entries());
-
-        let mut segments = Some(Segments::default());
-        replay(&mut segments, &logged[0]);
-        assert!(entries(segments.as_ref().unwrap(), round(asked)).is_empty());
-        replay(&mut segments, b"tally segments\n\x02");
-        assert_eq!(segments, None);
-    }
 }

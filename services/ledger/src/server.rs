@@ -8,7 +8,7 @@ use std::{
 use axum::{
     Extension, Router,
     body::Body,
-    extract::{self, Path, Request},
+    extract::{self, Path, RawQuery, Request},
     http::header::CONTENT_TYPE,
     middleware::map_request_with_state,
     response::IntoResponse,
@@ -276,8 +276,13 @@ async fn status(node: Shared) -> impl IntoResponse {
     json(Status::of(&node))
 }
 
-async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
+async fn unstored_releases(node: Shared, RawQuery(size): RawQuery) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
+    let size: u64 =
+        size.map_or(Ok(0), |it| it.parse()).map_err(|why| Problem::bad_request("malformed", why))?;
+    if node.read(|state| state.tree.size()).map_err(unavailable)? < size {
+        return Err(Problem::unavailable("behind", format!("this replica has fewer than {size} entries")));
+    }
     let reader = node.clone();
     let charged = in_background(move || reader.read(crate::backlog::charged)).await?.map_err(unavailable)?;
     Ok(encode(&blobs::absent_among(&node, Visibility::Private, charged).await?))
@@ -295,6 +300,9 @@ fn json(value: impl serde::Serialize) -> impl IntoResponse {
 
 /// A replica that is cut off, or that gets no entries, would go on serving an old checkpoint, and its callers would never move on.
 pub(crate) fn require_in_touch(node: &Node) -> Result<(), Problem> {
+    if *node.is_replaced.borrow() {
+        return Err(Problem::unavailable("out_of_touch", crate::succession::REPLACED));
+    }
     if node.standing().is_in_touch {
         return Ok(());
     }

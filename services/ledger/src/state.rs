@@ -29,13 +29,15 @@ pub(crate) struct State {
     pub chain: register::List,
     pub config: History,
     /// `None` if a later release has logged records that this one cannot read.
-    pub segments: Option<segment::Segments>,
+    pub segments: Option<crate::segments::Rounds>,
     config_key: Arc<configuration::Key>,
     pub head: Head,
     /// When this process learnt of the published checkpoint.
     pub published_at: Instant,
     /// Whether it has since found that to be from before a rollback.
     pub was_refilled: bool,
+    /// Whether this holder has published a checkpoint. Until then its time may be a backup's, and phones may have seen a later one.
+    has_published: bool,
 }
 
 /// Each is harmless to repeat.
@@ -77,6 +79,7 @@ impl State {
             head: Head::default(),
             published_at: Instant::now(),
             was_refilled: false,
+            has_published: false,
         }
     }
 
@@ -139,6 +142,14 @@ impl State {
         };
         if let Command::AppendWithin(all) = command {
             self.require_new_versions(all.iter().map(|(_, entry)| entry))?;
+        }
+        if let Command::Append(entries) = command {
+            let offers = entries
+                .iter()
+                .filter_map(|it| if let Ok(Entry::Offer(it)) = decode(it) { Some(it) } else { None });
+            for offer in offers {
+                crate::plan::require_no_doubtful_reader(&self.catalog, self.endorsers(), &offer)?;
+            }
         }
         match command {
             Command::AppendWithin(all) => {
@@ -263,6 +274,22 @@ impl State {
             self.head.published.as_ref().is_none_or(|old| old.size <= new.size && old.time <= new.time);
         if onward && !self.would_outrun_an_offer(&new) {
             self.adopt(&Head { published: Some(new), ..self.head.clone() });
+            self.has_published = true;
+        }
+    }
+
+    /// The last triple leaves segments open, which no later node could seal except as lost. If no shard has a slot left to
+    /// count, nothing in them matters. So they are sealed with any change, and thus before a new shard can have a key.
+    fn swap(&mut self, entries: Vec<Bytes>) {
+        let (catalog, document) = (&self.catalog, &self.config.current().document);
+        let is_all_counted = catalog
+            .keys()
+            .filter(|key| document.is_shard(key.group))
+            .all(|key| key.slots.iter().all(|slot| catalog.closing(&key.public, slot).is_some()));
+        self.append(entries);
+        if let Some(rounds) = self.segments.as_ref().filter(|_| is_all_counted) {
+            let nodes = self.config.current().document.nodes().map(|(id, _)| segment::NodeId(id)).collect();
+            self.append(rounds.entries(rounds.seals_of_orphans(&nodes), self.catalog.position().time()));
         }
     }
 
@@ -293,9 +320,9 @@ impl State {
             Command::Publish(published) => self.publish(published),
             Command::ConfirmTime(time) => self.head.confirmed = time,
             Command::Swap { previous, .. } if previous != self.config.current().version => return false,
-            Command::Swap { entries, .. } => self.append(entries),
-            Command::Record(round) => match self.segments.as_ref() {
-                Some(segments) => self.append(crate::segments::entries(segments, round)),
+            Command::Swap { entries, .. } => self.swap(entries),
+            Command::Record(round) => match self.segments.as_ref().filter(|_| self.has_published) {
+                Some(rounds) => self.append(rounds.entries(round.records, self.catalog.position().time())),
                 None => return false,
             },
         }

@@ -8,7 +8,7 @@ use std::{
 use endorsing::NamedSigners;
 use ledger_client::Visibility;
 use platform::ClockReading;
-use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
+use protocol::{Closing, Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +106,7 @@ impl Status {
             .into_iter()
             .chain(retired)
             .chain(paused)
+            .chain(node.read(loss_warning).ok().flatten())
             .chain(drained)
             .chain(expiring)
             .chain(as_leader)
@@ -244,6 +245,16 @@ fn pause_warning(state: &State) -> Option<String> {
          see `tally group list`"
             .to_owned()
     })
+}
+
+fn loss_warning(state: &State) -> Option<String> {
+    let (catalog, now) = (&state.catalog, state.slot()?);
+    let mut keys = catalog.current_offer(now)?.keys().iter();
+    let group = keys.find(|key| catalog.closing(&key.public, now) == Some(Closing::Lost))?.group;
+    Some(format!(
+        "the present hour is lost for group {group}, so it saves no upload until that hour has ended; there is nothing to do \
+         but wait"
+    ))
 }
 
 /// Offers are logged a day ahead, so whatever stops them shows here a day before phones meet it.

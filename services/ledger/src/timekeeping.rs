@@ -6,11 +6,14 @@
 use std::time::Instant;
 
 use platform::{ClockReading, describe_offset};
+use protocol::Slot;
 use witness_client::Cosignature;
 
-/// How many seconds witnessed time may be ahead of the ledger's clock, besides the tolerance of clocks. The sum is
+/// How many seconds a unanimous quorum may be ahead of the ledger's clock, besides the tolerance of clocks. The sum is
 /// less than an hour, which is the error of a wrong time zone.
 const MAX_LEAD: u64 = 15 * 60;
+/// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
+const TIME_SLACK_SECONDS: u64 = 600;
 
 /// One witness's cosignature.
 #[derive(Clone)]
@@ -23,8 +26,10 @@ pub(crate) struct Answer {
 #[derive(Clone, Copy)]
 pub(crate) struct Reference {
     pub last_witnessed: u64,
-    /// Read after the answers came.
+    /// Read after the answers came. It bounds a quorum that agrees.
     pub clock: ClockReading,
+    /// The latest time that most of the running proposers' clocks have reached. It bounds a quorum that does not.
+    pub agreed: u64,
     /// See [`Reckoning`].
     pub reckoned: u64,
     /// The latest time that needs no word from the operator.
@@ -68,10 +73,10 @@ impl Reference {
         let median = |quorum: &[Answer]| quorum[(quorum.len() - 1) / 2].time();
         let is_unanimous =
             |quorum: &[Answer]| quorum[quorum.len() - 1].time() - quorum[0].time() <= self.clock.tolerance;
-        // Our own clock may be the wrong one, but only a quorum that agrees is believed against it.
-        let (own, now) = (self.clock.time, self.clock.time.max(self.reckoned));
-        let [latest, latest_if_unanimous] =
-            [own, now].map(|it| it.saturating_add(MAX_LEAD + self.clock.tolerance));
+        // Two wrong clocks are enough for the median of a divided quorum, so most proposers must bear that out.
+        let now = self.clock.time.max(self.reckoned);
+        let latest = self.agreed.saturating_add(self.clock.tolerance);
+        let latest_if_unanimous = now.saturating_add(MAX_LEAD + self.clock.tolerance);
         let latest_for = |it: &[Answer]| if is_unanimous(it) { latest_if_unanimous } else { latest };
 
         let allowed =
@@ -85,7 +90,7 @@ impl Reference {
             return Ok(Choice { lines, is_best });
         }
         Err(if answers.windows(quorum).any(|it| median(it) > latest_for(it)) {
-            WrongClocks::Ahead(describe(answers.iter().filter(|it| it.time() > latest), self.clock.time))
+            WrongClocks::Ahead(describe(answers.iter().filter(|it| it.time() > latest), self.agreed))
         } else {
             let behind = answers.iter().filter(|it| it.time() < self.last_witnessed);
             WrongClocks::Behind(describe(behind, self.last_witnessed))
@@ -118,6 +123,11 @@ impl Answer {
     }
 }
 
+/// No phone has sealed an upload for a later slot, while no time later than `time` has been published.
+pub(crate) fn last_slot_in_use(time: u64) -> Slot {
+    Slot::at(time.saturating_add(TIME_SLACK_SECONDS))
+}
+
 /// Each witness by name, and how far its time is from `time`.
 fn describe<'a>(answers: impl Iterator<Item = &'a Answer>, time: u64) -> String {
     let offset = |answer: &Answer| describe_offset(answer.time().wrapping_sub(time).cast_signed());
@@ -142,7 +152,13 @@ mod tests {
             cosignature: Cosignature { line: letter.into(), time: at(*error) },
         };
         let clock = ClockReading { time: at(own), wall: at(own), doubted_jump: 0, tolerance: 300 };
-        let reference = Reference { last_witnessed: at(-age), clock, reckoned: at(-age), credible: u64::MAX };
+        let reference = Reference {
+            last_witnessed: at(-age),
+            clock,
+            agreed: at(own),
+            reckoned: at(-age),
+            credible: u64::MAX,
+        };
         let choice = reference.choose(('a'..).zip(witnesses).map(answer).collect(), 3);
         choice.map(|choice| choice.lines).map_err(|why| why.to_string())
     }
@@ -185,6 +201,7 @@ mod tests {
                 let reference = Reference {
                     last_witnessed,
                     clock,
+                    agreed: NOW,
                     reckoned: reckoning.at(start, 1.0),
                     credible: u64::MAX,
                 };

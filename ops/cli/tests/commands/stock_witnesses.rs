@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command, time::Duration};
 
-use deployment::{Binaries, Cluster, Link, Options, Process, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Link, Options, Process, Role, Service, Shape, Topology, init};
 use platform::Clock;
 use protocol::{Entry, Hash};
 use tlog::{AddCheckpoint, Ed25519, Signed, Witnessed};
@@ -77,6 +77,35 @@ async fn four_stock_witnesses_serve_over_https_from_afar_at_one_request_a_second
     stage.cluster.with_role(Role::Keeper).take(2).for_each(Process::kill);
     stage.wait_for_complaint("need 3 keepers, but there is no answer from keeper-1, keeper-2");
     assert!(stage.phones.check_in("", Clock::system().now()).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lg6_a_proposer_that_is_cut_off_from_its_peers_sends_no_request_out_of_turn() {
+    let stage = Stage::with_three_up().await;
+    let leader = persist(async || stage.cluster.leader(None).await.ok_or("none answers")).await;
+    let mut others = Vec::from_iter(stage.cluster.with_role(Role::Ledger));
+    let lone = others.remove(others.iter().rposition(|it| it.node() != leader.node()).unwrap());
+    let block = |from: &Process, to: &[&Process]| {
+        let nowhere = |it: &&Process| {
+            format!("{} {}:1\n", it.node().address(Service::Peers), stage.site.loopback.address())
+        };
+        let folder = stage.site.deployment().machine(&from.node().machine);
+        fs::write(folder.path().join(transport::MOVES_FILE), String::from_iter(to.iter().map(nowhere)))
+            .unwrap();
+    };
+    lone.kill();
+    block(lone, &others);
+    others.iter().for_each(|other| block(other, &[lone]));
+    lone.start().unwrap();
+    let (ledger, witness) = (stage.site.deployment().ledger().unwrap(), &stage.witnesses[0]);
+    let before = witness.requests.lock().unwrap().len();
+    for number in 0..15 {
+        persist(async || ledger.append(&[Entry::Nonce(Hash::of(&[number]))]).await).await;
+    }
+    let requests = witness.requests.lock().unwrap()[before..].to_vec();
+    for (last, next) in requests.iter().zip(&requests[1..]) {
+        assert!(next.at - last.at >= Duration::from_secs(1), "{last:?} was followed by {next:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -42,6 +42,22 @@ async fn rs16_a_dead_group_takes_no_hour_that_began_after_its_drain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    until_both_are_offered(&stage).await;
+    give(&stage, "group drain 0").await;
+    stage.all(Role::Aggregator)[..3].iter().copied().for_each(wipe);
+    for hour in [2, 3] {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    live_through(&stage, [5]).await;
+    stage.recover().await;
+    stage.assert_whole(2).await;
+    stage.assert_whole(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn op14_the_only_group_that_runs_is_not_drained() {
     let stage = Stage::shaped(Options::default(), false, two_groups).await;
     until_both_are_offered(&stage).await;

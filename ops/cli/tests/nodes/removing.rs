@@ -58,14 +58,42 @@ async fn ph3_a_shard_stays_for_as_long_as_it_owes_verdicts() {
     a_group_stays_until_its_last_key_has_expired(|one| with_nodes(two_groups(one))).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn op3_the_only_triple_is_removed_beside_a_raft_group() {
+async fn with_its_only_triple_removed() -> Stage {
     let stage = Stage::shaped(Options::default(), false, raft_and_nodes).await;
     stage.save_some().await;
     give(&stage, "group drain 1").await;
     live_through(&stage, [20, 40, 60, 72]).await;
     give(&stage, "group remove 1").await;
-    stage.assert_whole(1).await;
+    stage
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op3_the_only_triple_is_removed_beside_a_raft_group() {
+    with_its_only_triple_removed().await.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rc52_nodes_that_are_added_after_the_last_triple_was_removed_lose_nothing() {
+    let stage = with_its_only_triple_removed().await;
+    cut_power(stage.all(Role::Aggregator)[3..].to_vec());
+    stage.all(Role::Witness).iter().for_each(|witness| witness.restart().unwrap());
+    let job = stage.publish(&job(74, 1, 1)).await;
+    stage.go_to(74).await;
+    stage.save_some().await;
+    let mut survey = eventually("a survey", async || Survey::of(stage.cluster.deployment()).await).await;
+    survey.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap();
+    stage.cluster.follow_topology().unwrap();
+    stage.recover().await;
+    eventually("the new shard's offer", async || {
+        let log = stage.log().await?;
+        ensure!(log.current_offer(slot(74)).is_some_and(|it| it.keys().len() == 2), "it is not offered");
+        Ok(())
+    })
+    .await;
+    stage.look_again(74).await;
+    stage.save_some().await;
+    stage.go_to(76).await;
+    assert_eq!(stage.counted(job, hours(74, 1)).await, stage.acknowledged(hours(74, 1)));
 }
 
 async fn until_phase(stage: &Stage, wanted: Phase) {

@@ -61,6 +61,7 @@ async fn keep_copying(node: &Node) -> Infallible {
         sleep(FIRST_COMPARE_AFTER).await;
     }
     loop {
+        _ = node.is_replaced.subscribe().wait_for(|is_replaced| !is_replaced).await;
         let peers = node.heard_peers();
         let (mut is_whole, mut problem) = (node.config.is_majority(1 + peers.len()), None);
         // Our own disk may be an old copy, and among five so may a peer's.

@@ -106,3 +106,19 @@ fn a_fault_that_all_share_passes_the_lead_on_ever_more_slowly() {
     let (early, late) = (take_overs(), take_overs());
     assert!(early > late && (3..=7).contains(&late), "{early} in ten minutes, and then {late}");
 }
+
+#[test]
+fn rc50_a_proposer_that_stood_aside_in_a_common_outage_replaces_a_leader_that_fails_afterwards() {
+    let (now, failing) =
+        (Instant::now(), Standing { leader: Some(0), ballot: Some(2), ..Standing::default() });
+    let mut election = Election::new(1, 3, now);
+    [0, 2].into_iter().for_each(|rank| election.miss(rank));
+    assert_eq!(election.step(now).leader, Some(1));
+    election.failures = 1;
+    election.hear(0, failing, true, now);
+    assert_eq!(election.step(now).leader, Some(0));
+    election.failures = 0;
+    assert_eq!(election.step(now).leader, Some(0), "it stands aside while the outage lasts");
+    election.note_progress();
+    assert_eq!(election.step(now).leader, Some(1));
+}

@@ -1,5 +1,6 @@
 //! The ledger as its clients see it: three replicas and four witnesses, with real sockets and files.
 
+mod clocks;
 mod faults;
 mod import;
 mod interface;
@@ -8,5 +9,6 @@ mod offers;
 mod proposers;
 mod rig;
 mod sick_peers;
+mod slow_lines;
 mod witnesses;
 mod wrong_seed;

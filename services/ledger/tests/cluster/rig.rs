@@ -289,6 +289,14 @@ impl Cluster {
         (0..3).for_each(|n| self.start_replica(n));
     }
 
+    /// Kills the others, and waits until it holds the registers.
+    pub async fn leave_only_the_first_replica(&mut self) {
+        self.leader().await;
+        self.replicas[1..].fill_with(|| None);
+        let holds = |it: replica::Status| (it.role == Role::Leader && it.in_touch).then_some(());
+        eventually("its lead", async || holds(self.status(0).await?.replica)).await;
+    }
+
     /// A client of all the replicas.
     pub fn ledger(&self) -> Ledger {
         Ledger::new(self.ports.iter().map(|port| port.address.clone()).collect(), &self.token)

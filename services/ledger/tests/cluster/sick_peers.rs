@@ -43,8 +43,7 @@ async fn lost_entries_come_from_any_aggregator_though_the_first_has_an_empty_dis
     cluster.assert_serves(0, &entries(0..3)).await;
 }
 
-#[tokio::test]
-async fn a_machine_that_was_replaced_stands_down_and_says_so() {
+async fn a_replaced_machine_stands_down(ranks_after_the_leader: usize) {
     let (cluster, ports) = (Cluster::new().started(), [Port::reserve(), Port::reserve()]);
     cluster.append(&entries([0])).await;
     let [listen, listen_peers] = ports.each_ref().map(|port| port.address.clone());
@@ -52,7 +51,7 @@ async fn a_machine_that_was_replaced_stands_down_and_says_so() {
         listen,
         listen_peers,
         folder: cluster.path("old"),
-        ..cluster.config(cluster.leader().await)
+        ..cluster.config((cluster.leader().await + ranks_after_the_leader) % 3)
     };
     let _old = Process::start(ledger::run(old, std::future::pending()));
     let client = transport::Client::holding(cluster.token.shown_to(transport::Party::Ledger));
@@ -69,6 +68,19 @@ async fn a_machine_that_was_replaced_stands_down_and_says_so() {
     })
     .await;
     cluster.append(&entries([1])).await;
+    // Its own disk would be one of the blob's two.
+    let old = ledger_client::Ledger::new(vec![ports[0].address.clone()], &cluster.token);
+    assert!(old.put_blob(ledger_client::Visibility::Public, "a blob".into()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_machine_that_was_replaced_stands_down_and_says_so() {
+    a_replaced_machine_stands_down(0).await;
+}
+
+#[tokio::test]
+async fn op8_a_follower_that_was_replaced_joins_no_majority() {
+    a_replaced_machine_stands_down(1).await;
 }
 
 /// It cannot tell that they would refuse the others too.
@@ -90,4 +102,12 @@ async fn a_leader_whose_checkpoints_two_witnesses_refuse_passes_the_lead_on() {
         (leaders.len() > 1).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_replica_does_not_vouch_for_the_releases_of_entries_that_it_lacks() {
+    let cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    eventually("an answer", async || cluster.ledger().unstored_releases_as_of(1).await.ok()).await;
+    assert!(cluster.ledger().unstored_releases_as_of(2).await.is_err());
 }

@@ -93,7 +93,7 @@ async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
 #[tokio::test]
 async fn witnessed_time_never_goes_back_though_clocks_differ() {
     let mut cluster = Cluster::new();
-    // Within 20 minutes of the latest time that three witnesses will have to set.
+    // Witnesses that disagree set only a time that the proposers bear out.
     cluster.set_clock(START + 1_000, 1.0);
     cluster = cluster.started();
     for n in 0..4 {
@@ -111,6 +111,7 @@ async fn witnessed_time_never_goes_back_though_clocks_differ() {
 
     // The three fastest clocks set the time, and then only the three slowest are left.
     cluster.witnesses[0] = None;
+    cluster.set_clock(START + 2_000, 1.0);
     cluster.append(&entries([30])).await;
     cluster.witnesses[3] = None;
     cluster.start_witness_with_clock(0, "clock-0");

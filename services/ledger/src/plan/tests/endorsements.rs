@@ -262,8 +262,30 @@ fn a_build_stays_a_reader_while_the_keys_that_it_may_not_read_could_all_turn_out
 }
 
 #[test]
+fn o2d_an_offer_by_hand_for_a_build_with_two_of_three_endorsements_is_refused() {
+    let mut world = World { quorum: 3, ..World::with_first_quorum(&[OLD], 3) };
+    world.groups[0].silent = true;
+    offer_the_new_build_by_hand(&mut world);
+    let entries = world.catalog.entries().iter().cloned();
+    let (offers, others): (Vec<_>, _) =
+        entries.partition(|it| matches!(protocol::decode(it), Ok(Entry::Offer(_))));
+    let (key, mut first) = (Arc::new(configuration::Key::new(&[0; 32])), Configuration::default());
+    first.document.endorsers = world.catalog.trust().chip_endorsers.clone();
+    let configuration = key.seal(&Configuration::default().swap_for(first, Hash::default())).0;
+    let mut state = State::new(world.catalog.trust().clone(), key);
+    assert!(state.accept(Command::Append(configuration.iter().map(|it| encode(it).into()).collect())));
+    assert!(state.accept(Command::Append(others)));
+    assert!(!state.accept(Command::Append(offers.clone())), "it would stop later offers");
+
+    world.endorse(2, &[NEW]);
+    assert!(state.accept(Command::Append(Vec::from_iter(world.catalog.entries().last().cloned()))));
+    assert!(state.accept(Command::Append(offers)));
+}
+
+/// The quorum was two for a while, so phones may have sent uploads to the new build.
+#[test]
 #[should_panic(expected = "offers have stopped")]
-fn known_issue_o2d_an_offer_that_no_phone_accepted_holds_up_no_later_one_though_a_release_begins_with_it() {
+fn known_issue_o2_a_build_that_has_lost_its_quorum_holds_up_no_offer_though_a_release_began_with_it() {
     let mut world = World { quorum: 3, ..World::with_first_quorum(&[OLD], 3) };
     world.endorse(2, &[OLD]);
     world.log(entry(job("weekly", Slots::starting(hour(0), 7 * 24), 7 * 24)));

@@ -42,3 +42,21 @@ fn a_retired_build_leaves_a_shard_vacant_only_on_its_own_days() {
     world.settle();
     assert_eq!([24, 48].map(|hours| builds_at(&world, hours)), [vec![], vec![NEW]]);
 }
+
+#[test]
+fn an_offer_of_a_build_that_lacks_its_endorsements_does_not_decide_a_shards_build() {
+    let mut world = World::new(&[OLD]);
+    world.config.document.groups.insert(GroupId(0), configuration::Group::default());
+    world.config.document.endorsers = endorsing::policy_of(&world.endorsers);
+    world.settle();
+    let (rogue, honest) = (Hash([3; 32]), world.offer(hour(24)).clone());
+    let build =
+        world.log(Entry::Build(Build { measurement: rogue, commit: "own".into(), compilers: Vec::new() }));
+    let request = KeyRequest { slots: TOMORROW.slots(), readers: BTreeSet::new() };
+    let id = world.log(Entry::Key(world.answer(&Group { build: rogue, ..world.groups[0] }, &request)));
+    let (serial, keys) = (world.catalog.offer_entries(), vec![OfferedKey { id, weight: Weight::default() }]);
+    world.log(Entry::Offer(Offer { serial, builds: vec![build], keys, ..honest }));
+    world.now = hour(24);
+    world.settle();
+    assert_eq!([24, 48].map(|hours| builds_at(&world, hours)), [[OLD], [OLD]]);
+}

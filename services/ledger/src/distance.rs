@@ -1,0 +1,59 @@
+//! Passing the lead on from a proposer whose line to the keepers is far slower than a peer's.
+//!
+//! It is not enough that commits are slow. If the keepers are far from every proposer, a change of leader only costs time.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use axum::{Router, extract, routing::post};
+use futures_util::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
+use protocol::encode;
+use register::{Keepers, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+
+const PATH: &str = "/distance";
+/// A commit that is quicker than this gives no reason to compare.
+const SLOW: Duration = Duration::from_millis(500);
+/// How many times quicker a peer must be.
+const FACTOR: u32 = 4;
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route(PATH, post(async |node: extract::State<Arc<Node>>| encode(&to_a_quorum(&node.keepers).await)))
+}
+
+/// Runs for as long as this proposer holds the registers.
+pub(crate) async fn give_way_while_far(node: &Node) -> Infallible {
+    let mut duty = node.duty("reach the keepers as quickly as its peers");
+    loop {
+        sleep(COMPARE_EVERY).await;
+        match nearer_peer(node).await {
+            Some(words) => duty.failed(words),
+            None => duty.done(),
+        }
+    }
+}
+
+async fn nearer_peer(node: &Node) -> Option<String> {
+    (*node.last_commit_took.borrow() >= SLOW).then_some(())?;
+    let ours = to_a_quorum(&node.keepers).await.filter(|took| *took >= SLOW)?;
+    let peers = node.heard_peers();
+    let answers = join_all(peers.iter().map(|peer| peer.ask::<Option<Duration>>(PATH, &(), TIMEOUT))).await;
+    let theirs = answers.into_iter().flatten().flatten().min()?;
+    (theirs < ours / FACTOR).then(|| format!("it takes {ours:.1?}, and a peer {theirs:.1?}"))
+}
+
+/// How long it takes until a quorum has answered, if one does.
+async fn to_a_quorum(keepers: &Keepers) -> Option<Duration> {
+    let (began, seats, hello) = (Instant::now(), keepers.seats(), Request::Hello);
+    let calls = FuturesUnordered::from_iter((0..seats.count()).map(|seat| keepers.call(seat, &hello)));
+    let answered = calls.filter(|answer| ready(answer.is_ok())).take(seats.quorum()).count().await;
+    (answered == seats.quorum()).then(|| began.elapsed())
+}

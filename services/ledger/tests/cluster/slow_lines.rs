@@ -1,0 +1,88 @@
+//! Proposers that are far from the witnesses.
+
+use std::time::Duration;
+
+use replica::Role;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::rig::{Cluster, Process, entries, eventually};
+
+/// An address at which each answer of `server` comes after the `delay`.
+async fn slow_line_to(server: String, delay: watch::Receiver<Duration>) -> String {
+    let listener = transport::listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(carry(near, server.clone(), delay.clone()));
+        }
+    });
+    address
+}
+
+async fn carry(mut near: TcpStream, server: String, delay: watch::Receiver<Duration>) -> std::io::Result<()> {
+    let (mut far, mut piece) = (TcpStream::connect(server).await?, vec![0; 64 << 10]);
+    let ((mut asked, mut answered), (mut answers, mut requests)) = (near.split(), far.split());
+    let answer = async {
+        while let length @ 1.. = answers.read(&mut piece).await? {
+            let delay = *delay.borrow();
+            sleep(delay).await;
+            answered.write_all(&piece[..length]).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = tokio::io::copy(&mut asked, &mut requests) => ended.map(drop),
+        ended = answer => ended,
+    }
+}
+
+/// Proposer 0 runs alone, and leads. Its lines to the witnesses have no delay so far.
+async fn with_one_proposer() -> (Cluster, watch::Sender<Duration>) {
+    let (mut cluster, delay) = (Cluster::new(), watch::Sender::default());
+    (0..4).for_each(|n| cluster.start_witness(n));
+    let mut config = cluster.config(0);
+    for address in config.witnesses.values_mut() {
+        *address = slow_line_to(address.clone(), delay.subscribe()).await;
+    }
+    cluster.replicas[0] = Some(Process::start(ledger::run(config, std::future::pending())));
+    (1..3).for_each(|n| cluster.start_replica(n));
+    cluster.append(&entries([0])).await;
+    cluster.leave_only_the_first_replica().await;
+    (cluster, delay)
+}
+
+#[tokio::test]
+async fn rc12_a_leader_on_a_slow_line_passes_the_lead_to_a_nearer_proposer() {
+    let (mut cluster, delay) = with_one_proposer().await;
+    (1..3).for_each(|n| cluster.start_replica(n));
+    cluster.leader().await;
+    delay.send_replace(Duration::from_millis(900));
+    eventually("another leader", async || {
+        let roles = [cluster.status(1).await?.replica.role, cluster.status(2).await?.replica.role];
+        roles.contains(&Role::Leader).then_some(())
+    })
+    .await;
+    cluster.append(&entries([1])).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the ledger has stopped")]
+async fn known_issue_lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_three_seconds() {
+    let (cluster, delay) = with_one_proposer().await;
+    delay.send_replace(Duration::from_secs(3));
+    timeout(Duration::from_secs(25), cluster.append(&entries([1]))).await.expect("the ledger has stopped");
+}
+
+#[tokio::test]
+async fn kd26_the_ledger_connects_and_logs_entries_with_its_witnesses_700_ms_away() {
+    let (mut cluster, delay) = with_one_proposer().await;
+    delay.send_replace(Duration::from_millis(700));
+    // So every connection is made anew over the slow lines.
+    (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([1])).await;
+}
