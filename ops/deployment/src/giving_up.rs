@@ -1,13 +1,13 @@
 //! Giving up a slot that no node can count, so that its shard can go on.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use protocol::{Close, Closing, Entry, GroupId, Slot, Slots};
 use segment::Segments;
 
-use crate::Survey;
+use crate::{Operator, Role, Survey};
 
 impl Survey {
-    /// Logs `slot` of `shard` as lost, if it is the one that a count is due for. That cannot be taken back.
+    /// Logs `slot` of `shard` as lost, if every node has tried to count it and failed. That cannot be taken back.
     pub async fn give_up(&mut self, shard: GroupId, slot: Slot) -> Result<()> {
         ensure!(
             self.config.document.is_shard(shard),
@@ -19,22 +19,31 @@ impl Survey {
             slot < segments.finished_below(),
             "slot {number} has not finished, so no node has tried to count it"
         );
-        let keys = Vec::from_iter(catalog.keys().filter(|key| key.group == shard));
-        let first_open = |build| {
-            let slots = keys.iter().filter(|key| key.build() == build).filter_map(|key| {
-                key.slots.iter().find(|slot| catalog.closing(&key.public, *slot).is_none())
-            });
-            slots.min()
-        };
-        let mut open = keys.clone();
-        open.retain(|key| key.slots.contains(slot) && catalog.closing(&key.public, slot).is_none());
-        let Some(due) = open.iter().filter_map(|key| first_open(key.build())).max() else {
-            bail!("slot {number} of group {shard} is closed already");
-        };
-        ensure!(due == slot, "slot {number} only waits for slot {}; see `tally status`", due.0);
+        let keys = catalog.keys().filter(|key| key.group == shard && key.slots.contains(slot));
+        let mut open =
+            Vec::from_iter(keys.map(|key| key.public).filter(|key| catalog.closing(key, slot).is_none()));
+        ensure!(!open.is_empty(), "slot {number} of group {shard} is closed already");
+        let (known, operator) = (self.deployment.topology()?.nodes(), Operator::new(&self.deployment)?);
+        for (_, configuration::Node { machine, .. }) in self.config.document.nodes() {
+            let may_yet = || format!("{machine} may yet count slot {number}");
+            let node = known.iter().find(|it| it.role == Role::Aggregator && it.machine == *machine);
+            let node =
+                node.with_context(|| format!("{}, and this copy of the topology lacks it", may_yet()))?;
+            let status = operator.status(node).await.with_context(|| {
+                format!(
+                    "{}: start it, or if it will never return, run `tally machine lost {machine}`",
+                    may_yet()
+                )
+            })?;
+            open.retain(|key| status.uncountable.contains(&(*key, slot)));
+            ensure!(
+                !open.is_empty(),
+                "{}, since it has not found that it cannot; see `tally status`",
+                may_yet()
+            );
+        }
         let lose = |key| Entry::Close(Close { key, slots: Slots::starting(slot, 1), closing: Closing::Lost });
-        let losses =
-            open.iter().filter(|key| first_open(key.build()) == Some(slot)).map(|key| lose(key.public));
+        let losses = open.into_iter().map(lose);
         // A loss overrides a close, so the ledger refuses it if a count has ended meanwhile.
         Ok(self.ledger.append_fenced(&Vec::from_iter(losses), shard, catalog.position().size()).await?)
     }

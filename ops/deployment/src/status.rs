@@ -85,6 +85,9 @@ pub struct NodeStatus {
     /// How many receipts an aggregator with no leader has just given.
     #[serde(default)]
     pub uploads_lately: u64,
+    /// Each key and slot whose sections such an aggregator's enclave has refused to count.
+    #[serde(default)]
+    pub uncountable: Vec<(PublicKey, protocol::Slot)>,
     /// What keeps an issuer from signing, or such an aggregator from serving.
     lacks: Option<String>,
     /// The name of a keeper that runs alone, and so follows no checkpoints.

@@ -2,12 +2,21 @@
 //!
 //! The stores that the ledger reaches are the deployment's. A node that finds other processes in their places may never reach
 //! them, nor they it. So it writes to them through the ledger, hands over what it had stored, and leaves all counting to them.
+//! A copy may be thrown away at any moment, so no node writes anything until it knows which it is.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use axum::{Router, extract::State, routing::get};
+use axum::{
+    Router,
+    extract::{Path, State},
+    routing::get,
+};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures_util::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use protocol::encode;
 use segment::{BatchName, NodeId, ProcessId, Purpose};
 use store::Remote;
@@ -15,10 +24,13 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
-use transport::{Method, Replicas, StatusCode};
+use transport::{Method, Problem, Replicas, Response, StatusCode};
 
 use crate::{Node, node::Setback};
 
+/// `GET`, with a node's number after a slash: which process is that node of the deployment.
+const ORIGINALS_PATH: &str = "/v1/originals";
+const LEDGERS_HEAD_START: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(2);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -55,14 +67,22 @@ impl Copies {
         match *self.is_copy.borrow() {
             Some(is_copy) => is_copy.then_some(IS_A_COPY),
             None => (self.started.elapsed() > silence)
-                .then_some("it counts nothing, since the ledger reaches no node of its triple"),
+                .then_some("it saves and counts nothing, since the ledger reaches no node of its triple"),
         }
         .map(str::to_owned)
     }
 }
 
 pub(crate) fn routes(id: NodeId) -> Router<Arc<Node>> {
-    Router::new().route(&path(id), get(async |State(node): State<Arc<Node>>| encode(&node.copies.process)))
+    Router::new()
+        .route(&path(id), get(async |State(node): State<Arc<Node>>| encode(&node.copies.process)))
+        .route(&format!("{ORIGINALS_PATH}/{{node}}"), get(original))
+}
+
+/// A node that knows that it is no copy reaches the same processes as the ledger, and so can answer for that while it is down.
+async fn original(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Result<Bytes, Problem> {
+    let process = if node.copies.is_original() { reached(&node, NodeId(id)).await } else { None };
+    process.ok_or_else(|| Problem::unavailable("unavailable", "this node cannot tell"))
 }
 
 /// Runs for as long as the node does.
@@ -101,22 +121,43 @@ async fn keep_comparing(node: &Node, id: NodeId, differing: &watch::Sender<BTree
 
 /// Whether we and the ledger reach different processes as the node `id`.
 async fn differs(node: &Node, id: NodeId) -> Option<bool> {
-    let path = &path(id);
-    let ours = || async move {
-        if id == node.config.id {
-            return Some(encode(&node.copies.process).into());
-        }
-        let answer = node.client.call(Method::GET, &node.host_of(id)?, path, Bytes::new(), TIMEOUT).await;
-        Some(answer.ok()?.ok().ok()?.body)
-    };
-    let first = ours().await?;
-    let theirs = node.copies.ledger.call(Method::GET, path, Bytes::new(), TIMEOUT).await.ok()?;
-    // In a rolling restart the proposers may run a release without this route, and releases must go on.
-    if theirs.status == StatusCode::NOT_FOUND && theirs.body.is_empty() || theirs.ok().ok()?.body == first {
-        return Some(false);
+    let first = reached(node, id).await?;
+    let through_the_ledger =
+        async { node.copies.ledger.call(Method::GET, &path(id), Bytes::new(), TIMEOUT).await.ok() };
+    let mut answers = FuturesUnordered::from_iter([through_the_ledger.boxed()]);
+    if node.copies.is_copy.borrow().is_none() {
+        let configuration = node.configuration.borrow().clone();
+        let peers = configuration.document.nodes().map(|(peer, _)| NodeId(peer));
+        answers.extend(
+            peers.filter(|peer| *peer != node.config.id).map(|peer| through_a_peer(node, peer, id).boxed()),
+        );
     }
-    // It may only have restarted in between.
-    (ours().await? == first).then_some(true)
+    while let Some(answer) = answers.next().await {
+        let Some(theirs) = answer else { continue };
+        // In a rolling restart the others may run a release without these routes, and service must go on.
+        if theirs.status == StatusCode::NOT_FOUND && theirs.body.is_empty() {
+            return Some(false);
+        }
+        let Ok(theirs) = theirs.ok() else { continue };
+        // It may only have restarted in between.
+        return (theirs.body == first || reached(node, id).await? == first).then_some(theirs.body != first);
+    }
+    None
+}
+
+async fn through_a_peer(node: &Node, peer: NodeId, id: NodeId) -> Option<Response> {
+    sleep(LEDGERS_HEAD_START).await;
+    let (host, path) = (node.host_of(peer)?, format!("{ORIGINALS_PATH}/{}", id.0));
+    node.client.call(Method::GET, &host, &path, Bytes::new(), TIMEOUT).await.ok()
+}
+
+/// The process that we reach as the node `id`.
+async fn reached(node: &Node, id: NodeId) -> Option<Bytes> {
+    if id == node.config.id {
+        return Some(encode(&node.copies.process).into());
+    }
+    let answer = node.client.call(Method::GET, &node.host_of(id)?, &path(id), Bytes::new(), TIMEOUT).await;
+    Some(answer.ok()?.ok().ok()?.body)
 }
 
 async fn keep_handing_over(node: &Node) {

@@ -117,6 +117,11 @@ impl Default for Counter {
 }
 
 impl Counter {
+    /// For when an enclave has ended, and its states with it.
+    pub fn forget_states(&self) {
+        self.states.retain(|_| false);
+    }
+
     fn agenda(&self) -> Arc<Agenda> {
         self.agenda.borrow().clone()
     }

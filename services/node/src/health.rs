@@ -94,6 +94,7 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "lacks": node.lacks(),
         "gives_receipts": node.lacks_for_receipts().is_none(),
         "problems": node.problems(),
+        "uncountable": node.counter.uncountable(),
     });
     ([(CONTENT_TYPE, "application/json")], status.to_string())
 }

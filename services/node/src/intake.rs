@@ -1,5 +1,7 @@
 //! A front's batch of uploads, from ciphertext to receipts.
 
+mod verdicts;
+
 use std::{
     sync::{
         Arc, Mutex, Weak,
@@ -9,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use aggregator::api::{OpenedSection, Receipts, Refusal};
+use aggregator::api::{OpenedSection, Refusal};
 use axum::{Router, body::Body, extract::State, response::IntoResponse, routing::post};
 use enclave_host::{Rounds, is_refusal, read_batch};
 use futures_util::future::join_all;
@@ -24,23 +26,18 @@ use tokio::{
 };
 use transport::{Metrics, Problem, read_body};
 
-use crate::{
-    Node,
-    counter::{self, Lookup},
-};
+use self::verdicts::{Lookups, verdicts};
+use crate::Node;
 
 /// No front waits longer.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
-/// A late upload must not keep the rest of its round waiting while a list is fetched. Its retry will find that at hand.
-const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
-const MAX_LOOKUPS: usize = 256;
 const MAX_REMINDER_BYTES: usize = 256;
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Intake {
     rounds: Rounds<Problem>,
     cores: Semaphore,
-    lookups: Arc<Semaphore>,
+    lookups: Arc<Lookups>,
     /// Each request holds a share of it, and a node that stops takes it whole.
     serving: RwLock<()>,
     /// A count of saved uploads that halves each second, and when it was so high.
@@ -59,7 +56,7 @@ impl Intake {
         Self {
             rounds: Rounds::start(take, unavailable(AppendError::Busy)),
             cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
-            lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
+            lookups: Arc::default(),
             serving: RwLock::default(),
             lately: Mutex::new((0.0, Instant::now())),
             saved_uploads: 0.into(),
@@ -142,7 +139,8 @@ async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), 
     // The enclave calls an upload invalid only if it has all that it would need to open a good one.
     let is_probe = |place: &usize| outcomes[*place] == Outcome::Invalid && probe::is_probe(&uploads[*place]);
     let probes = Vec::from_iter((0..uploads.len()).filter(is_probe).map(|place| (place, probe::ANSWER)));
-    let (timely, late): (Vec<_>, Vec<_>) = opened.sections.into_iter().partition(|it| it.sealed.is_some());
+    let can_count = |it: &OpenedSection| it.sealed.is_some() && !node.log.borrow().has_lost(&it.header);
+    let (timely, late): (Vec<_>, Vec<_>) = opened.sections.into_iter().partition(can_count);
     let commits = !timely.is_empty() || !probes.is_empty();
     let saving = async { if commits { save(node, &uploads, timely).await } else { Ok(Vec::new()) } };
     let judging = join_all(late.iter().map(|section| verdicts(node, &uploads, section)));
@@ -181,24 +179,6 @@ async fn save(
     let receipts = Vec::from_iter(saved.map(|(place, receipts)| (*place, receipts.saved)));
     node.intake.count_batch(receipts.len());
     Ok(receipts)
-}
-
-/// The receipts of late uploads. There are none until their slot's close is witnessed, since only that says what was counted.
-async fn verdicts(node: &Arc<Node>, uploads: &Batch, section: &OpenedSection) -> Vec<(usize, Receipt)> {
-    let Ok(turn) = node.intake.lookups.clone().try_acquire_owned() else { return Vec::new() };
-    let (node, header, digests) = (node.clone(), section.header, digests(uploads, section));
-    let lookup = tokio::spawn(async move {
-        let _turn = turn;
-        counter::look_up(&node, header.key, header.slot, &digests).await
-    });
-    let verdict = |((place, receipts), is_listed): (&(usize, Receipts), bool)| {
-        (*place, if is_listed { receipts.saved } else { receipts.not_counted })
-    };
-    match timeout(LOOKUP_PATIENCE, lookup).await {
-        Ok(Ok(Lookup::Listed(listed))) => section.uploads.iter().zip(listed).map(verdict).collect(),
-        Ok(Ok(Lookup::Lost)) => section.uploads.iter().map(|(place, it)| (*place, it.closed)).collect(),
-        Ok(Ok(Lookup::NotYet) | Err(_)) | Err(_) => Vec::new(),
-    }
 }
 
 fn digests(uploads: &Batch, section: &OpenedSection) -> Vec<Digest> {

@@ -5,7 +5,7 @@ pub(crate) mod file;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
-use protocol::{Advance, Catalog, Entry, LogPosition, LogUpdate, Trust, decode};
+use protocol::{Advance, Catalog, Closing, Entry, Header, LogPosition, LogUpdate, Trust, decode};
 use segment::{Round, RoundError, Segments};
 use tokio::{
     task::spawn_blocking,
@@ -69,6 +69,11 @@ impl Log {
         self.catalog.advance(advance);
         note.clone_into(&mut self.note);
         Ok(true)
+    }
+
+    /// Whether no upload with this header can be counted any more, though its slot may not have ended.
+    pub(crate) fn has_lost(&self, Header { key, slot, .. }: &Header) -> bool {
+        self.segments.has_lost(*slot) || self.catalog.closing(key, *slot) == Some(Closing::Lost)
     }
 
     /// The entries from number `from` on, with the checkpoint.

@@ -5,9 +5,9 @@ use std::{error::Error, sync::Arc, time::Duration};
 use anyhow::Context as _;
 use configuration::Configuration;
 use futures_util::FutureExt;
-use ledger_client::Ledger;
+use ledger_client::{Ledger, LedgerError};
 use platform::DataFolder;
-use protocol::Trust;
+use protocol::{Hash, Trust};
 use register::{Keepers, Owner};
 use store::Store;
 use tokio::sync::{oneshot, watch};
@@ -121,6 +121,12 @@ fn keepers(config: &NodeConfig, trust: &Trust) -> anyhow::Result<Keepers> {
 }
 
 impl Node {
+    /// Of the releases that this node's log has charged, the ledger has the numbers of all but these.
+    pub(crate) async fn unstored_releases(&self) -> Result<Vec<Hash>, LedgerError> {
+        let log_size = self.log.borrow().catalog.position().size();
+        self.ledger.unstored_releases_as_of(log_size).await
+    }
+
     /// How long another node may be silent before this one does its work.
     pub fn silence(&self) -> Duration {
         Duration::from_millis(self.config.silence_ms)

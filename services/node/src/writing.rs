@@ -35,6 +35,7 @@ pub(crate) struct Writing {
     /// Bounded by the rounds of uploads, each of which waits for its answer.
     appends: mpsc::UnboundedSender<(Vec<Section>, Answer)>,
     standing: watch::Sender<Standing>,
+    repeats: calls::Repeats,
 }
 
 /// What the writer last said of itself.
@@ -53,7 +54,7 @@ struct Standing {
 impl Writing {
     pub fn new() -> (Self, Appends) {
         let (appends, receiver) = mpsc::unbounded_channel();
-        (Self { appends, standing: Default::default() }, receiver)
+        (Self { appends, standing: Default::default(), repeats: Default::default() }, receiver)
     }
 
     /// See [`Writer::first_slot`].
@@ -124,10 +125,11 @@ async fn write_while_a_member(node: &Node, mut appends: Appends, last_mark: &mut
     }
 }
 
-/// Waits until the node is a member, and returns when it has ceased to be one.
+/// Waits until the node knows whose stores to write to and is a member, and returns when it has ceased to be one.
 async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record>) {
     let (mut log, mut configuration) = (node.log.subscribe(), node.configuration.subscribe());
     _ = log.wait_for(|log| log.segments.floor() > Slot(0)).await;
+    _ = node.copies.is_copy.subscribe().wait_for(Option::is_some).await;
     let named = configuration.wait_for(|it| membership::names(it, node.config.id));
     let Ok(Some(stores)) = named.await.map(|it| triple(node, &it)) else { return };
     configuration.mark_changed();

@@ -1,14 +1,15 @@
 //! Upgrades that go back, or that cannot work.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use deployment::{Core, Survey};
 use protocol::Hash;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     keys::{another_build, build_of, installed},
-    stage::{PATIENCE, Stage},
-    triple::give,
+    stage::{PATIENCE, Stage, eventually, hours},
+    triple::{give, nodes},
 };
 
 /// A command that hangs must fail the test.
@@ -57,4 +58,30 @@ async fn op5_nodes_are_refused_a_build_that_they_cannot_run_before_anything_chan
     let refusal = stage.tally("upgrade old --commit old --core segments").unwrap_err();
     assert!(refusal.contains("too old to run on nodes"), "{refusal}");
     assert_eq!(survey.groups().unwrap().len(), 2);
+}
+
+/// The process ids of all the nodes' enclaves.
+fn enclaves(stage: &Stage) -> BTreeSet<i32> {
+    let threads =
+        nodes(stage).map(|node| fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap());
+    let threads = threads.into_iter().flatten().flatten();
+    let children = String::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("children"))));
+    children.split_whitespace().map(|id| id.parse().unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dl11_the_frozen_enclaves_of_one_build_cost_another_no_receipt() {
+    let stage = Stage::on_nodes().await;
+    let (old, first) = (stage.seal().await, enclaves(&stage));
+    fs::write(stage.folder.path().join("new"), another_build()).unwrap();
+    give(&stage, "upgrade new --commit two").await;
+    stage.look_again(1).await;
+    let (new, second) = (stage.seal().await, &enclaves(&stage) - &first);
+    assert_eq!(second.len(), 3);
+    second.into_iter().for_each(|id| kill_process(Pid::from_raw(id).unwrap(), Signal::STOP).unwrap());
+    assert_eq!(stage.deliver(&old).await, phone::Verdict::Saved);
+    assert_eq!(stage.deliver(&new).await, phone::Verdict::Saved);
+    assert!(enclaves(&stage).is_superset(&first));
+    stage.go_to(3).await;
+    assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, [old.serial, new.serial].into());
 }

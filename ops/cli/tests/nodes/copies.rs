@@ -1,6 +1,6 @@
 //! A triple's backups are started while its machines still run, as in a trial of a restore.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use deployment::{Binaries, Core, Loopback, MachineFolder, Process, Role, Service};
 use transport::MOVES_FILE;
@@ -79,6 +79,26 @@ async fn jn2_the_uploads_of_a_triple_and_of_its_running_copy_are_all_counted() {
     for hour in 1..=3 {
         stage.assert_whole(hour).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jn2_a_copy_that_runs_while_the_triple_is_stopped_and_is_then_thrown_away_costs_nothing() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    let (twins, front, upload) = (Twins::of(&stage), stage.all(Role::Front)[0], stage.seal().await);
+    cut_power(stage.all(Role::Aggregator));
+    twins.processes.iter().for_each(|twin| twin.start().unwrap());
+    stage.divert(&[front], twins.moves.clone());
+    front.restart().unwrap();
+    // Whatever it is told in this time must hold.
+    _ = tokio::time::timeout(Duration::from_secs(10), stage.deliver(&upload)).await;
+    cut_power(&twins.processes);
+    stage.divert(&[front], []);
+    front.restart().unwrap();
+    stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, phone::Verdict::Saved);
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
 }
 
 /// The originals save their uploads on their own disks, and become the copy only afterwards.

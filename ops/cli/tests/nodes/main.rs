@@ -7,6 +7,7 @@ mod disks;
 mod draining;
 mod fleets;
 mod keys;
+mod losses;
 mod metrics;
 mod one_by_one;
 mod operating;

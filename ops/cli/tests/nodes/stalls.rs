@@ -6,8 +6,9 @@ use protocol::Header;
 use segment::{Ballot, Batch, Digest, NodeId, Open, ProcessId, Purpose, Record, Section, SegmentId};
 
 use crate::{
-    stage::{Stage, eventually, hours, slot},
-    triple::store_of,
+    stage::{Stage, cut_power, eventually, hours, job, slot},
+    tap::{Link, Moment, Step},
+    triple::{live_through, nodes, store_of},
 };
 
 /// Does what a faulty host might: it logs a whole segment, whose one section is not what an enclave sealed.
@@ -54,4 +55,31 @@ async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_giv
     assert_eq!(stage.deliver(&saved[1]).await, phone::Verdict::Closed);
     stage.assert_whole(1).await;
     stage.assert_whole(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_hour_whose_triple_is_only_stopped_cannot_be_given_up() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    stage.tap.set(Link::CutAt(Moment::Before(Step::LogClose), slot(1)));
+    stage.set_clock(3);
+    eventually("the cut", async || stage.tap.is_cut().then_some(()).ok_or("not yet")).await;
+    cut_power(nodes(&stage));
+    let refusal = stage.tally(&format!("group give-up 0 {}", slot(1).0)).unwrap_err();
+    assert!(refusal.contains("may yet count"), "{refusal}");
+    stage.tap.set(Link::Open);
+    stage.recover().await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_other_day() {
+    let stage = Stage::on_nodes().await;
+    let tomorrow = stage.publish(&job(24, 1, 1)).await;
+    save_nonsense(&stage, stage.save_some().await[0].header).await;
+    live_through(&stage, [14]).await;
+    stage.go_to(24).await;
+    stage.save_some().await;
+    stage.go_to(26).await;
+    assert_eq!(stage.counted(tomorrow, hours(24, 1)).await, stage.acknowledged(hours(24, 1)));
 }

@@ -12,7 +12,7 @@ use protocol::{
     Catalog, CheckedKey, Close, Closing, Day, GroupId, Hash, LoggedJob, PublicKey, ReleaseEntry,
     ReleaseStatus, Slot, Slots, coordinator, encode,
 };
-use segment::{Contents, Segments};
+use segment::Segments;
 use serde::Serialize;
 
 use super::files::{Kind, RootName};
@@ -131,11 +131,11 @@ impl Agenda {
         let mut shards = BTreeMap::<_, Vec<_>>::new();
         for key in catalog.keys().filter(|key| key.slots.end > self.keys_settled_below) {
             if may_be_shard(configuration, key.group) {
-                shards.entry((key.group, key.build())).or_default().push(&**key);
+                shards.entry((key.group, key.build(), key.slots.start.day())).or_default().push(&**key);
             }
         }
-        // Each build counts its own keys, with its own checkpoints.
-        for ((shard, _), keys) in shards {
+        // Each build counts its own keys, with its own checkpoints. No day needs another's, so none waits for another.
+        for ((shard, ..), keys) in shards {
             next.keep_checkpoints_of(catalog, &keys);
             let task = next.plan_closes(catalog, segments, shard, &keys);
             next.tasks.extend(task.into_iter().filter(|_| configuration.document.is_shard(shard)));
@@ -190,7 +190,7 @@ impl Agenda {
         }
     }
 
-    /// One build's `keys` are closed a step at a time, so that each count begins where the last ended.
+    /// One build's `keys` of one day are closed a step at a time, so that each count begins where the last ended.
     fn plan_closes(
         &mut self,
         catalog: &Catalog,
@@ -199,6 +199,7 @@ impl Agenda {
         keys: &[&CheckedKey],
     ) -> Vec<Task> {
         let (mut before_offers, mut to_count) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut lost = Vec::new();
         for key in keys {
             let offered_from = std::cell::LazyCell::new(|| first_offered(catalog, key));
             for slot in open_slots(catalog, key).filter(|slot| *slot < self.finished_below) {
@@ -207,6 +208,9 @@ impl Agenda {
                     false => to_count.entry(slot).or_default().push(key.public),
                 }
             }
+            // These need not be finished. The sooner phones see the close, the fewer seal for them.
+            let is_lost = |slot: &Slot| segments.has_lost(*slot) && *slot >= *offered_from;
+            lost.extend(open_slots(catalog, key).filter(is_lost).map(|slot| (key.public, slot)));
         }
         let first = to_count.pop_first();
         if let Some((slot, _)) = first {
@@ -216,10 +220,10 @@ impl Agenda {
             let empty = Closing::Frozen { mark: NO_CHECKPOINT, uploads: 0 };
             return vec![Task::Close(shard, closes(before_offers, empty))];
         }
-        let Some((slot, open_keys)) = first else { return Vec::new() };
-        if segments.contents(slot) == Some(Contents::Lost) {
-            return vec![Task::Close(shard, closes(open_keys.iter().map(|key| (*key, slot)), Closing::Lost))];
+        if !lost.is_empty() {
+            return vec![Task::Close(shard, closes(lost, Closing::Lost))];
         }
+        let Some((slot, open_keys)) = first else { return Vec::new() };
         let roots = roots_of(catalog, keys, slot.day());
         let count = Task::Count(Count { shard, slot, keys: open_keys, previous: roots.first().copied() });
         let check = Some(Check { roots, needs: Needs::OF_A_COUNT }).filter(|check| !check.roots.is_empty());

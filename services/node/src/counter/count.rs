@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use aggregator::api::SealingKeyId;
 use enclave_host::ShardState;
-use protocol::{Close, Closing, Hash, PublicKey};
+use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot};
 use segment::{Contents, Digest, Section};
 use tokio::{task::spawn_blocking, time::Instant};
 
@@ -26,6 +26,15 @@ use crate::{
 const REQUEST_BYTES: usize = 256 << 10;
 /// After so many bytes of sections, the chunks that they filled leave the enclave's memory.
 const SPILL_BYTES: usize = 128 << 20;
+
+/// The enclave was given a slot's sections, which match their hashes, and could not count them.
+#[derive(Debug, thiserror::Error)]
+#[error("{why}; if no node ever can, run `tally group give-up {shard} {}`", slot.0)]
+pub(super) struct Uncountable {
+    shard: GroupId,
+    slot: Slot,
+    why: String,
+}
 
 /// A count that has met an upload. A slot with none costs neither the enclave nor the stores anything.
 struct Tally<'a> {
@@ -180,8 +189,7 @@ impl<'a> Tally<'a> {
 
     /// A mended program might count it yet, so only a person gives it up.
     fn uncountable(&self, why: impl Display) -> Setback {
-        let (shard, slot) = (self.checkpoint.shard, self.checkpoint.slot.0);
-        format!("{why}; if no node ever can, run `tally group give-up {shard} {slot}`").into()
+        Uncountable { shard: self.checkpoint.shard, slot: self.checkpoint.slot, why: why.to_string() }.into()
     }
 
     /// Returns the checkpoint's mark, and how many uploads each key counted.

@@ -48,7 +48,7 @@ pub(super) async fn publish(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -
     let (node, asked) = (&turn.node, losses::Asked::now(&turn.node));
     let _room = node.counter.publications.acquire().await?;
     let Some(numbers) = numbers(turn, shard, entry).await? else {
-        if node.ledger.unstored_releases().await?.contains(&entry.numbers) {
+        if node.unstored_releases().await?.contains(&entry.numbers) {
             return losses::strand(turn, asked, shard, entry).await;
         }
         // The ledger has them, and the secret of our draft has been erased.

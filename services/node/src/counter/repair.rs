@@ -67,7 +67,7 @@ async fn sweep(node: &Node) -> Result<(), Setback> {
         node.store.delete_file(name).await?;
     }
     node.counter.free_bytes.store(node.store.free_bytes().await?, Relaxed);
-    let unstored = if numbers.is_empty() { Vec::new() } else { node.ledger.unstored_releases().await? };
+    let unstored = if numbers.is_empty() { Vec::new() } else { node.unstored_releases().await? };
     for name in numbers {
         if numbers_in(&name).is_some_and(|hash| !unstored.contains(&hash)) {
             node.store.delete_file(name).await?;

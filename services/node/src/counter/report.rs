@@ -7,7 +7,7 @@ use std::{
 
 use axum::{Router, extract::State, routing::get};
 use protocol::{
-    Slot, encode,
+    PublicKey, Slot, encode,
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use transport::{Callers, Metrics, Party, Problem};
@@ -54,6 +54,11 @@ impl Counter {
             format!("its store takes no new batches, with {} MiB free; give it a larger disk", free >> 20)
         }));
         problems
+    }
+
+    /// Each key and slot that this node has tried to count, and that only `tally group give-up` or a mended program can close.
+    pub fn uncountable(&self) -> Vec<(PublicKey, Slot)> {
+        self.turns.uncountable()
     }
 
     /// The latest slot that every shard has closed.

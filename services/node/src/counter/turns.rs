@@ -4,13 +4,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use protocol::{Close, Closing, Entry, GroupId, Hash, decode};
+use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot, decode};
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
@@ -32,6 +35,8 @@ const TURNS_BEFORE_CHECK: u32 = 3;
 const SILENCES_AT_WORK: u32 = 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A task fails for so long before that is logged.
+const QUIET_FOR: Duration = Duration::from_millis(1500);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(90);
 /// A task that is done stays on the agenda until this node's log shows that.
@@ -51,12 +56,13 @@ pub(super) struct Turn {
     pub node: Arc<Node>,
     task: Task,
     progress: Mutex<Progress>,
+    has_warned: AtomicBool,
 }
 
 enum Progress {
     Waiting,
     Working,
-    Failing { since: Instant, why: String },
+    Failing { since: Instant, why: Setback },
 }
 
 impl Turns {
@@ -66,7 +72,12 @@ impl Turns {
         running.retain(|id, _| tasks.contains_key(id));
         for (id, task) in tasks {
             running.entry(id).or_insert_with(|| {
-                let turn = Arc::new(Turn { node: node.clone(), task, progress: Progress::Waiting.into() });
+                let turn = Arc::new(Turn {
+                    node: node.clone(),
+                    task,
+                    progress: Progress::Waiting.into(),
+                    has_warned: false.into(),
+                });
                 Running { handle: tokio::spawn(turn.clone().take()), turn }
             });
         }
@@ -76,6 +87,19 @@ impl Turns {
     pub fn at_work(&self) -> BTreeSet<Hash> {
         let is_working = |it: &Running| matches!(*lock(&it.turn.progress), Progress::Working);
         lock(&self.0).iter().filter(|(_, it)| is_working(it)).map(|(id, _)| *id).collect()
+    }
+
+    /// Each key and slot whose sections this node's enclave has been given, and could not count.
+    pub fn uncountable(&self) -> Vec<(PublicKey, Slot)> {
+        let mut all = Vec::new();
+        for Running { turn, .. } in lock(&self.0).values() {
+            if let (Task::Count(count), Progress::Failing { why, .. }) = (&turn.task, &*lock(&turn.progress))
+                && why.is::<count::Uncountable>()
+            {
+                all.extend(count.keys.iter().map(|key| (*key, count.slot)));
+            }
+        }
+        all
     }
 
     /// A sentence for each task that has been failing for `long`.
@@ -137,9 +161,9 @@ impl Turn {
 
     /// Notes a failure, so that the next in rank begins, and waits before the next try.
     pub async fn pause_after(&self, why: Setback) {
-        let (why, failing_for) = (why.to_string(), self.failing_for());
+        let failing_for = self.failing_for();
         let pause = (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        match failing_for < 2 * LONGEST_PAUSE && failing_for + pause >= 2 * LONGEST_PAUSE {
+        match failing_for >= QUIET_FOR && !self.has_warned.swap(true, Relaxed) {
             true => tracing::warn!("{}", self.complaint(&why)),
             false => tracing::debug!("{}", self.complaint(&why)),
         }
@@ -150,6 +174,7 @@ impl Turn {
     /// Notes that what had failed has now worked.
     pub fn recover(&self) {
         *lock(&self.progress) = Progress::Working;
+        self.has_warned.store(false, Relaxed);
     }
 
     async fn take(self: Arc<Self>) {
@@ -225,7 +250,7 @@ impl Turn {
         }
     }
 
-    fn complaint(&self, why: &str) -> String {
+    fn complaint(&self, why: &Setback) -> String {
         let work = match &self.task {
             Task::Close(shard, _) => format!("close slots of shard {shard}"),
             Task::Count(count) => format!("count slot {} of shard {}", count.slot.0, count.shard),

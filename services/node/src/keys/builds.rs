@@ -35,7 +35,7 @@ pub trait Launcher: Send + Sync {
     fn forget(&self, build: Hash);
 }
 
-/// Tends the enclaves, and starts and stops them. Returns when one that holds keys has ended.
+/// Tends the enclaves, and starts and stops them. Returns when one has ended that the node cannot go on without.
 pub(super) async fn run(node: &Arc<Node>) -> anyhow::Error {
     let (mut log, mut configuration) = (node.log.subscribe(), node.configuration.subscribe());
     let (mut tending, mut finished) = (JoinSet::new(), BTreeSet::new());
@@ -137,7 +137,8 @@ fn withdraw(node: &Node, build: &Arc<Build>) -> bool {
     node.keys.builds.send_if_modified(|builds| builds.extract_if(.., |it| Arc::ptr_eq(it, build)).count() > 0)
 }
 
-/// Runs until the enclave ends. If it held no keys, that costs the node nothing, so a bad new build cannot bring nodes down.
+/// Runs until the enclave ends. If it held no keys, or another build runs, it alone is started again. So a bad build cannot
+/// bring down another's nodes.
 async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
     let ended = tokio::select! {
         ended = build.enclave.ended() => ended,
@@ -145,7 +146,14 @@ async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
     };
     // A peer may have given it a key just as it was stopped on purpose.
     if withdraw(&node, &build) && !build.is_empty() {
-        return Some(ended);
+        if node.keys.running().is_empty() || !node.keys.needed.borrow().contains(&build.measurement) {
+            return Some(ended);
+        }
+        tracing::warn!(
+            "its enclave of build {} has ended or hangs, and is started again",
+            build.measurement.short()
+        );
+        node.counter.forget_states();
     }
     sleep(node.silence() / 6).await;
     None

@@ -10,6 +10,7 @@ mod builds;
 mod drawing;
 mod holdings;
 mod needs;
+mod opening;
 mod peers;
 mod upkeep;
 
@@ -17,20 +18,17 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
 use aggregator::{
     Request,
-    api::{KeyringSummary, NODES, Sections},
+    api::{KeyringSummary, NODES},
 };
 use anyhow::{Context as _, ensure};
 use enclave_host::{Chip, Enclave, KeyringFile, is_unknown_request, peers::Pass};
-use protocol::{
-    ChipEvidence, Day, Hash, Slot, Trust, Upload,
-    service::{Batch, Outcome},
-};
+use protocol::{ChipEvidence, Day, Hash, Trust};
 use segment::NodeId;
 use tokio::{
     sync::{Mutex, watch},
@@ -78,6 +76,8 @@ pub(crate) struct Build {
     /// How many of the log's entries the enclave has read.
     log_size: watch::Sender<u64>,
     drawn: Mutex<Drawn>,
+    /// As the enclave last said.
+    late_uploads: AtomicU64,
 }
 
 impl Keys {
@@ -118,29 +118,6 @@ impl Keys {
     /// The builds that it runs, and that have read the log.
     pub fn measurements(&self) -> Vec<Hash> {
         self.running().iter().filter(|it| *it.log_size.borrow() > 0).map(|it| it.measurement).collect()
-    }
-
-    /// Opens each upload in the enclave that holds its key, if this triple may write under that.
-    pub async fn open(&self, first_slot: Slot, uploads: Batch) -> io::Result<Sections> {
-        let sent_to = Vec::from_iter(uploads.iter().map(|it| Upload::parse(it).ok().map(|it| it.header.key)));
-        let outcomes = sent_to.iter().map(|key| key.map_or(Outcome::Invalid, |_| Outcome::Unknown)).collect();
-        let mut all = Sections { outcomes, sections: Vec::new(), late_uploads: 0 };
-        for build in self.running() {
-            let keys: BTreeSet<_> = build.holdings.borrow().keys_to_open_with().collect();
-            let is_its = |place: &usize| sent_to[*place].is_some_and(|key| keys.contains(&key));
-            let places = Vec::from_iter((0..uploads.len()).filter(is_its));
-            let uploads = places.iter().map(|place| uploads[*place].clone()).collect();
-            let mut its: Sections =
-                build.enclave.call(Request::OpenSections { keys, first_slot, uploads }).await?;
-            places.iter().zip(its.outcomes).for_each(|(place, outcome)| all.outcomes[*place] = outcome);
-            its.sections
-                .iter_mut()
-                .flat_map(|it| &mut it.uploads)
-                .for_each(|(place, _)| *place = places[*place]);
-            all.sections.extend(its.sections);
-            all.late_uploads += its.late_uploads;
-        }
-        Ok(all)
     }
 
     /// What keeps it from doing its whole part, in words that follow "it waits for".
@@ -189,6 +166,7 @@ impl Build {
             describing: Default::default(),
             log_size: Default::default(),
             drawn: Default::default(),
+            late_uploads: Default::default(),
         });
         if let Err(why) = build.enclave.call::<()>(Request::EraseSecrets(BTreeSet::new())).await {
             build.enclave.hang_up();
@@ -232,7 +210,7 @@ impl Build {
     }
 }
 
-/// Runs until an enclave that holds keys has ended.
+/// Runs until an enclave has ended that the node cannot go on without.
 pub(crate) async fn run(node: Arc<Node>) -> anyhow::Result<()> {
     let (keys, listener) = (&node.keys, transport::listen(&node.config.listen_partials).await?);
     tokio::select! {

@@ -176,7 +176,7 @@ async fn spend_days(node: &Node, build: &Build) {
     loop {
         until(build, |it| !due(it).is_empty()).await;
         let days = due(&build.holdings.borrow());
-        if let Ok(unstored) = node.ledger.unstored_releases().await {
+        if let Ok(unstored) = node.unstored_releases().await {
             let log = node.log.borrow();
             build.holdings.send_modify(|it| it.needs.spend(&log.catalog, days, &unstored));
         }

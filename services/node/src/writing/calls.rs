@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use register::Seats;
 use segment::{Call, NodeId, Record, Reply, Request};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{Node, node::Setback};
 
@@ -16,6 +19,7 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 const REPEAT_AFTER: Duration = Duration::from_millis(750);
 /// A larger put may only be slow to send, and a second would make it slower.
 const MAX_REPEATED_BYTES: usize = 64 << 10;
+const MAX_REPEATS: usize = 128;
 /// Calls fail for so long before that is logged.
 const QUIET_FOR: Duration = Duration::from_secs(1);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
@@ -26,6 +30,15 @@ enum Callee {
     Store(NodeId),
     Keeper(usize),
     Ledger,
+}
+
+/// Bounds the puts that repeat others. Each holds a connection, and a silent store answers none.
+pub(super) struct Repeats(Semaphore);
+
+impl Default for Repeats {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_REPEATS))
+    }
 }
 
 /// The callees whose last calls failed.
@@ -44,7 +57,7 @@ pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (C
     }
     let outcome = match &call.request {
         Request::Put(_, _, bytes, _) if bytes.len() <= MAX_REPEATED_BYTES => {
-            insist(node, &call.request).await
+            insist(&node.writing.repeats, || ask(node, &call.request)).await
         }
         request => ask(node, request).await,
     };
@@ -52,12 +65,15 @@ pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (C
 }
 
 /// A put whose packets were lost looks like one that waits for a slow disk. So it is repeated, and not given up.
-async fn insist(node: &Node, request: &Request) -> Result<Reply, Setback> {
-    let mut attempts = FuturesUnordered::new();
+async fn insist<F: Future>(Repeats(room): &Repeats, put: impl Fn() -> F) -> F::Output {
+    let (mut attempts, mut places) = (FuturesUnordered::from_iter([put()]), Vec::new());
     loop {
-        attempts.push(ask(node, request));
         if let Ok(Some(outcome)) = timeout(REPEAT_AFTER, attempts.next()).await {
             return outcome;
+        }
+        if let Ok(place) = room.try_acquire() {
+            places.push(place);
+            attempts.push(put());
         }
     }
 }
@@ -153,5 +169,25 @@ impl fmt::Display for Callee {
             Self::Keeper(seat) => write!(f, "keeper {}", seat + 1),
             Self::Ledger => f.write_str("the ledger"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_so_many_puts_are_repeated_to_a_silent_store() {
+        let (repeats, made) = (Repeats::default(), Cell::new(0));
+        let put = || {
+            made.set(made.get() + 1);
+            sleep(STORE_TIMEOUT)
+        };
+        join_all((0..500).map(|_| insist(&repeats, put))).await;
+        assert_eq!(made.get(), 500 + MAX_REPEATS);
     }
 }

@@ -1,0 +1,118 @@
+//! How far the loss of a whole triple's batches reaches.
+
+use std::fs;
+
+use anyhow::ensure;
+use deployment::{Process, Role};
+use phone::Verdict;
+use platform::ClockPlan;
+use segment::{Seal, Segment, Segments};
+
+use crate::{
+    stage::{Stage, cut_power, eventually, hours, slot},
+    triple::{give, nodes, until_status_passes, until_status_says},
+};
+
+/// Every machine loses power, and `nodes` their batches. Nothing is started again.
+fn lose_batches(stage: &Stage, nodes: &[&Process]) {
+    cut_power(Vec::from_iter(stage.cluster.present()));
+    nodes.iter().for_each(|node| fs::remove_dir_all(node.data_folder().join("store/batches")).unwrap());
+}
+
+/// Returns the log's size once it has such a segment.
+async fn until_a_segment(stage: &Stage, is_wanted: impl Fn(&Segment) -> bool) -> u64 {
+    eventually("a segment", async || {
+        let (log, mut segments) = (stage.log().await?, Segments::default());
+        log.entries().iter().try_for_each(|entry| segments.push(entry))?;
+        ensure!(segments.iter().any(&is_wanted), "there is none such");
+        Ok(log.position().size())
+    })
+    .await
+}
+
+/// Logs a segment that has no batch and no vote, as an idle node's has once its stores are empty.
+async fn open_an_idle_segment(stage: &Stage) -> segment::Open {
+    let mut open = eventually("an open segment", async || {
+        let mut segments = Segments::default();
+        stage.log().await?.entries().iter().try_for_each(|entry| segments.push(entry))?;
+        segments.unsealed().next_back().map(|it| it.open().clone()).ok_or(anyhow::anyhow!("there is none"))
+    })
+    .await;
+    open.segment = segment::SegmentId { first_slot: slot(0), nonce: [7; 16] };
+    open.node = segment::NodeId(999);
+    let record = segment::Record::Open(open.clone());
+    eventually("a record", async || anyhow::Ok(stage.cluster.deployment().ledger()?.record(&record).await?))
+        .await;
+    open
+}
+
+fn is_lost(segment: &Segment) -> bool {
+    matches!(segment.seal(), Some(Seal::Lost(_)))
+}
+
+async fn seal_as_lost(stage: &Stage, open: &segment::Open) -> u64 {
+    let record = segment::Record::Seal(open.segment, None);
+    eventually("a record", async || anyhow::Ok(stage.cluster.deployment().ledger()?.record(&record).await?))
+        .await;
+    until_a_segment(stage, is_lost).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rc11_a_lost_segment_takes_no_later_hour_though_the_proposers_clocks_are_fast() {
+    let stage = Stage::on_nodes().await;
+    let open = open_an_idle_segment(&stage).await;
+    let own = stage.folder.path().join("fast.json");
+    ClockPlan::starting_now(slot(9).time(), 1.0).write(&own).unwrap();
+    for proposer in stage.all(Role::Ledger) {
+        let file = stage.cluster.deployment().machine(&proposer.node().machine).config(Role::Ledger);
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace("clock.json", "fast.json")).unwrap();
+        proposer.restart().unwrap();
+    }
+    seal_as_lost(&stage, &open).await;
+    stage.go_to(2).await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+    stage.assert_whole(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rc11_kd6_nothing_is_saved_in_a_lost_hour_and_the_status_fails_until_that_ends() {
+    let stage = Stage::on_nodes().await;
+    let upload = stage.seal().await;
+    let size = seal_as_lost(&stage, &open_an_idle_segment(&stage).await).await;
+    for node in nodes(&stage) {
+        eventually("the seal, at a node", async || {
+            ensure!(stage.cluster.status(node).await?.log_size >= Some(size), "it is behind");
+            Ok(())
+        })
+        .await;
+    }
+    assert_eq!(stage.deliver(&upload).await, Verdict::Closed);
+    until_status_says(&stage, "the present hour is lost").await;
+    stage.go_to(2).await;
+    until_status_passes(&stage).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jn17_a_lost_seal_that_waited_for_a_dead_store_takes_no_hour_that_began_meanwhile() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    let (idle, [first, second, dead]) = (open_an_idle_segment(&stage).await, nodes(&stage));
+    lose_batches(&stage, &[first, second]);
+    stage.cluster.present().filter(|it| it.node() != dead.node()).for_each(|it| it.start().unwrap());
+    stage.save_some().await;
+    let is_new =
+        |it: &Segment| it.open().keepers.iter().flatten().all(|id| !idle.keepers.contains(&Some(*id)));
+    until_a_segment(&stage, |it| is_new(it) && it.mark() > it.open().first_tip()).await;
+    for hour in [2, 3] {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    give(&stage, &format!("machine lost {}", dead.node().machine)).await;
+    until_a_segment(&stage, |it| it.id() == idle.segment && is_lost(it)).await;
+    stage.go_to(5).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+    stage.assert_whole(2).await;
+    stage.assert_whole(3).await;
+}
