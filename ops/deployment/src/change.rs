@@ -459,7 +459,7 @@ impl Survey {
 
     fn upgrade_to(&self, build: Hash, core: Core) -> Result<Upgrade> {
         let is_new = |group: &Group| match group.core() {
-            Core::Raft => group.build == Some(build),
+            Core::Raft => group.build == Some(build) && core == Core::Raft,
             Core::Segments => group.machines[0].build == Some(build),
         };
         let (new, mut old): (_, Vec<_>) = self.undrained_groups()?.into_iter().partition(is_new);

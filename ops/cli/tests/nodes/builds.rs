@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     keys::{another_build, build_of, installed},
-    stage::{PATIENCE, Stage, eventually, hours},
+    stage::{PATIENCE, Stage, hours},
     triple::{give, nodes},
 };
 
@@ -84,4 +84,28 @@ async fn dl11_the_frozen_enclaves_of_one_build_cost_another_no_receipt() {
     assert!(enclaves(&stage).is_superset(&first));
     stage.go_to(3).await;
     assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, [old.serial, new.serial].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op54_an_upgrade_to_nodes_with_the_serving_build_makes_nodes() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    let deployment = stage.cluster.deployment();
+    let (mut survey, publisher) =
+        (Survey::of(deployment).await.unwrap(), deployment.api(front::api::Role::Publisher).unwrap());
+    let upgrade =
+        survey.begin_upgrade_as(&publisher, installed().into(), "test", Core::Segments).await.unwrap();
+    assert_eq!(
+        [&upgrade.old, &upgrade.new].map(|all| Vec::from_iter(all.iter().map(|it| it.core()))),
+        [[Core::Raft], [Core::Segments]]
+    );
+    stage.cluster.follow_topology().unwrap();
+    stage.recover().await;
+    fs::write(stage.folder.path().join("same"), installed()).unwrap();
+    give(&stage, "upgrade same --commit test --core segments").await;
+    stage.look_again(1).await;
+    let key = stage.save_some().await[0].header.key;
+    assert_eq!(stage.log().await.unwrap().key(&key).unwrap().0.group, upgrade.new[0].id);
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
 }

@@ -116,3 +116,15 @@ async fn jn17_a_lost_seal_that_waited_for_a_dead_store_takes_no_hour_that_began_
     stage.assert_whole(2).await;
     stage.assert_whole(3).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it waits for an operator")]
+async fn known_issue_kd18_a_release_comes_after_a_power_cut_though_one_node_stays_silent() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    lose_batches(&stage, &[]);
+    let silent = nodes(&stage)[2].node();
+    stage.cluster.present().filter(|it| it.node() != silent).for_each(|it| it.start().unwrap());
+    stage.go_to(3).await;
+    crate::stalls::assert_it_comes_unaided(&stage, 1, "tally machine lost").await;
+}

@@ -83,3 +83,22 @@ async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_other_day() {
     stage.go_to(26).await;
     assert_eq!(stage.counted(tomorrow, hours(24, 1)).await, stage.acknowledged(hours(24, 1)));
 }
+
+/// Waits until the release of `hour` is out, and fails if the first node asks for this `command` instead.
+pub async fn assert_it_comes_unaided(stage: &Stage, hour: u32, command: &str) {
+    eventually("a release", async || {
+        let problems = stage.cluster.status(nodes(stage)[0]).await?.problems;
+        assert!(!problems.concat().contains(command), "it waits for an operator");
+        anyhow::Ok(stage.api.raw_release(stage.hourly, hours(hour, 1)).await?)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it waits for an operator")]
+async fn known_issue_jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
+    let stage = Stage::on_nodes().await;
+    save_nonsense(&stage, stage.save_some().await[0].header).await;
+    stage.go_to(4).await;
+    assert_it_comes_unaided(&stage, 2, "tally group give-up").await;
+}
