@@ -33,12 +33,15 @@
 //!
 //! A machine whose disk hangs is awaited like any other. It stops its id and reports from its memory, which holds all that it
 //! ever acknowledged. But its disk may never learn of the promise, so the others must keep the invariant alone: see `keepers`.
+//!
+//! All this goes by the disks alone. A group that has a [record](crate::record) elsewhere need not wait as long.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::ids::{Generation, MachineId, Machines, NodeId, Position, fewest_voters, majority};
+pub use crate::lineage::Lineage;
 
 /// What one machine knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,55 +123,6 @@ impl RecoveryState {
         for id in after.difference(before).filter(|id| !id.is_empty_seat()) {
             self.lost.remove(&id.machine);
         }
-    }
-}
-
-/// How many of a generation's earlier leaders a lineage keeps when it is shortened.
-const LEADERS_KEPT: usize = 16;
-
-/// The last entry of each leader in a log, oldest first. It names every entry up to there, however much has been purged.
-///
-/// A generation's first position also stands for all of that generation's leaders before it. See [`Self::shorten`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Lineage(pub Vec<Position>);
-
-impl Lineage {
-    /// For people: which generation of this history `generation` is, counting from 1.
-    pub fn ordinal(&self, generation: Generation) -> u64 {
-        let generations = self.0.chunk_by(|one, next| one.generation == next.generation);
-        generations.filter(|ends| ends[0].generation < generation).count() as u64 + 1
-    }
-
-    /// To be called for each entry of a log in turn, with the one before it.
-    pub fn note(&mut self, before: Option<Position>, entry: Position) {
-        self.0.extend(before.filter(|before| !before.has_the_leader_of(entry)));
-    }
-
-    /// To be called once the present leader is known to have committed an entry of its own, in `generation`.
-    ///
-    /// Raft loses nothing within a generation, whatever happens to disks, since no id is ever resumed. So this log has all that
-    /// the generation committed before that entry, and need not say who wrote it. Otherwise every report would grow with each election.
-    pub fn shorten(&mut self, generation: Generation) {
-        let first = self.0.partition_point(|end| end.generation < generation);
-        self.0.drain(first..self.0.len().saturating_sub(LEADERS_KEPT).max(first));
-    }
-
-    /// Whether an entry is part of this history. A committed one always is, unless a majority of disks was lost or rolled back.
-    ///
-    /// A later leader's entry proves nothing. It may never have been committed, and have lost its place to this one.
-    pub fn holds(&self, entry: Position) -> bool {
-        let first = self.0.get(self.0.partition_point(|end| end.generation < entry.generation));
-        first.is_some_and(|first| first.generation == entry.generation && entry <= *first)
-            || self.end_from(entry).is_some_and(|end| end.has_the_leader_of(entry))
-    }
-
-    /// Whether this history got as far as `entry` in that entry's generation, with it or without.
-    fn reaches(&self, entry: Position) -> bool {
-        self.end_from(entry).is_some_and(|end| end.generation == entry.generation)
-    }
-
-    fn end_from(&self, entry: Position) -> Option<&Position> {
-        self.0.get(self.0.partition_point(|end| *end < entry))
     }
 }
 
@@ -263,6 +217,7 @@ pub fn decide(size: usize, reports: &BTreeMap<MachineId, Report>) -> Decision {
         // A disk that was passed over may be the good one, if most were put back to a history that it had left.
         let branches = as_given.values().filter(|report| report.first_start() == best.first_start());
         let commits = disks.chain(branches).filter(matters).flat_map(Report::last_commits);
+        let commits = commits.filter(|at| !lineage.has_fenced_off(at.generation));
         let lacking: BTreeSet<_> = commits.filter(|at| !lineage.holds(*at)).map(|at| at.generation).collect();
         (!lacking.is_empty()).then_some(Loss::Of(lacking))
     };
@@ -316,7 +271,7 @@ impl Report {
     /// The last entry of each leader that it knows to be committed.
     fn last_commits(&self) -> impl Iterator<Item = Position> {
         let is_earlier = |end: &Position| self.committed.is_some_and(|at| *end < at);
-        self.lineage.0.iter().copied().filter(is_earlier).chain(self.committed)
+        self.lineage.ends().filter(is_earlier).chain(self.committed)
     }
 
     /// Whether its disk is whole, and `history` has all that it knows to be committed.
@@ -367,7 +322,7 @@ impl Report {
     }
 }
 
-fn everyone(size: usize) -> impl Iterator<Item = MachineId> {
+pub(crate) fn everyone(size: usize) -> impl Iterator<Item = MachineId> {
     (0..=MachineId::MAX).take(size)
 }
 
@@ -496,7 +451,7 @@ fn may_hold_an_idle_copy(size: usize, reports: &BTreeMap<MachineId, Report>) -> 
 
 /// All must have been told, and so have run ever since. Then each still holds whatever it went on to
 /// acknowledge, and a replacement cannot have the only good copy of anything.
-fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
+pub(crate) fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
     reports.values().all(|report| report.standing.lost.contains(&machine))
 }
 
@@ -763,6 +718,30 @@ mod tests {
             let leader = Report { lineage: Lineage(vec![at(1, 9)]), ..disk(at(3, 10), all) };
             let ordinary = plan(5, [deposed, follower.clone(), follower.clone(), leader.clone(), leader]);
             assert_eq!((ordinary.winner, ordinary.loss), (4, None));
+        }
+    }
+
+    #[test]
+    fn a_fenced_start_needs_any_majority_of_whole_disks_and_settles_what_its_generation_acknowledged() {
+        let fenced =
+            |reports: &[Report]| crate::record::decide_fenced(3, &(0..).zip(reports.to_vec()).collect());
+        let starts = |reports: &[Report]| matches!(fenced(reports), Decision::Start(plan) if plan.voters == [0, 1].into());
+        let member = disk(at(1, 5), &[0, 2]);
+        let hung = Report { withdrawn: true, ..member.clone() };
+        assert!(starts(&[member.clone(), member.clone()]));
+        assert!(starts(&[member.clone(), member.clone(), hung.clone()]));
+        for other in [Report::default(), hung] {
+            assert!(matches!(fenced(&[member.clone(), other]), Decision::Wait(_)));
+        }
+
+        let absent = Report { committed: Some(at(1, 6)), ..disk(at(1, 6), &[0, 1, 2]) };
+        let next = Generation { number: 2, tag: 7 };
+        for (generation, loss) in [(next, loss_of([1])), (next.fenced(), None)] {
+            let went_on = Report {
+                lineage: Lineage(vec![at(1, 5)]),
+                ..disk(Position { generation, ..at(1, 9) }, &[0, 1])
+            };
+            assert_eq!(plan(3, [went_on.clone(), went_on, absent.clone()]).loss, loss);
         }
     }
 
