@@ -735,6 +735,11 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)
 - [RC8: on nodes, receipts do await witnesses, once two keepers have restarted](bug-rc8-receipts-await-witnesses-after-keepers-restart.md)
+- [LG12, LG9, KD27, JO5: whose clocks may move witnessed time](bug-lg12-whose-clocks-move-time.md)
+- [RC52: nodes that were added again lost an hour to the last triple's open segments](bug-rc52-the-last-triples-open-segments.md)
+- [DL11: one build's enclave stopped another's uploads](bug-dl11-one-builds-enclave-stopped-another.md)
+- [LG6, RC54, RC12, RC50: proposers that called out of turn, or kept the lead](bug-lg6-proposers-and-their-turns.md)
+- [KD18: after a power cut, a silent node holds up releases](bug-kd18-a-silent-node-holds-up-releases.md)
 - [RC10: late retries for a far triple get no verdict while over 64 pages are in use](bug-rc10-no-verdict-from-a-far-triple.md)
 - [RC11: one proposer's fast clock makes a lost seal take hours that have not begun](bug-rc11-a-fast-clock-dates-a-lost-seal.md)
 - [AP16. An older model that is still offered keeps the room that the newest needs](bug-ap16-an-older-model-keeps-the-room.md)

@@ -6,4 +6,14 @@
 
 **Fix.** `tally status` names `tally group give-up GROUP SLOT`, which logs just the slot whose count is due as lost. Nodes do not give it up by themselves, since a mended program might count it yet, and a loss cannot be taken back.
 
-**Test.** `stalls::*`, in `ops/cli/tests/nodes`. **What is left.** Releases still wait for that person, and the slot's other uploads go with it.
+**Test.** `stalls::*`, in `ops/cli/tests/nodes`.
+
+## Two more fixes
+`give-up` went by the log alone, so it also gave up a sound hour whose triple was only stopped. It now asks every node, and each must say that its enclave has refused those very keys and that slot.
+
+No day's count needs another day's checkpoint, so each day now has its own line of counts. A bad slot holds up only the rest of its day.
+
+**Tests.** `stalls::an_hour_whose_triple_is_only_stopped_cannot_be_given_up` and `stalls::jn15_*`. Both failed before.
+
+**What is left.** The rest of that day waits for a person, as `known_issue_jn15_` shows, and stores keep all later batches meanwhile. Its later hours cannot be counted first, since a token counts where it is first met.
+To skip the section would make a release short, and to give up by a timer would lose saved uploads to a bug that could be mended.

@@ -18,4 +18,11 @@
 
 **Cost.** The ledger has one more route, and its token may call stores. Each node makes six more calls in 30 s. A node that starts counts nothing until a proposer has reached its triple.
 
-**What is left.** A copy that gives receipts before it knows, and is stopped before it has handed them over, still costs those hours. Proposers of `0a02a54c` cannot tell a copy.
+## A copy that is thrown away
+A copy gave receipts before it knew what it was, and for as long as the originals were stopped. If it was then deleted, those hours were lost.
+
+Now no node writes until it knows. The first verdict above was too hasty: a restart without the ledger needs a running peer anyway, and a peer that is no copy can say which process it reaches. To hold back only receipts would not do, since a takeover writes to the chain too.
+
+**Test.** `copies::jn2_a_copy_that_runs_while_the_triple_is_stopped_…`, which failed before with a `lost` release.
+
+**Cost.** A node that starts gives no receipt until the ledger, or such a peer, has reached its triple. Proposers of `0a02a54c`, and peers of `301c1778`, cannot tell a copy, and are taken to say that it is none.

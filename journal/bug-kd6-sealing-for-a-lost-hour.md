@@ -11,3 +11,7 @@
 **Test.** `kd6_` in `phone`.
 
 **Cost, and what is left.** A phone that seals before the close is logged is not helped.
+
+## The status
+`tally status` passed meanwhile. Now the ledger reports a problem while a key on offer has lost the present slot, on either core. So after such a loss the status fails for up to 70 minutes, with nothing to be done.
+The test is `losses::rc11_kd6_*` in `nodes`.

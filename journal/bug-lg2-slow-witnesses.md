@@ -15,3 +15,5 @@ Simply to allow eleven seconds would have made a frozen replica cost that much. 
 **Cost.** A slow request is made at every replica. A keeper that is refilled takes sixteen times as many round trips.
 
 **What it does not cover.** A call to a keeper still has two seconds, so a longer round trip stops the ledger.
+`known_issue_lg2_` in the ledger's `cluster` shows that. A longer limit was not tried: it would delay the news of every silent keeper.
+Beside it, `kd26_` shows that the ledger connects and logs with all its witnesses 700 ms away. KD26's check-ins were not played again.

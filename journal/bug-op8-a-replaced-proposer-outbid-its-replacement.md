@@ -13,4 +13,6 @@ A process id in the news would need no call, but `0a02a54c` could not read such 
 
 **Cost.** Two round trips before a takeover, or half a second for a proposer that cannot be dialled.
 
-**What it does not cover.** The old machine still copies the log and the blobs, as anyone with its secrets could.
+## The rest
+The old machine still copied the log and the blobs. By reading, it would also store a blob for a caller with its old address, and count its own disk as one of the two. Now it copies nothing and refuses such callers, from when it knows, which can take five seconds.
+The test is `sick_peers::op8_*`.

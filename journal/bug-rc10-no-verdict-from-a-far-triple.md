@@ -1,6 +1,6 @@
 # RC10: late retries for a far triple get no verdict while over 64 pages are in use
 
-Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried. `known_issue_rc10` shows it.
+Found by an independent test of `0a02a54c`.
 
 **Kind:** no answer. **Takes:** no fault: triples 80 ms apart, and late retries for over 64 pairs of shard and hour. Nodes only.
 
@@ -14,4 +14,8 @@ Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried
 
 **Repeated:** 2 of 2. **Control:** with no distance, all 126 get their verdict.
 
-**Fix to try.** Answer late uploads apart from their round, with the lookup's own 2 s. Or have the store that holds the page do the lookup, or cache verdicts by digest.
+**Fix.** A lookup that outlasts its round leaves its answer, by the upload's digest, and the retry finds that. A larger cache of pages would only move the limit. To wait for the lookup would hold up the round's other receipts.
+
+**Test.** `rc10_` in `node`, in which every lookup is too slow.
+
+**Cost.** Up to about 50 MB in each node. The first late attempt may still be told to retry.

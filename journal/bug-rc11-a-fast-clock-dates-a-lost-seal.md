@@ -1,6 +1,6 @@
 # RC11: one proposer's fast clock makes a lost seal take hours that have not begun
 
-Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried. `known_issue_rc11` shows it.
+Found by an independent test of `0a02a54c`.
 
 **Kind:** loss of acknowledged uploads. **Takes:** a triple that loses its disks in a power cut, and a fast clock on one proposer as it returns. Nodes only.
 
@@ -12,4 +12,23 @@ Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried
 
 **Repeated:** 2 of 2. **Control:** the same loss of disks with a right clock gives 50 of 50.
 
-**Fix to try.** Date a lost seal by a witnessed time that is newer than the record, and not by one machine's clock. Give no `saved` for a slot within a `Seal::Lost`, and fail `tally status` while the present slot is in one (as for KD6).
+## JN17: a slow seal did the same with right clocks
+A seal that waits for a dead store is logged only when the operator declares that store lost. It then took every hour until that moment.
+
+## The fix
+| How to date a lost seal | Verdict |
+|---|---|
+| By the lesser of the clock and witnessed time | After a restore both can be too early, and a release would be short |
+| By a nonce that the receiving proposer has witnessed first | It cannot know that a seal is lost, since a mark may reach the holder first |
+| By a new record for the fence | Earlier nodes stop at a record that they cannot read |
+| **By the holder's witnessed time, once it has published a checkpoint itself** | Chosen. Phones seal by no later time, and no replay changes |
+
+The holder also notes when a segment can have committed its last batch. If a later segment names other keepers' processes, and has a mark, those came after the first one's. The loss then ends at that segment's `Open`.
+An `Open` alone would not do, since it may have been delayed. Nor do two other processes out of four, as a first draft had it: one of them need not have voted.
+
+Nodes close lost slots at once, so phones seal nothing for them, and give no `saved` in them.
+
+**Tests.** `losses::rc11_*` and `jn17_*` in `nodes`. All three failed before the fix.
+
+**Cost.** A new holder logs no record until its first checkpoint. The hour in which the disks were lost still goes whole, with what is saved in it before the seal, and so does the next if it begins within ten minutes.
+If only two keepers have restarted, a slow seal is still dated by when it is logged. It is slow then only while a third keeper is silent.

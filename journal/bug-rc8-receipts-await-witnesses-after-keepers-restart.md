@@ -12,4 +12,15 @@ Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried
 
 **Repeated:** 3 of 3. **Control:** with no restart, 10 of 10. With the same restarts on Raft (`RC8.py raft`), 10 of 10.
 
-**Fix to try.** The rule guards safety, so the honest fix may be to narrow D53 and D21, and to have `tally status` warn against restarting a keeper while the ledger publishes nothing.
+An independent test of `63cddcec` then showed the case of D21, with the default placement (RC53).
+
+## Options
+These were weighed on paper, and none was built.
+
+| Option | Verdict |
+|---|---|
+| A keeper that stops cleanly hands its identity to its successor | A backup of that disk would pass for the successor too, and lack later fences |
+| Commit at all four keepers, of which two are named | A sealer can hear two named processes that then restart and forget, and the successor of a third. It asks no store, and misses the batch |
+| The same, with sealers that list the stores sooner, or fence twice | It looks safe, but not beside sealers of an earlier release. And a third restart stops receipts again |
+
+Once all four have restarted, a writer cannot tell whole disks from ones that lack a fence. Only the ledger, or a fence at the stores, could say.

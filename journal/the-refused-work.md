@@ -24,13 +24,18 @@ To land it whole would have added features that no independent test had seen, to
 ## Bugs that it shows, and that are still here
 - Links between servers are plain HTTP (KD1). Nodes could give a verdict for seven days (S11).
 - A replacement node cannot get an upgraded build if the ledger has lost its binary.
-- Before the first upgrade, one offer of an unendorsed build stops shards' keys for good.
-- Repeated puts to a silent store can hold thousands of connections.
-- A node's failing task may never log its warning. A hedged answer gets no second opinion at the front.
 - A keeper is ready before each writer has learnt of its restart.
-- A lagging proposer answers `/v1/unstored` for entries that it lacks.
 - A rate for each phone-day reads high, unmarked, if apps run only with a network.
 - Arithmetic on lower bounds has no mark of its own in exports and Prometheus.
 - On nodes, the simulator's seed 11615 failed there. It was not played here.
 
-These are from reading its changes. None was reproduced, and its changes to the console's results page were not read.
+## Bugs that it shows, and that were fixed later
+| Bug | Fix | Test |
+|---|---|---|
+| Before the first upgrade, one offer of an unendorsed build stopped shards' keys for good | A shard follows the last offered build that any endorser vouches for | `an_offer_of_a_build_that_lacks_…` in `ledger` |
+| Repeated puts to a silent store could hold thousands of connections | A node has at most 128 repeats in hand | `only_so_many_puts_…` in `node` |
+| A hedged answer got no second opinion at the front | It gets one, from another node than the one that gave it | `an_answer_that_comes_after_…` in `front` |
+| A lagging proposer answered `/v1/unstored` for entries that it lacked, so a node could erase a draft's secret | Nodes say how many entries they have read | `a_replica_does_not_vouch_…` in the ledger's `cluster` |
+| A task whose tries were slow never logged its warning | It remembers whether it has | None |
+
+All these are from reading its changes. None was reproduced, and its changes to the console's results page were not read.

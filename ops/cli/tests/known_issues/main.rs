@@ -39,13 +39,8 @@ known_issues! {
     known_issue_ap40: "apps/AP40.py",
     known_issue_jo3: "apps/JO3.py",
     known_issue_k20e: "apps/K20e.py",
-    known_issue_lg6: "ledger/LG6.py",
-    known_issue_lg9: "ledger/LG9.py",
-    known_issue_lg12: "ledger/LG12.py",
     known_issue_ph12: "phones/PH12.py",
     known_issue_ph30: "phones/PH30.py",
     known_issue_pv8: "apps/PV8.py",
     known_issue_rc8: "ledger/RC8.py",
-    known_issue_rc10: "ledger/RC10.py",
-    known_issue_rc11: "ledger/RC11.py",
 }
