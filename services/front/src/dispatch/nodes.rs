@@ -180,7 +180,10 @@ mod tests {
         let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
         let thaw = async {
             eventually(async || {
-                dispatcher.replicas[1].is_passed_over().then_some(()).filter(|()| fakes[1].batches() > 0)
+                dispatcher.replicas[1]
+                    .is_passed_over()
+                    .then_some(())
+                    .filter(|()| !fakes[1].batches.lock().unwrap().is_empty())
             })
             .await;
             fakes[1].mood.send_replace(Mood::Well);
