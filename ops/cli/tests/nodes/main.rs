@@ -8,6 +8,7 @@ mod draining;
 mod fleets;
 mod inquiries;
 mod keys;
+mod losses;
 mod metrics;
 mod one_by_one;
 mod operating;
