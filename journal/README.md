@@ -178,8 +178,10 @@ Where a later decision replaced part of a page, this index says so.
 - [A timetable that guesses nothing](a-timetable-that-guesses-nothing.md)
 - [Intervals that hold for each cohort](intervals-for-each-cohort.md)
 - [Jobs that were compiled wrongly](jobs-that-were-compiled-wrongly.md)
+- [Numbers that no release holds](numbers-that-no-release-holds.md)
 - [The console draws what it is given](the-console-draws-what-it-is-given.md)
 - [The work that CI refused](the-refused-work.md)
+- [A cold start consults the witnesses](a-cold-start-consults-the-witnesses.md)
 - [What a row lacks](what-a-row-lacks.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
@@ -596,7 +598,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AN2, AN11: the caveat `unlisted` was missing where rows were lost, and given where none were](bug-an2-an11-unlisted-was-missing-or-false.md)
 - [AN20: a sum lost the `beyond_bounds` of its rows](bug-an20-a-sum-lost-beyond-bounds.md)
 - [AN21: a replaced job's `HAVING` dropped its successor's rows](bug-an21-a-replaced-having-dropped-rows.md)
-- [AN22: a cohort that has all of the few old phones is short, unmarked](bug-an22-old-phones-in-one-cohort.md)
+- [AN22: a cohort that had all of the few old phones was short, unmarked](bug-an22-old-phones-in-one-cohort.md)
 - [AN23: a difference of percentiles had an interval that missed](bug-an23-a-difference-of-percentiles.md)
 - [AN24: a retired job's newest release was an empty one](bug-an24-a-retired-jobs-empty-last-release.md)
 - [AN25: `older_apps` was dropped just when it mattered](bug-an25-older-apps-was-dropped-when-it-mattered.md)
@@ -617,6 +619,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP31: a shared run downloaded no model](bug-ap31-a-shared-run-had-no-download.md)
 - [AP32: a home that became read-only stopped uploads without tokens](bug-ap32-a-home-became-read-only.md)
 - [AP5, AP11: the history lost events on a nearly full disk, and had no checksum](bug-ap5-the-history-needed-too-much-room.md)
+- [AP54: one untidy row let two stray quotation marks swallow the others](bug-ap54-one-untidy-row-hid-a-stray-quote.md)
 - [AP6: a change of directory lost rows and an opt-out](bug-ap6-a-relative-folder.md)
 - [AP8: phones that never answer a long job again were counted as able to](bug-ap8-wiped-phones-in-a-long-job.md)
 - [AP9, PH9: an opt-out could be forgotten, or forged by damage](bug-ap9-consent-was-a-files-length.md)
@@ -649,6 +652,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [CS9, CS10, CS15, CS17 to CS20: numbers stood under another's heading, filter or link](bug-cs9-numbers-under-anothers-heading.md)
 - [DL13: one dead relay of two cost phones their check-in](bug-dl13-one-dead-relay.md)
 - [DL14: a missing timetable cost a pending upload its events](bug-dl14-a-lost-timetable-lost-an-upload.md)
+- [DL17: the issuer's keys waited for its register](bug-dl17-the-issuers-keys-waited.md)
+- [DL20: a name gave its successor's release](bug-dl20-a-name-gave-its-successors-release.md)
 - [DL5: a keeper was ready before it could vote](bug-dl5-a-keeper-was-ready-before-it-could-vote.md)
 - [DL9, DL18, DL21, DL22: failed reads counted as empty, and files were replaced in several ways](bug-dl9-failed-reads-and-unsafe-writes.md)
 - [ED12, ED6, ED4, ED10, ED7, RS9, DL16: what a relay failed to fetch, keep or pass on](bug-ed12-a-relay-on-a-slow-line.md)
@@ -673,7 +678,11 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD15, CS11: the demo's phones kept no events overnight](bug-kd15-the-demos-phones-kept-no-events.md)
 - [KD19: the shipped rules missed outbreaks](bug-kd19-the-rules-missed-outbreaks.md)
 - [KD21: the console's audit command accused an honest log](bug-kd21-the-audit-command-accused-an-honest-log.md)
+- [KD22: after years, a list of releases timed out](bug-kd22-a-list-of-releases-timed-out.md)
 - [KD3, JN6: an action over three hours after its warning was never counted](bug-kd3-late-actions.md)
+- [KD10, JN1: events that had not counted were given up after seven days](bug-kd10-carried-for-only-seven-days.md)
+- [KD11, KD12 and others: what a phone cannot keep or know](bug-kd11-what-a-phone-cannot-keep.md)
+- [A column named `companion` gave Kotlin that did not compile](bug-kotlin-companion.md)
 - [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
 - [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
 - [LG2, DL6, RS10: slow witnesses stopped revocations, releases and the import](bug-lg2-slow-witnesses.md)
@@ -683,6 +692,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back](bug-lg7-old-role-tokens-came-back.md)
 - [RS6, JN12, KD8, JN13: revocations waited for the log](bug-rs6-kd8-revocations-waited-for-the-log.md)
 - [KD1, JO1, JN3: links between servers were plain HTTP](bug-kd1-links-were-plain-http.md)
+- [OP50 to OP53, OP55: what TLS and its upgrade broke](bug-op50-what-tls-broke.md)
 - [KD30, JN24, JO6, A35: smaller gaps in privacy](bug-kd30-jn24-jo6-a35-smaller-gaps-in-privacy.md)
 - [ED9, JO10: strangers' connections](bug-ed9-jo10-strangers-connections.md)
 - [RS14: an old `admin/` dropped the marks of lost machines](bug-rs14-an-old-folder-dropped-marks.md)
@@ -727,14 +737,23 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RS16: a dead group that was drained took two more days with it](bug-rs16-a-dead-group-took-later-hours.md)
 - [RS17: on the last endorsed day, the lead went round and no slow draft ended](bug-rs17-the-lead-went-round-during-a-sort.md)
 - [RS18: the import took its endorsers from one replica's old file](bug-rs18-the-import-took-an-old-files-endorsers.md)
+- [JN11: the log's key can sign one size twice](bug-jn11-one-size-signed-twice.md)
+- [K8's rest: a spent token is forgotten with its group's disks](bug-k8-a-spent-token-is-forgotten.md)
+- [KD23: a far larger fleet was thought to lose a large job's release](bug-kd23-a-large-fleet-gives-up-no-release.md)
+- [KD32: openraft has fixes that are in no release](bug-kd32-unreleased-fixes-in-openraft.md)
 - [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)
 - [RC8: on nodes, receipts do await witnesses, once two keepers have restarted](bug-rc8-receipts-await-witnesses-after-keepers-restart.md)
+- [LG12, LG9, KD27, JO5: whose clocks may move witnessed time](bug-lg12-whose-clocks-move-time.md)
+- [RC52: nodes that were added again lost an hour to the last triple's open segments](bug-rc52-the-last-triples-open-segments.md)
+- [DL11: one build's enclave stopped another's uploads](bug-dl11-one-builds-enclave-stopped-another.md)
+- [LG6, RC54, RC12, RC50: proposers that called out of turn, or kept the lead](bug-lg6-proposers-and-their-turns.md)
+- [KD18: after a power cut, a silent node holds up releases](bug-kd18-a-silent-node-holds-up-releases.md)
 - [RC10: late retries for a far triple get no verdict while over 64 pages are in use](bug-rc10-no-verdict-from-a-far-triple.md)
 - [RC11: one proposer's fast clock makes a lost seal take hours that have not begun](bug-rc11-a-fast-clock-dates-a-lost-seal.md)
 - [AP16. An older model that is still offered keeps the room that the newest needs](bug-ap16-an-older-model-keeps-the-room.md)
-- [PV8. With typical noise and 20-day releases, busy phones hold back whole answers, with no caveat](bug-pv8-long-releases-hold-answers-back.md)
+- [PV8: with typical noise and long releases, busy phones held whole answers back](bug-pv8-long-releases-hold-answers-back.md)
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
 - [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)

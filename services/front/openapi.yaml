@@ -222,6 +222,13 @@ paths:
     get:
       operationId: listReleases
       summary: The whole schedule of a job, or of every job with a name, by first slot and then by length
+      parameters:
+        - name: from
+          in: query
+          description: >-
+            Asks for one page: the first 1,000 releases that start in this slot or later, and any others that start with the last.
+            A page of fewer is the last. Otherwise go on from the slot after its last release's first
+          schema: { $ref: "#/components/schemas/U32" }
       responses:
         "200":
           description: Past and to come
@@ -765,7 +772,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, wiped_meters, coverage_pending, after_outage, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }

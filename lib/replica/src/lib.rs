@@ -23,10 +23,12 @@ pub mod cold_start;
 mod disk;
 mod handle;
 mod ids;
+mod lineage;
 mod locks;
 mod net;
 mod node;
 mod raft;
+pub mod record;
 pub mod roster;
 mod store;
 

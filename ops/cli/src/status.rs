@@ -127,6 +127,11 @@ pub async fn run(args: Args) -> Result<()> {
                 );
             }
         }
+        for (node, _) in &up {
+            if operator.is_keyless_relay(node).await {
+                say!("\n{} does not run from its folder, so its status was read in plain HTTP.", node.name);
+            }
+        }
         for machine in back {
             say!(
                 "\n{machine} votes, but still counts as lost, so a cold start would wait for every machine: run `tally machine replace {machine}`."
@@ -155,7 +160,9 @@ fn show_missing(missing: &[Missing]) {
             Why::NotClosed => "overdue: a group has not closed its slots",
             Why::NotDrafted => "overdue: its coordinator has not logged it",
             Why::NotStored => "overdue: its numbers have not reached the ledger",
-            Why::Stranded => "pending: its group no longer has its numbers, but a front that is down may",
+            Why::Stranded => {
+                "pending: its group no longer has its numbers; start every front, and run `tally release give-up`"
+            }
             Why::Lost => "lost",
             Why::TooLarge => "too large",
         };

@@ -106,8 +106,9 @@ impl Clerk {
         answer.await.ok()
     }
 
-    pub async fn forget_before(&self, day: Day) {
-        _ = self.errands.send(Errand::ForgetBefore(day)).await;
+    /// Does nothing while the desk is swamped, so it must be called again and again.
+    pub fn forget_before(&self, day: Day) {
+        _ = self.errands.try_send(Errand::ForgetBefore(day));
     }
 
     /// Ends the desk's [work](Desk::work). Later requests wait until it is put to work again.
@@ -175,13 +176,13 @@ impl Desk {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use futures_util::future::join_all;
 
     use super::*;
 
     /// It has no ledger, so only its own disk is waited for.
-    fn clerk(folder: &tempfile::TempDir) -> Clerk {
+    pub fn with_idle_desk(folder: &tempfile::TempDir) -> (Clerk, Desk) {
         let nobody = transport::Replicas::new(transport::Client::plain(), Vec::new());
         let copies = Copies::new(
             platform::IssuanceLog::open(folder.path()).unwrap(),
@@ -190,7 +191,11 @@ mod tests {
             &crate::tags::Tags::new(&[], &[], None),
             0,
         );
-        let (clerk, desk) = Clerk::new(DataFolder::claim(folder, "test").unwrap(), copies.into());
+        Clerk::new(DataFolder::claim(folder, "test").unwrap(), copies.into())
+    }
+
+    fn clerk(folder: &tempfile::TempDir) -> Clerk {
+        let (clerk, desk) = with_idle_desk(folder);
         std::thread::spawn(|| desk.work());
         clerk
     }
@@ -216,7 +221,7 @@ mod tests {
         for day in [4, 5] {
             assert_eq!(enter(&clerk, day, line).await, Some(Use::First));
         }
-        clerk.forget_before(Day(5)).await;
+        clerk.forget_before(Day(5));
         assert_eq!(enter(&clerk, 5, line).await, Some(Use::Retry));
         assert_eq!(enter(&clerk, 4, line).await, None);
         let on_disk = platform::IssuanceLog::open(folder.path()).unwrap().lengths();

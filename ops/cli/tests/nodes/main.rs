@@ -8,6 +8,7 @@ mod draining;
 mod fleets;
 mod inquiries;
 mod keys;
+mod losses;
 mod metrics;
 mod one_by_one;
 mod operating;
@@ -19,6 +20,7 @@ mod receipts;
 mod refilling;
 mod removing;
 mod replaced;
+mod rollbacks;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;

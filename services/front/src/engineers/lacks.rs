@@ -10,7 +10,7 @@ use crate::api::{Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Lack {
-    /// In which phones did not answer, or whose release is not out.
+    /// In which phones did not answer, which are unverified, or whose release is not out.
     Hours,
     /// That were withheld, and belong in this sum.
     Cohorts,
@@ -29,6 +29,7 @@ impl Lack {
     fn of(caveat: &Caveat) -> Option<Self> {
         match caveat {
             Caveat::Bounded => Some(Self::Events),
+            Caveat::Unverified => Some(Self::Hours),
             Caveat::OlderSdks | Caveat::DomainsOff | Caveat::WipedMeters | Caveat::MayHoldBack => {
                 Some(Self::Phones)
             }
@@ -51,7 +52,10 @@ impl Lack {
 impl ReleaseReport {
     /// Gives `row` what it lacks, which is its `own` and what the caveats say, and divides its counts by its `base`.
     pub(super) fn finish(&self, row: &mut LabelledRow, base: Option<Interval>, own: &[(Lack, bool)]) {
-        let own = own.iter().copied().chain([(Lack::Events, row.beyond_bounds.is_some())]);
+        let own = own
+            .iter()
+            .copied()
+            .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, self.has_many_old_apps())]);
         let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
         row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
         row.base = base.filter(|it| it.low > 0.0 && !self.caveats.contains(&Caveat::CoveragePending));
@@ -65,6 +69,12 @@ impl ReleaseReport {
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }
 
+    /// Whether over 1% of apps surely have an older schema than the job, which reads something that they may lack.
+    fn has_many_old_apps(&self) -> bool {
+        self.caveats.contains(&Caveat::OlderApps)
+            && self.coverage.has_schema.is_some_and(coverage::is_surely_short)
+    }
+
     /// Whether a base has the phones whose events the counts `lack`, so that counts for each 1,000 are too low as well.
     fn is_in_base(&self, lack: Lack) -> bool {
         match lack {
@@ -72,7 +82,9 @@ impl ReleaseReport {
             // Phones with an older SDK skip the job that measures phone-days, too.
             Lack::Phones => {
                 let has_days = |it: &Caveat| Lack::of(it) == Some(Lack::Phones) && *it != Caveat::OlderSdks;
-                self.coverage.denominator == Denominator::CheckIns || self.caveats.iter().any(has_days)
+                self.coverage.denominator == Denominator::CheckIns
+                    || self.caveats.iter().any(has_days)
+                    || self.has_many_old_apps()
             }
             Lack::Hours | Lack::Instalments | Lack::Events => false,
         }

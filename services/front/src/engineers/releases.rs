@@ -14,7 +14,7 @@ use axum::{
 use bytes::Bytes;
 use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger_client::Visibility;
+use ledger_client::{Visibility, given_up};
 use protocol::{
     AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, ReleaseStatus, Slot, Slots,
     coordinator, decode, encode,
@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, ledger_down, report::label_rows, room::Room, series::Listed};
-use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, summed_by};
+use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, page_start, summed_by};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -38,9 +38,14 @@ type ReleasePath = Path<(String, String, String)>;
 pub(super) async fn list(
     State(shared): State<Shared>,
     Path(job): Path<String>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let reader = shared.clone();
-    let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
+    let (reader, from) = (shared.clone(), page_start(&query.unwrap_or_default())?);
+    let schedule = compute(move || {
+        reader.read_series(&job, |_, series| {
+            Ok(from.map_or_else(|| series.releases(|_, _| true), |from| series.page(from)))
+        })
+    });
     let shared = &shared;
     let summarise = |release: Listed| async move {
         Ok(release.summary(match charged(release.standing.clone()) {
@@ -128,7 +133,7 @@ impl Shared {
         let release = compute(move || {
             reader.read_series(&job, |_, series| {
                 let detail = "the job has no release of those slots; see `tally release list`";
-                let release = slots.and_then(|slots| series.release(slots));
+                let release = slots.map_or(Ok(None), |slots| series.release(slots))?;
                 release.ok_or_else(|| Problem::not_found("unknown_release", detail))
             })
         })
@@ -153,6 +158,9 @@ impl Shared {
         &self,
         entry: &ReleaseEntry,
     ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
+        if self.read(|catalog| Ok(given_up::is_logged(catalog, entry)))? {
+            return Ok(Err(ReleaseStanding::Lost));
+        }
         // A copy that is kept in memory is shared, and has been counted already.
         let (blob, _turn) = match self.blobs.kept_copy(Visibility::Private, &entry.numbers) {
             Some(blob) => (Some(blob), None),
@@ -162,7 +170,7 @@ impl Shared {
             }
         };
         Ok(match blob {
-            // Never `lost`, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
+            // Not `lost` yet, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
             None => Err(ReleaseStanding::Pending),
             Some(blob) if !self.is_attested(entry, blob.clone()).await? => {
                 // This front's endorsers and quorum can change, and another front may serve the release now.
