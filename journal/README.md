@@ -720,6 +720,10 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PH31, PH32: runs that were given to a fetch](bug-ph31-a-weekly-phone-skipped-a-run.md)
 - [PH33: a clock that was a day fast had the phone poll all day](bug-ph33-a-fast-clock-polled-all-day.md)
 - [PH4: a first upload erased two days, and said `saved`](bug-ph4-a-first-upload-erased-two-days.md)
+- [AP50, AP51: late actions that were dropped](bug-ap50-late-actions-were-dropped.md)
+- [AP52, AP58: a failed or late run cost the token](bug-ap52-a-failed-run-cost-the-token.md)
+- [AP53: an outage passed for a fast clock](bug-ap53-an-outage-passed-for-a-fast-clock.md)
+- [AP57: the day of an update was short, and unmarked](bug-ap57-the-day-of-an-update-was-short.md)
 - [PH40 to PH45: what the fixes of KD3, JN18 and PH6 got wrong](bug-ph40-late-actions-counted-wrongly.md)
 - [PH5: weekly phones ran out of tokens](bug-ph5-weekly-phones-ran-out-of-tokens.md)
 - [PH6: after an update, older rows went only into a rate's denominator](bug-ph6-old-rows-in-a-denominator.md)

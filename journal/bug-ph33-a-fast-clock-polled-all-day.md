@@ -18,3 +18,5 @@ A run whose check-in is done, while the ledger is still in that upload's day, no
 **Test.** `ph33_a_phone_whose_clock_is_hours_fast_` in `sdk`. Without the fix, the next run said `day-used` again.
 
 **Cost.** After an outage of the ledger across midnight, a phone's check-in can come hours later in that day.
+
+The rule of six hours skipped a day after an outage, and [was removed](bug-ap53-an-outage-passed-for-a-fast-clock.md).

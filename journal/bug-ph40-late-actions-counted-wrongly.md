@@ -10,4 +10,4 @@
 
 **Test.** `ph40_`, `ph41_`, `ph43_` to `ph45_` in `phone`.
 
-**Cost, and what is left.** Those jobs miss late actions, as they did before KD3's fix.
+**Cost, and what is left.** Those jobs miss late actions, as they did before KD3's fix. Three of these rules lost counts in turn, and were replaced: see [AP50](bug-ap50-late-actions-were-dropped.md) and [AP57](bug-ap57-the-day-of-an-update-was-short.md).

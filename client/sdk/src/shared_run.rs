@@ -4,7 +4,7 @@
 //!
 //! - The check-in makes the requests that it makes on any day, and never learns how the fetch is going.
 //! - The fetch leaves from a thread of its own, at a random moment that is drawn before any server has been heard from.
-//! - No run that begins with a pending upload is shared, so no upload is seen beside two fetches.
+//! - No run is shared while an upload of an earlier shared run is pending, so no upload is seen beside two fetches.
 //!
 //! Whatever either server delays or refuses, he learns only that the account was awake then, as were all who uploaded within the
 //! run's spare time. See `journal/bug-s10-one-run-a-day.md`.

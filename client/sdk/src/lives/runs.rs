@@ -151,6 +151,19 @@ fn known_issue_ap58_a_phone_that_comes_back_with_no_token_checks_in_on_its_one_r
 }
 
 #[test]
+#[should_panic(expected = "a day has no upload")]
+fn known_issue_ap52_a_phone_whose_first_run_of_each_day_times_out_uploads_in_its_second() {
+    let mut life = Life::new();
+    for day in 1..=16 {
+        life.befall("/", Some(Mishap::LostRequest));
+        life.run_at(at(day, 8));
+        life.befall("/", None);
+        life.run_at(at(day, 12));
+    }
+    assert_eq!(life.times_of("/v1/upload").len(), 16, "a day has no upload");
+}
+
+#[test]
 fn ap53_a_ledger_whose_time_stood_still_over_midnight_costs_no_day() {
     for (hours, is_pending) in [1, 5, 7, 20].into_iter().flat_map(|hours| [(hours, true), (hours, false)]) {
         let (mut life, stopped) = (Life::new(), at(2, 0) - 1800);
