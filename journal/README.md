@@ -761,3 +761,4 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
 - [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)
+- [RS54: a damaged file of revocations kept a replica down](bug-rs54-a-damaged-file-of-revocations.md)

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::{
     Router,
     body::Body,
@@ -46,7 +46,10 @@ impl Orders {
     pub fn open(config: &Config) -> Result<Self> {
         let file = config.folder.join(FILE);
         let given = read_if_present(&file)?.map_or(Ok(BTreeMap::new()), |bytes| decode(&bytes));
-        let given = given.with_context(|| format!("{} is damaged; delete it", file.display()))?;
+        let given = given.unwrap_or_else(|why| {
+            tracing::warn!("{} is damaged ({why}), so we go by the log and our peers", file.display());
+            BTreeMap::new()
+        });
         Ok(Self { given: watch::Sender::new(given), file: file.into() })
     }
 

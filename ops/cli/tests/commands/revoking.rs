@@ -272,6 +272,27 @@ fn an_engineers_token_is_shut_out_while_two_witnesses_are_down_and_stays_so() {
 }
 
 #[test]
+fn a_replica_whose_revocations_are_damaged_starts_and_the_token_stays_out() {
+    let stage = Stage::serving("");
+    let stolen = stage.insist("token create notebook --role reader");
+    stage.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.kill());
+    shut_out(&stage, "token revoke notebook");
+    let replica = stage.cluster.with_role(Role::Ledger).next().unwrap();
+    replica.kill();
+    let file = replica.data_folder().join("revocations");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[0] ^= 2;
+    fs::write(&file, bytes).unwrap();
+
+    stage.start_all();
+    crate::site::eventually(|| stage.is_ready("ledger-1").then_some(()).ok_or("it is not ready".to_owned()));
+    crate::site::eventually(|| match stage.site.run(&format!("job list --token {}", stolen.trim())) {
+        Err(said) if said.contains("that token was revoked") => Ok(()),
+        said => Err(format!("{said:?}")),
+    });
+}
+
+#[test]
 fn the_roles_tokens_are_rotated_while_two_witnesses_are_down() {
     let stage = Stage::serving("");
     let stolen = stage.site.deployment().operator_token().unwrap();
