@@ -149,7 +149,7 @@ async fn run_in(
     let recorder = Recorder::create(&history, start, began.into())?;
     let (deployment, teardown) = match &options.target {
         &Target::Local { shape, checkpoint_bytes, days_per_token } => {
-            check_victims(&workload, shape)?;
+            check_victims(&workload, shape, options.keep.is_some())?;
             eprintln!("starting a cluster");
             let has = |action| workload.fault.iter().any(|fault| fault.action == action);
             let between_sites = seconds(workload.between_sites_ms / 1000.0);
@@ -249,12 +249,12 @@ fn shards(target: &Target) -> Vec<u32> {
     }
 }
 
-/// Fails if a fault could not strike a cluster of `shape`.
-fn check_victims(workload: &Workload, shape: Shape) -> Result<()> {
+/// Fails if a fault could not strike a cluster of `shape`. An operator may add groups to one whose folder `is_kept`.
+fn check_victims(workload: &Workload, shape: Shape, is_kept: bool) -> Result<()> {
     let upgrades = workload.publish.iter().filter(|it| it.kind == PublishKind::Aggregator && it.logged);
     let groups = usize::from(shape.groups) * (1 + upgrades.count());
     let beyond = workload.fault.iter().any(|fault| usize::from(fault.group) >= groups);
-    ensure!(!beyond, "a fault names a group that the cluster lacks; they are numbered from 0");
+    ensure!(!beyond || is_kept, "a fault names a group that the cluster lacks; they are numbered from 0");
     let uncut = |fault: &Fault| fault.group >= shape.groups && fault.action == Action::Isolate;
     ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
     let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);

@@ -2,6 +2,7 @@
 //!
 //! Each test demands that the promises were kept, and that what it is about really happened. None depends on speed.
 
+mod backlogs;
 mod changes;
 mod command;
 mod faults;

@@ -8,7 +8,7 @@ use crate::run::{Run, SMALL, plain_unless, shipped};
 
 #[test]
 fn the_smoke_workload_keeps_every_promise_and_would_show_half_the_noise() {
-    let run = Run::of(&format!("paced_s = 12\n{}", shipped("smoke.toml")), "");
+    let run = Run::raced_and_paced(12, &shipped("smoke.toml"), "");
     for promise in ["P1", "P2", "P3", "P4", "P6", "P7"] {
         assert!(run.count(&format!("/promises/{promise}/checked")) > 0, "{promise} was not checked");
     }
@@ -109,10 +109,10 @@ fn meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail(
 
 #[test]
 fn the_events_of_an_upload_that_came_too_late_count_once_in_a_later_one() {
-    let run = Run::of(
+    let run = Run::raced_and_paced(
+        20,
         r#"phones = 100
         days = 4
-        paced_s = 20
         phase = [{ duration_s = 20, rate = 19 }]
         dimension = [{ name = "sender", cardinality = 3 }]
         job = [{ group_by = ["sender"], k = 1, audit = true, window_h = 24, max_count = 100 }]
@@ -209,11 +209,11 @@ fn jobs_by_whole_days_are_counted_exactly_and_keep_their_budgets() {
 
 #[test]
 fn jobs_of_every_shape_are_counted_over_several_days() {
-    let run = Run::of(
+    let run = Run::raced_and_paced(
+        12,
         r#"seed = 7
         phones = 150
         days = 3
-        paced_s = 12
         phase = [
           { duration_s = 6, rate = 30 },
           { duration_s = 6, rate = 30, pin = { platform = "ios", link = 5 }, pin_share = 1.0, warnings = { max = 3 } },
@@ -247,10 +247,10 @@ fn jobs_of_every_shape_are_counted_over_several_days() {
 
 #[test]
 fn a_release_that_touches_several_days_has_the_noise_for_that_many() {
-    let run = Run::of(
+    let run = Run::raced_and_paced(
+        9,
         r#"phones = 600
         days = 3
-        paced_s = 9
         phase = [{ duration_s = 9, rate = 200 }]
         dimension = [
           { name = "region", scope = "phone", cardinality = 16 },

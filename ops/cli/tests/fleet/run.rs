@@ -77,22 +77,36 @@ impl Run {
         Self::ending(folder, &plain_unless(""), false)
     }
 
+    /// Runs `workload` twice. In real time the servers may fall behind, so that run may show too little, but it must break no
+    /// promise. In the run that is returned, the clock waits for them during the first `paced_s` seconds.
+    pub fn raced_and_paced(paced_s: u32, workload: &str, options: &str) -> Self {
+        let (raced, _) = Self::played(folder_with(workload).path(), options);
+        assert_eq!(raced.broken_once_edited(|_| {}), BTreeMap::new());
+        Self::of(&format!("paced_s = {paced_s}\n{workload}"), options)
+    }
+
     fn ending(folder: &Path, options: &str, in_success: bool) -> Self {
+        let (run, succeeded) = Self::played(folder, options);
+        assert_eq!(succeeded, in_success);
+        assert_eq!(run.report["ok"], true);
+        assert!(run.count("/acknowledged") > 0);
+        assert_eq!(run.count("/acknowledged") + run.sum("/refused"), run.count("/offered"));
+        run
+    }
+
+    /// A run in which no node crashed, and whether its command succeeded.
+    fn played(folder: &Path, options: &str) -> (Self, bool) {
         let line = format!("fleet --workload w.toml --report report.json --history history.jsonl {options}");
         let output = tally(folder, &line).output().unwrap();
         // Shown only if the test fails.
         println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
-        assert_eq!(output.status.success(), in_success);
         let report: Value = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
         let history = BufReader::new(File::open(folder.join("history.jsonl")).unwrap());
         let summary = String::from_utf8_lossy(&output.stdout).into_owned();
         let run = Self { summary, report, events: history::read(history).map(Result::unwrap).collect() };
 
-        assert_eq!(run.report["ok"], true);
         assert_eq!(run.report["unexpected_exits"], Value::Array(Vec::new()));
-        assert!(run.count("/acknowledged") > 0);
-        assert_eq!(run.count("/acknowledged") + run.sum("/refused"), run.count("/offered"));
-        run
+        (run, output.status.success())
     }
 
     /// The number at a JSON pointer, or 0 if there is none.

@@ -28,6 +28,7 @@ fn assert_both_groups_were_summed(run: &Run) {
 fn one_release_sums_a_raft_group_and_the_nodes_that_replace_it() {
     let faults = r#"fault = [
         { at_s = 25, action = "kill", role = "aggregator-leader", for_s = 2 },
+        { at_s = 32, action = "kill", role = "aggregator-leader", group = 1, for_s = 2 },
         { at_s = 40, action = "kill-all", role = "all", for_s = 1 },
     ]"#;
     let run = run_while(&workload(faults), "", |tally, _| {
@@ -35,6 +36,7 @@ fn one_release_sums_a_raft_group_and_the_nodes_that_replace_it() {
         insist(tally, "group drain 0 --now");
         assert!(tally("group remove 0").unwrap_err().contains("still needed"));
     });
+    assert!(run.victims()[1][0].starts_with("aggregator-1-"));
     assert_both_groups_were_summed(&run);
 }
 
