@@ -36,6 +36,14 @@ def took_numbers(record, window, by):
     return any(reports(record, d.group, window.slots, by) for d in struck) and not took_release(record, window, by)
 
 
-def took_noise(record, window):
-    """Whether a group may have forgotten that it had drawn the release's noise."""
-    return any(d.group is not None and due(window.slots.stop) <= d.clock for d in record.disasters)
+def took_noise(record, window, repeats):
+    """Whether each of these entries followed a disaster of its own, to a group with a part in the release, once due."""
+    keys = [key.value.terms for key in record.entries("key")]
+    groups = {key.group for key in keys if any(record.closes[key.public, slot] for slot in window.slots)}
+    struck = [d for d in record.disasters if d.group in groups and due(window.slots.stop) <= d.clock]
+    for earlier, entry in enumerate(repeats):
+        reads = (read.at for read in record.events["entries"] if read.first + len(read.entries) > entry.index)
+        seen = min(reads, default=float("inf"))
+        if sum(d.began < seen for d in struck) <= earlier:
+            return False
+    return True

@@ -57,7 +57,7 @@ def numbers_are_charged_once(record):
             served = {asked.answer for asked in answers if asked.status == 200 and asked.form == "raw"}
             logged, release = [entry.value.numbers.hex() for entry in charged[window]], record.releases[window]
             is_own = Window(release.job.hex(), release.slots) == window
-            is_only = len(logged) == 1 or losses.took_noise(record, window) and EXCUSED
+            is_only = len(logged) == 1 or losses.took_noise(record, window, charged[window][1:]) and EXCUSED
             yield is_own and served == set(logged[:1]) and is_only, f"{window} served {served}, and logged {logged}"
 
 

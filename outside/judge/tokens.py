@@ -11,13 +11,14 @@ from .rules import EXCUSED, rule
 
 @rule("tokens")
 def a_token_counts_once(record):
-    """The threat model allows once a day, and once more for a disaster."""
+    """The threat model allows once a day, and once more for a disaster to its group between the uses."""
     spending = (upload for upload in record.uploads.values() if upload.token and upload.offer in record.logged)
     for (token, _), uploads in grouped(spending, token_and_day).items():
         if len(uploads) > 1:
             taken = [u for u in uploads if any(record.counts[u.upload]) or "saved" in record.receipts[u.upload]]
             groups = {record.group(upload) for upload in taken}
-            forgotten = sum(disaster.group in groups and disaster.began > taken[0].at for disaster in record.disasters)
+            last = max((sent.at for upload in taken for sent in record.sends[upload.upload]), default=0)
+            forgotten = sum(d.group in groups and taken[0].at < d.began < last for d in record.disasters)
             extra = len(taken) - 1
             yield extra <= 0 or extra <= forgotten and EXCUSED, f"the token {token} counted {len(taken)} times"
 

@@ -270,6 +270,41 @@ def test_numbers_that_lost_disks_held_may_stay_pending(tour, good):
     assert verdict.word == "held" and [str(window) in case for case in verdict.excused] == [True]
 
 
+def draw_again(f, times):
+    """Logs more draws of a release that was due before a group's disaster. Returns that disaster's fault."""
+    struck = disaster(f, "aggregator", "group")
+    entry = copy.copy(next(it.value for it in f.good.entries("release") if it.value.slots.stop < struck.clock // 3600))
+    entry.numbers = bytes(32)
+    for _ in range(times):
+        f.append_entry(Chosen("release", entry))
+    return f.one("fault", action="old", role="aggregator")
+
+
+def test_one_disaster_excuses_one_more_draw(tour, good):
+    draw_again(f := Forgery(tour, good), 1)
+    verdict = judge(f.record(), "numbers-are-charged-once")
+    assert verdict.word == "held" and len(verdict.excused) == 1
+
+
+@breaks("numbers-are-charged-once")
+def two_more_draws_are_blamed_on_one_disaster(f):
+    draw_again(f, 2)
+
+
+@breaks("numbers-are-charged-once")
+def a_second_draw_is_blamed_on_a_group_with_no_part_in_it(f):
+    draw_again(f, 1).group = 99
+
+
+@breaks("a-token-counts-once")
+def a_spent_token_counts_and_a_later_disaster_is_blamed(f):
+    spent = f.one("sealed", kind="spent-token")
+    f.recount(spent.upload, 1)
+    disaster(f, "aggregator", "group")
+    fault = f.one("fault", action="old", role="aggregator")
+    fault.group, fault.began = f.good.group(spent), max(sent.at for sent in f.all("sent")) + 1
+
+
 def tell_closed(f, sent):
     sent.receipt = next(bytes for bytes, word in f.good.uploads[sent.upload].receipts.items() if word == "closed")
 

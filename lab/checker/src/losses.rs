@@ -19,6 +19,8 @@ pub struct Losses<'a> {
     all: Vec<Loss>,
     /// In the ledger's order.
     closes: Vec<Close<'a>>,
+    /// For each entry, when a client first saw it.
+    first_seen: Vec<u64>,
 }
 
 /// One loss of a majority of disks.
@@ -47,12 +49,13 @@ pub struct Close<'a> {
 
 impl<'a> Losses<'a> {
     pub fn new(evidence: &'a Evidence) -> Self {
-        let closes = closes(evidence, &first_seen(evidence));
+        let first_seen = first_seen(evidence);
+        let closes = closes(evidence, &first_seen);
         let loss = |&(group, at_ms): &(u32, u64)| {
             let last_slot = last_slot_held(evidence, &closes, group, at_ms);
             Loss { group, at_ms, time: evidence.time_at(at_ms), last_slot }
         };
-        Self { evidence, all: evidence.groups_lost.iter().map(loss).collect(), closes }
+        Self { evidence, all: evidence.groups_lost.iter().map(loss).collect(), closes, first_seen }
     }
 
     /// Every close on the ledger.
@@ -103,9 +106,16 @@ impl<'a> Losses<'a> {
         })
     }
 
-    /// A loss after which a group may have forgotten that it had drawn the noise of a release.
-    pub fn of_noise(&self, slots: Slots) -> Option<&Loss> {
-        self.all.iter().find(|loss| loss.came_after_the_end_of(slots))
+    /// The loss that allows the entry at `index` to repeat a release's draw, after `earlier` other repeats. Each takes a loss of
+    /// its own, between the release's due time and that entry, of a group that closed one of the release's slots.
+    pub fn of_noise(&self, slots: Slots, earlier: usize, index: usize) -> Option<&Loss> {
+        let took_part = |loss: &Loss| {
+            let mut its = self.closes.iter().filter(|close| close.group == Some(loss.group));
+            its.any(|close| close.slots.start < slots.end && slots.start < close.slots.end)
+        };
+        let seen_ms = *self.first_seen.get(index)?;
+        let in_time = |loss: &Loss| loss.came_after_the_end_of(slots) && loss.at_ms <= seen_ms;
+        self.all.iter().filter(|loss| in_time(loss) && took_part(loss)).nth(earlier)
     }
 
     /// A loss of `group`'s disks between two moments.

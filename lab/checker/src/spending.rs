@@ -43,11 +43,13 @@ pub fn judge(
     }
     // A group that lost a majority of its disks may forget a draw. It is the ledger that stops the second.
     let once = |job: &Job, slots: Slots, all: &[Charge], findings: &mut Findings| {
-        let forgotten_in = losses.of_noise(slots).filter(|_| all.len() > 1);
-        if let Some(loss) = forgotten_in {
+        let repeats = all[1..].iter().enumerate();
+        let forgotten_in: Option<Vec<_>> =
+            repeats.map(|(earlier, repeat)| losses.of_noise(slots, earlier, repeat.index as usize)).collect();
+        for loss in forgotten_in.iter().flatten() {
             findings.excuse(format!("\"{}\", {slots} has {} entries, since {loss}", job.name, all.len()));
         }
-        all.len() == 1 || forgotten_in.is_some()
+        forgotten_in.is_some()
     };
     let served: BTreeSet<_> = released.iter().map(|release| (&release.job.id, release.terms.slots)).collect();
     for job in evidence.jobs.values() {

@@ -217,6 +217,25 @@ fn noise_is_drawn_twice_only_by_a_group_that_lost_its_first_draw() {
     caught(&["charged-once"], draw_twice(vec![], 0));
 }
 
+#[test]
+fn kd38_a_loss_excuses_one_later_draw_of_a_release_that_its_group_had_a_part_in() {
+    let draw_again = |group, lost_ms, times: u64| {
+        move |run: &mut Run| {
+            run.fault(lost_ms, "wipe-disk", true);
+            find!(run, Fault, |it| it.at_ms == lost_ms).groups_lost = vec![group];
+            (0..times).for_each(|_| run.log(release_entry(NOISY, WINDOWS[0], 99)));
+            let size = run.0.iter().filter(|event| matches!(event, Event::Entry(_))).count();
+            run.0.insert(1, checkpoint(995, size));
+            run.add(saw(None, 995, None));
+            find!(run, Saw, |it| it.shown == 995).at_ms = 995;
+        }
+    };
+    excused("has 2 entries", draw_again(0, 990, 1));
+    caught(&["charged-once"], draw_again(1, 990, 1));
+    caught(&["charged-once"], draw_again(0, 996, 1));
+    caught(&["charged-once"], draw_again(0, 990, 2));
+}
+
 fn told_closed_at(run: &mut Run, done_ms: u64) {
     let attempt = find!(run, Attempt, |it| it.answer == Answer::Closed);
     (attempt.sent_ms, attempt.done_ms) = (done_ms - 1, done_ms);
