@@ -152,6 +152,9 @@ Where a later decision replaced part of a page, this index says so.
 - [Judging a run from outside](history-checker.md)
 - [A rush that could not overflow](a-rush-that-could-not-overflow.md)
 - [What lost disks excuse](what-lost-disks-excuse.md)
+- [KD37, KD38, K23b, Z2, Z2b: excuses were wider than their faults](bug-kd37-kd38-excuses-were-wider-than-their-faults.md)
+- [KD33 to KD42: tests that had been eased](bug-kd33-tests-that-had-been-eased.md)
+- [Stated limits, and contradictions, held against the requirements](limits-against-the-requirements.md)
 - [Simulating a fleet](fleet.md)
 - [Tokens for simulated phones](tokens-for-simulated-phones.md)
 - [A fleet on several machines](fleets-on-several-machines.md)
