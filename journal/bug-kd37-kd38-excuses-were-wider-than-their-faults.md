@@ -17,7 +17,7 @@
 | Totals lack a saved upload, where the list of uploads is lost | No loss excuses that any more | `check.py` |
 | An hour's slack under wrong clocks (KD37) | A clock that is fast at that moment, or was within the hour | `check.py` |
 
-**Tests.** `kd38_a_loss_excuses_one_later_draw_…` in `checker`, three doctored records in `outside/`, and four in `check.py --doctor`, which put a loss at a time that explains nothing.
+**Tests.** `kd38_a_loss_excuses_one_later_draw_…` in `checker`, four doctored records in `outside/`, and four in `check.py --doctor`, which put a loss at a time that explains nothing. The old Python judges let all eight through.
 In `check.py`, the changes for tokens, closed slots, totals and clocks have no doctored record. **Cost:** none to the product.
 
 **Wrong guesses.** We first wanted a second draw to need a slot that was logged as lost. But a group that goes back to a moment between a close and its draw loses no slot.

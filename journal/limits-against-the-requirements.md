@@ -30,7 +30,7 @@ None of these is fixed.
 | U5b, U5d, H1d | A lying front can show invented numbers to a reader who leaves the check to it | The release and its charge are unchanged, and `tally release` checks them. Counts of check-ins have no quote, and are no part of a release |
 | U10b | A bad build that two endorsers signed can forge numbers | The build is on the ledger, as B8 and B16 demand. Nothing can promise that logged code is good |
 | X15d, Y2 | A sign-in token may stay in a browser's history. An open tab shows what takes its port | An engineer's token reads only releases, and creates only jobs that phones meter |
-| K2c, K8h, K22b | A stray copy shuts out the real group or issuer | Uploads are refused, and none is wrong. Where a copy also costs saved hours, that is R8l or JN2, which break B1 and are listed as bugs |
+| K2c, K8h, K22b | A stray copy shuts out the real group or issuer | Uploads are refused, and none is wrong. Where a copy also costs saved hours, that is R8l, which breaks B1 and is listed as a bug |
 | KD24 | There is one issuer | New phones wait, and keep their events |
 
 ## The contradictions

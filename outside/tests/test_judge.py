@@ -270,13 +270,15 @@ def test_numbers_that_lost_disks_held_may_stay_pending(tour, good):
     assert verdict.word == "held" and [str(window) in case for case in verdict.excused] == [True]
 
 
-def draw_again(f, times):
+def draw_again(f, times, seconds_after=1):
     """Logs more draws of a release that was due before a group's disaster. Returns that disaster's fault."""
     struck = disaster(f, "aggregator", "group")
-    entry = copy.copy(next(it.value for it in f.good.entries("release") if it.value.slots.stop < struck.clock // 3600))
+    due = [it.value for it in f.good.entries("release") if it.value.slots.stop < struck.clock // 3600]
+    entry = copy.copy([it for it in due if (it.job.hex(), it.slots) in f.good.releases][-1])
     entry.numbers = bytes(32)
     for _ in range(times):
         f.append_entry(Chosen("release", entry))
+        f.events[-1].at = struck.began + seconds_after
     return f.one("fault", action="old", role="aggregator")
 
 
@@ -289,6 +291,11 @@ def test_one_disaster_excuses_one_more_draw(tour, good):
 @breaks("numbers-are-charged-once")
 def two_more_draws_are_blamed_on_one_disaster(f):
     draw_again(f, 2)
+
+
+@breaks("numbers-are-charged-once")
+def a_second_draw_is_blamed_on_a_later_disaster(f):
+    draw_again(f, 1, seconds_after=-1)
 
 
 @breaks("numbers-are-charged-once")

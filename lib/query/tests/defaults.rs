@@ -313,7 +313,7 @@ fn counts_sums_rates_averages_and_subtotals_are_of_all_events_on_any_fleet() {
 /// Intervals that borrow from other cohorts meet this bar. See journal/intervals-for-each-cohort.md.
 #[test]
 #[should_panic(expected = "too wide")]
-fn known_issue_the_smallest_fleets_large_counts_are_within_6_2_percent() {
+fn known_issue_kd35_the_smallest_fleets_large_counts_are_within_6_2_percent() {
     assert!(judge(Kind::Groups) <= 0.062, "too wide");
 }
 
