@@ -618,6 +618,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP32: a home that became read-only stopped uploads without tokens](bug-ap32-a-home-became-read-only.md)
 - [AP5, AP11: the history lost events on a nearly full disk, and had no checksum](bug-ap5-the-history-needed-too-much-room.md)
 - [AP54: one untidy row let two stray quotation marks swallow the others](bug-ap54-one-untidy-row-hid-a-stray-quote.md)
+- [AP55: a new role dropped the provider's keys](bug-ap55-a-new-role-dropped-the-providers-keys.md)
+- [AP56: a multiple of a lower bound lost its "at least"](bug-ap56-a-multiple-lost-its-mark.md)
 - [AP6: a change of directory lost rows and an opt-out](bug-ap6-a-relative-folder.md)
 - [AP8: phones that never answer a long job again were counted as able to](bug-ap8-wiped-phones-in-a-long-job.md)
 - [AP9, PH9: an opt-out could be forgotten, or forged by damage](bug-ap9-consent-was-a-files-length.md)

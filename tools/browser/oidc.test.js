@@ -4,13 +4,15 @@
 import assert from "node:assert/strict";
 import { createPublicKey } from "node:crypto";
 import { once } from "node:events";
+import { writeFile } from "node:fs/promises";
 import { Agent, request } from "node:https";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
+import { setTimeout as pause } from "node:timers/promises";
 
 import { SignJWT, UnsecuredJWT, importJWK } from "jose";
 
-import { browse, inspect, origin, see, token as apiToken } from "./browser.js";
+import { PATIENCE_MS, browse, inspect, origin, see, tally, token as apiToken } from "./browser.js";
 import { SECRET, newKey, signInAs, startProvider } from "./provider.js";
 
 const issuer = process.env.ISSUER;
@@ -196,4 +198,14 @@ test("while the provider is down, known keys and API tokens still work", async (
   assert.equal(await outcome(await sign({}, newKey("ec"))), "provider_unavailable");
   assert.equal(await outcome(await sign({}, next)), "ok");
   assert.equal(await outcome(apiToken), "ok");
+});
+
+test("they work after a role has been added meanwhile, too", async () => {
+  const [file, signal] = [`${process.env.TALLY_DIR}/../more-roles.toml`, AbortSignal.timeout(PATIENCE_MS)];
+  await writeFile(file, tally("config", "show").replace("[fronts.oidc.roles]", '$&\nauditors = "reader"'));
+  tally("config", "apply", file);
+  while ((await outcome(await sign({ groups: ["auditors"] }, next))) !== "ok") {
+    assert.equal(await outcome(await sign({}, next)), "ok");
+    await pause(200, null, { signal });
+  }
 });

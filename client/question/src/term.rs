@@ -73,20 +73,28 @@ impl Term {
     }
 
     /// Whether it plainly cannot fall when a count rises, so that counts which are too low make it too low.
-    pub fn rises_with_counts(&self) -> bool {
+    /// `is_not_negative` is asked about each weight whose form does not show that.
+    pub fn rises_with_counts(&self, is_not_negative: &impl Fn(&Self) -> bool) -> bool {
         use Operation::*;
-        match self {
-            Self::Count(_) => true,
-            Self::Number(number) => *number >= 0.0,
-            Self::Apply(Add | Multiply | Least | Greatest | Sqrt | Floor | Ceil, operands) => {
-                operands.iter().all(Self::rises_with_counts)
-            }
-            Self::Apply(operation @ (Divide | Round | Trunc), operands) => matches!(
-                &operands[..],
-                [inner, Self::Number(by)] if inner.rises_with_counts() && (*by > 0.0 || *operation != Divide)
-            ),
+        let rises = |term: &Self| term.rises_with_counts(is_not_negative);
+        let by_its_form = match self {
+            Self::Count(_) | Self::Null => true,
+            Self::Number(number) => return *number >= 0.0,
+            Self::Apply(operation, operands) => match (operation, &operands[..]) {
+                (Add | Multiply | Least | Greatest | Sqrt | Floor | Ceil, _) => operands.iter().all(rises),
+                (Divide, [inner, by]) => by.is_weight() && rises(inner) && rises(by),
+                (Round | Trunc, [inner, Self::Number(_)]) => rises(inner),
+                (If, [test, a, b]) => test.is_weight() && rises(a) && rises(b),
+                _ => false,
+            },
             _ => false,
-        }
+        };
+        by_its_form || self.is_weight() && is_not_negative(self)
+    }
+
+    /// Whether no released number goes into it.
+    fn is_weight(&self) -> bool {
+        !self.nodes().iter().any(|it| matches!(it, Self::Count(_) | Self::Measure(_)))
     }
 
     /// The dimensions that it reads.
@@ -101,16 +109,14 @@ impl Term {
     /// Whether it is a weighted sum of counts, so that its values in several cohorts add up to its value in them all.
     pub fn is_additive(&self) -> bool {
         use Operation::*;
-        let is_weight =
-            |term: &Self| !term.nodes().iter().any(|it| matches!(it, Self::Count(_) | Self::Measure(_)));
         match self {
             Self::Count(_) | Self::Number(0.0) => true,
             Self::Apply(operation, operands) => match (operation, &operands[..]) {
                 (Add | Subtract, [a, b]) => a.is_additive() && b.is_additive(),
-                (Multiply | Divide, [a, weight]) | (Multiply, [weight, a]) if is_weight(weight) => {
+                (Multiply | Divide, [a, weight]) | (Multiply, [weight, a]) if weight.is_weight() => {
                     a.is_additive()
                 }
-                (If, [test, a, b]) => is_weight(test) && a.is_additive() && b.is_additive(),
+                (If, [test, a, b]) => test.is_weight() && a.is_additive() && b.is_additive(),
                 _ => false,
             },
             _ => false,

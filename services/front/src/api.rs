@@ -22,7 +22,7 @@ use std::{
 use privacy::Fraction;
 use protocol::{CohortKey, Hash, Job, Slot, Slots};
 use query::{Caveat, Interval, coverage::Census};
-use question::{Formula, Measure, Term, Value, domain_name};
+use question::{Measure, Value, domain_name};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
@@ -381,19 +381,6 @@ impl LabelledRow {
             (Some(number), _) => Some(number.into()),
             (None, [Value::Name(domain)]) => domain_name::pack(domain),
             _ => None,
-        }
-    }
-
-    /// Whether the measure with this `formula` scales up a count that is only a lower bound.
-    pub fn is_lower_bound(&self, formula: &Formula) -> bool {
-        let is_low = |column: &usize| self.estimates.get(*column).is_some_and(|it| it.at_least);
-        match formula {
-            Formula::Hourly { column, .. } => is_low(column),
-            Formula::Arithmetic(term) => {
-                term.rises_with_counts()
-                    && term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_low(at)))
-            }
-            _ => false,
         }
     }
 }

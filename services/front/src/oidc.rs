@@ -44,11 +44,15 @@ impl SignIn {
         let mut current = self.current.lock().expect("no holder panics");
         let wanted = self.settings.oidc();
         if wanted.as_ref() != current.as_ref().map(|it| &it.config) {
+            let earlier = current.as_ref().and_then(|it| it.provider.clone().ok());
             *current = wanted.map(|config| {
                 let unusable = |why| {
                     Problem::unavailable("provider_unavailable", format!("its sign-in is unusable: {why:#}"))
                 };
                 let provider = Provider::new(config.clone()).map_err(unusable);
+                if let (Ok(provider), Some(earlier)) = (&provider, earlier) {
+                    provider.take_keys_of(&earlier);
+                }
                 let _refreshing = provider.iter().map(|it| it.clone().keep_refreshing()).collect();
                 Following { config, provider, _refreshing }
             });

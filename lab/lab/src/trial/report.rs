@@ -285,7 +285,7 @@ impl Cohort {
                 Formula::Arithmetic(term) => true_row.work_out(term).map(|it| it.value),
                 _ => true_measure(&it.name),
             }));
-        let measures = measures.zip(release.measures.iter().map(|it| row.is_lower_bound(&it.formula)));
+        let measures = measures.zip((0..).map(|at| row.measures_at_least.contains(&at)));
         let number = |((released, truth), at_least): ((Option<_>, _), bool)| {
             let released = released.filter(|_| !is_withheld);
             Number { released, at_least: at_least && released.is_some(), truth }

@@ -26,8 +26,8 @@ pub fn as_table(report: &ReleaseReport) -> String {
     let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
     let line = |row: &LabelledRow| {
         let labels = labels(&row.labels, report.dimensions.len());
-        let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
-            let is_low = found.is_some() && row.is_lower_bound(&it.formula);
+        let measures = report.measures.iter().zip(&row.measures).enumerate().map(|(at, (it, found))| {
+            let is_low = found.is_some() && row.measures_at_least.contains(&at);
             let star = star(found.is_some() && !is_low && is_partial(&row.lacks));
             format!("{}{}{star}", at_least(is_low), measure(&it.formula, *found, ""))
         });
@@ -236,15 +236,16 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
 
 /// Names the arithmetic that is on lower bounds, and is not one itself.
 fn off_either_way(report: &ReleaseReport) -> Option<String> {
-    let is_off = |Measure { formula, .. }: &&Measure| {
+    let is_off = |(place, Measure { formula, .. }): &(usize, &Measure)| {
         let Formula::Arithmetic(term) = formula else { return false };
         report.rows.iter().chain(&report.totals).any(|row| {
             let is_low = |at: usize| row.estimates.get(at).is_some_and(|it| it.at_least);
-            !row.is_lower_bound(formula)
+            !row.measures_at_least.contains(place)
                 && term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_low(*at)))
         })
     };
-    let names: Vec<_> = report.measures.iter().filter(is_off).map(|it| output::one_line(&it.name)).collect();
+    let names: Vec<_> =
+        report.measures.iter().enumerate().filter(is_off).map(|(_, it)| output::one_line(&it.name)).collect();
     (!names.is_empty()).then(|| {
         format!("Worked out from lower bounds, so the truth may be larger or smaller: {}.", names.join(", "))
     })

@@ -182,6 +182,8 @@ fn with_the_provider(site: &Site, tests: &str) {
         ("PROVIDER_CHAIN", &chain),
         ("PROVIDER_KEY", &key),
         ("NODE_EXTRA_CA_CERTS", &root),
+        ("TALLY", crate::site::TALLY),
+        ("TALLY_DIR", &site.path("tally-local").display().to_string()),
     ];
     in_a_browser(tests, &settings);
 }

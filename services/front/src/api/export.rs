@@ -403,7 +403,7 @@ fn sources(job: &Job) -> Vec<Source> {
 fn may_be_lower_bound(formula: &Formula) -> bool {
     match formula {
         Formula::Hourly { .. } => true,
-        Formula::Arithmetic(term) => term.rises_with_counts(),
+        Formula::Arithmetic(term) => term.rises_with_counts(&|_| true),
         Formula::Ratio { .. } | Formula::Percentile { .. } => false,
     }
 }

@@ -132,8 +132,8 @@ fn numbers<'a>(report: &'a ReleaseReport, row: &'a LabelledRow) -> impl Iterator
         (&*column.name, numbers.map(|it| it as f64).collect())
     });
     let measures = report.measures.iter().zip(&row.measures);
-    counts.chain(measures.filter_map(|(measure, it)| {
-        let at_least = row.is_lower_bound(&measure.formula).then_some(1.0);
+    counts.chain(measures.enumerate().filter_map(|(at, (measure, it))| {
+        let at_least = row.measures_at_least.contains(&at).then_some(1.0);
         it.map(|it| (&*measure.name, [it.value, it.low, it.high].into_iter().chain(at_least).collect()))
     }))
 }

@@ -52,7 +52,23 @@ impl ReleaseReport {
             let selected = row.measures.iter().zip(&notes.measures).filter(|(_, it)| !notes.is_hidden(it));
             let derived = notes.derived.iter().map(|(_, term)| work_out(term));
             row.measures = selected.map(|(found, _)| *found).chain(derived).collect();
-            let is_low = |at: &usize| row.is_lower_bound(&self.measures[*at].formula);
+            let is_cut = |column: &usize| row.estimates.get(*column).is_some_and(|it| it.at_least);
+            let weights = Released {
+                dimensions: &self.dimensions,
+                labels: &row.labels,
+                count: &|_| None,
+                measure: &|_| None,
+            };
+            let is_not_negative =
+                |it: &Term| !is_summed(&it) && weights.work_out(it).is_some_and(|it| it.value >= 0.0);
+            let is_low = |at: &usize| match &self.measures[*at].formula {
+                Formula::Hourly { column, .. } => is_cut(column),
+                Formula::Arithmetic(term) => {
+                    term.nodes().iter().any(|it| matches!(it, Term::Count(at) if is_cut(at)))
+                        && term.rises_with_counts(&is_not_negative)
+                }
+                _ => false,
+            };
             row.measures_at_least = (0..self.measures.len()).filter(is_low).collect();
             if passes { ranked.push((ranks, row)) } else { self.left_out.push(row) }
         }

@@ -407,6 +407,35 @@ mod tests {
     }
 
     #[test]
+    fn a_multiple_of_a_lower_bound_is_one_unless_its_weight_may_be_negative() {
+        for (number, expected) in [
+            ("n * IF(k = 2, 20, 5)", [true, true]),
+            ("n * CASE WHEN k < 0 THEN 0.5 WHEN k = 2 THEN 3 END", [true, true]),
+            ("n / (24 * 60)", [true, true]),
+            ("n / (1 / 8)", [true, true]),
+            ("IF(k = 2, n, 2 * n)", [true, true]),
+            ("n * k", [false, true]),
+            ("n * IF(k = 2, -20, -5)", [false, false]),
+            ("n * (1 - 5)", [false, false]),
+            ("(n - 900) * (n - 900)", [false, false]),
+            ("IF(n > 5, 1, n)", [false, false]),
+            ("9 / n", [false, false]),
+        ] {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1) \
+                 k, COUNT(*) AS n, {number} FROM warnings GROUP BY k"
+            );
+            let schema = "column = [{ name = 'k', of = 'phone', from = -1, to = 2 }]".parse().unwrap();
+            let job = query::compile("a", &sql, &schema, Slot(0)).unwrap();
+            let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+            let rows = [0, 3].map(|at: u64| Row { cohort: at.into(), values: vec![400, 600] }).into();
+            let release = Release { salt: Hash::default(), job: job.id(), slots: Day(0).slots(), rows };
+            let rows = label(&job, &domains, &release, Hash::default(), Context::default()).unwrap().rows;
+            assert_eq!([0, 1].map(|at| rows[at].measures_at_least == [0]), expected, "{number}");
+        }
+    }
+
+    #[test]
     fn measures_that_would_take_a_front_too_long_are_refused_and_never_worked_out() {
         let percentile = |buckets| Formula::Percentile {
             quantile: 0.5,

@@ -81,6 +81,13 @@ impl Provider {
         }))
     }
 
+    /// Starts with the keys that an `earlier` one fetched, if it had the same issuer and authorities. They are no fresher for that.
+    pub fn take_keys_of(&self, earlier: &Self) {
+        if (&self.config.issuer, &self.config.ca) == (&earlier.config.issuer, &earlier.config.ca) {
+            *self.published.lock().expect("no holder panics") = earlier.current();
+        }
+    }
+
     /// Whose `token` is.
     pub async fn identify(&self, token: &str) -> Result<Person, Problem> {
         let header = jsonwebtoken::decode_header(token)
