@@ -34,6 +34,7 @@ Where a later decision replaced part of a page, this index says so.
 - [The recovery secret](the-recovery-secret.md)
 - [Issuing tokens](issuing-tokens.md). Replaced in part (daily tokens and the register's file): see [tokens-for-a-run-of-days](tokens-for-a-run-of-days.md).
 - [Verdicts on late uploads](verdicts-on-late-uploads.md)
+- [Verdicts that need no key](verdicts-without-a-key.md)
 - [One table of ids](one-table-of-ids.md)
 - [Spending a token once](spending-tokens.md). Replaced in part (the two sets of ids): see [one-table-of-ids](one-table-of-ids.md).
 - [One lineup a day](one-lineup-a-day.md)
@@ -180,6 +181,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Numbers that no release holds](numbers-that-no-release-holds.md)
 - [The console draws what it is given](the-console-draws-what-it-is-given.md)
 - [The work that CI refused](the-refused-work.md)
+- [A cold start consults the witnesses](a-cold-start-consults-the-witnesses.md)
 - [What a row lacks](what-a-row-lacks.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
@@ -680,6 +682,9 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD21: the console's audit command accused an honest log](bug-kd21-the-audit-command-accused-an-honest-log.md)
 - [KD22: after years, a list of releases timed out](bug-kd22-a-list-of-releases-timed-out.md)
 - [KD3, JN6: an action over three hours after its warning was never counted](bug-kd3-late-actions.md)
+- [KD10, JN1: events that had not counted were given up after seven days](bug-kd10-carried-for-only-seven-days.md)
+- [KD11, KD12 and others: what a phone cannot keep or know](bug-kd11-what-a-phone-cannot-keep.md)
+- [A column named `companion` gave Kotlin that did not compile](bug-kotlin-companion.md)
 - [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
 - [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
 - [LG2, DL6, RS10: slow witnesses stopped revocations, releases and the import](bug-lg2-slow-witnesses.md)
@@ -689,6 +694,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [LG7, DL8, JN12, RS6, RS7, RS2, RS15, RS19: old role tokens came back](bug-lg7-old-role-tokens-came-back.md)
 - [RS6, JN12, KD8, JN13: revocations waited for the log](bug-rs6-kd8-revocations-waited-for-the-log.md)
 - [KD1, JO1, JN3: links between servers were plain HTTP](bug-kd1-links-were-plain-http.md)
+- [OP50 to OP53, OP55: what TLS and its upgrade broke](bug-op50-what-tls-broke.md)
 - [KD30, JN24, JO6, A35: smaller gaps in privacy](bug-kd30-jn24-jo6-a35-smaller-gaps-in-privacy.md)
 - [ED9, JO10: strangers' connections](bug-ed9-jo10-strangers-connections.md)
 - [RS14: an old `admin/` dropped the marks of lost machines](bug-rs14-an-old-folder-dropped-marks.md)
@@ -733,10 +739,19 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RS16: a dead group that was drained took two more days with it](bug-rs16-a-dead-group-took-later-hours.md)
 - [RS17: on the last endorsed day, the lead went round and no slow draft ended](bug-rs17-the-lead-went-round-during-a-sort.md)
 - [RS18: the import took its endorsers from one replica's old file](bug-rs18-the-import-took-an-old-files-endorsers.md)
+- [JN11: the log's key can sign one size twice](bug-jn11-one-size-signed-twice.md)
+- [K8's rest: a spent token is forgotten with its group's disks](bug-k8-a-spent-token-is-forgotten.md)
+- [KD23: a far larger fleet was thought to lose a large job's release](bug-kd23-a-large-fleet-gives-up-no-release.md)
+- [KD32: openraft has fixes that are in no release](bug-kd32-unreleased-fixes-in-openraft.md)
 - [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)
 - [RC8: on nodes, receipts do await witnesses, once two keepers have restarted](bug-rc8-receipts-await-witnesses-after-keepers-restart.md)
+- [LG12, LG9, KD27, JO5: whose clocks may move witnessed time](bug-lg12-whose-clocks-move-time.md)
+- [RC52: nodes that were added again lost an hour to the last triple's open segments](bug-rc52-the-last-triples-open-segments.md)
+- [DL11: one build's enclave stopped another's uploads](bug-dl11-one-builds-enclave-stopped-another.md)
+- [LG6, RC54, RC12, RC50: proposers that called out of turn, or kept the lead](bug-lg6-proposers-and-their-turns.md)
+- [KD18: after a power cut, a silent node holds up releases](bug-kd18-a-silent-node-holds-up-releases.md)
 - [RC10: late retries for a far triple get no verdict while over 64 pages are in use](bug-rc10-no-verdict-from-a-far-triple.md)
 - [RC11: one proposer's fast clock makes a lost seal take hours that have not begun](bug-rc11-a-fast-clock-dates-a-lost-seal.md)
 - [AP16. An older model that is still offered keeps the room that the newest needs](bug-ap16-an-older-model-keeps-the-room.md)

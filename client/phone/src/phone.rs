@@ -8,7 +8,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use protocol::{Day, Receipt, Slot};
-use tlog::Checkpoint;
+use tlog::{Checkpoint, Hash};
 
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
@@ -42,6 +42,8 @@ pub struct Phone<S> {
     pub(crate) known: Arc<Known>,
     pub(crate) waiting: Option<Box<Waiting>>,
     pub(crate) fates: Vec<(Slot, Fate)>,
+    /// The hash of the account's name, if the app has given that.
+    pub(crate) account: Option<Hash>,
 }
 
 impl<S: Storage> Phone<S> {
@@ -85,6 +87,7 @@ impl<S: Storage> Phone<S> {
             known,
             waiting: None,
             fates: Vec::new(),
+            account: None,
         };
         let is_updated = phone.state.adopt_schema(&phone.config);
         phone.agree_with(mark);
@@ -170,9 +173,12 @@ impl<S: Storage> Phone<S> {
         if !self.state.names_domains {
             changes.iter_mut().for_each(|change| change.wipe_domains(&self.config));
         }
-        if let Some((offset, block)) = self.free_blocks.block_for(&changes) {
-            File::State.overwrite(&mut self.storage, offset, block)?;
-            self.free_blocks.use_first();
+        if let Some(block) = self.free_blocks.block_for(&changes) {
+            if self.free_blocks.needs_sync {
+                File::State.overwrite(&mut self.storage, 0, Bytes::new())?;
+            }
+            File::State.overwrite(&mut self.storage, block.offset, block.bytes.clone())?;
+            self.free_blocks.add(block);
             self.state.apply(changes, &self.config);
         } else {
             let config = self.config.clone();
@@ -226,8 +232,8 @@ impl<S: Storage> Phone<S> {
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
-    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, if that
-    /// answers a job which reads domains. To drop only one that names a domain would tell the operator so (P7).
+    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it never again sends an upload that has no receipt, if that
+    /// answers a job which reads domains, and only asks whether it counted. To stop only one that names a domain would tell the operator so (P7).
     ///
     /// Turning it off takes effect at once even if a write fails, and on a full disk it outlasts a restart. After an error the
     /// old domains may still be on the disk, though they are never sent; call again until it succeeds.
@@ -246,7 +252,9 @@ impl<S: Storage> Phone<S> {
             self.state.names_domains = was_on || unmarked.is_ok();
             return unmarked;
         }
-        let dropped = self.state.pending.take_if(|_| was_on && self.state.may_send_domains);
+        let must_stop = was_on && self.state.may_send_domains;
+        self.state.pending.iter_mut().filter(|_| must_stop).for_each(|pending| pending.withhold());
+        let dropped = self.state.pending.take_if(|pending| must_stop && !pending.may_have_left);
         config.in_fixed_time(STATE_TIME, |_| {
             self.state.names_domains = false;
             self.state.keep_to_consent(&config);
@@ -361,7 +369,7 @@ impl<S: Storage> Phone<S> {
     /// The upload that awaits its receipt. However often these bytes are sent, they count once. But whoever has sent them must not
     /// call [`resume_unsent`](Self::resume_unsent), or send them after it: the phone would carry their events, which would count twice.
     pub fn pending(&self) -> Option<&Bytes> {
-        self.state.pending.as_ref().map(|pending| &pending.upload)
+        self.state.pending.as_ref()?.bytes()
     }
 
     /// What the pending upload holds, if the phone was [told to keep that](Config::disclosing).
@@ -501,6 +509,7 @@ impl Clone for Phone<MemoryStorage> {
             known: self.known.clone(),
             waiting: None,
             fates: self.fates.clone(),
+            account: self.account,
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Writes are signed with a key that the log's key has certified, and answers with the keeper's own. So a stranger can
 //! store nothing, a keeper can make nothing up, and one keeper cannot pass for two.
 
+use std::time::Duration;
+
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use platform::Seed;
 use serde::{Deserialize, Serialize};
@@ -71,12 +73,36 @@ pub struct Request {
     nonce: Hash,
 }
 
-/// Its answer.
+/// Its answer. A [`Contact`] follows, unless the keeper is an older one.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
     held: Write,
     signature: Vec<u8>,
 }
+
+/// What a keeper has said of a register.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// What is on its disk.
+    pub watermark: Watermark,
+    /// When the group last wrote it.
+    pub contact: Contact,
+}
+
+/// When the group last told a keeper's present process the watermark that it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    /// The process has it only from its disk, which may be an old copy.
+    #[default]
+    Never,
+    /// Longer ago than [`RECENT`].
+    Earlier,
+    /// Within that time, so the writer may still be running.
+    Recent,
+}
+
+/// A group's leader writes its watermark at least twice in this time, even if it has not moved.
+pub const RECENT: Duration = Duration::from_millis(2500);
 
 /// Signs a keeper's answers.
 pub struct Answerer(Ed25519KeyPair);

@@ -7,7 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, StatusCode, Version, header::CONNECTION};
+use http::{
+    HeaderValue, Method, Request, StatusCode, Version,
+    header::{CACHE_CONTROL, CONNECTION},
+};
 use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
 use serving::{Backlog, Drain, Outcomes, RequestBody, Shed, Site, is_read, refusal};
 use transport::{Health, Metrics, Problem, read_body};
@@ -50,6 +53,9 @@ impl Site for Phones {
             (&Method::POST, ohttp_codec::PATH) => {
                 (Box::pin(self.encapsulated(request.into_body())).await, false)
             }
+            (method, path) if is_read(method) => {
+                return self.drain.last_if_begun(Box::pin(self.inquire(path)).await.unwrap_or_else(refusal));
+            }
             _ => return refusal(reads::no_such_path()),
         };
         // Anyone can send an upload for an unknown offer, so those are kept apart from the refusals that page.
@@ -70,7 +76,8 @@ impl Site for Phones {
             answer.extensions_mut().insert(Shed);
             return Some(answer);
         }
-        is_read(request.method())
+        let is_inquiry = request.uri().path().starts_with(digests::PATH) && !request.body().is_unwelcome();
+        (is_read(request.method()) && !is_inquiry)
             .then(|| reads::with_lifetime(request.uri().path(), self.read(request).unwrap_or_else(refusal)))
     }
 }
@@ -136,6 +143,14 @@ impl Phones {
             catalog.offer(&header.offer).and(catalog.key(&header.key)).ok_or_else(unknown_offer)?.0.group
         };
         Ok(self.bundles.submit(group, upload))
+    }
+
+    /// The only read that reaches a front. It names no more than the retry that came just before it.
+    async fn inquire(&self, path: &str) -> Result<Response, Problem> {
+        let inquiry = digests::Inquiry::parse(path).ok_or_else(reads::no_such_path)?;
+        let mut answer = Response::new(self.fronts.inquire(inquiry).await?);
+        answer.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        Ok(answer)
     }
 
     async fn encapsulated(&self, body: RequestBody) -> Result<Response, Problem> {

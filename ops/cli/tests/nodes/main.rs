@@ -6,7 +6,9 @@ mod counting;
 mod disks;
 mod draining;
 mod fleets;
+mod inquiries;
 mod keys;
+mod losses;
 mod metrics;
 mod one_by_one;
 mod operating;
@@ -18,6 +20,7 @@ mod receipts;
 mod refilling;
 mod removing;
 mod replaced;
+mod rollbacks;
 #[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
 #[path = "../fleet/run.rs"]
 mod run;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Context, Doubt, EnclaveState, History, Kept, State,
+    digests::{self, Digests},
     keys::{HeldKey, SealingKeys},
     outages::StoredOutages,
     releases::HeldDraft,
@@ -52,6 +53,8 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         history: state.history.clone(),
         outages: StoredOutages::new(state.is_in_outage),
     };
+    // Earlier releases pass over whatever follows the outline.
+    let outline = (outline, state.witnessed.clone());
     parts.insert(0, part(format!("{OUTLINE}{}", hex::encode(encode(&state.needed_keys()))), false, outline));
     parts.extend(state.kept.parts());
     if let Some((inside, key)) = state.inside.as_ref().zip(state.sealing_key()) {
@@ -59,14 +62,22 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         let failing =
             |error| vec![Part { role: "sealed".into(), frozen: false, bytes: Box::new(|| Err(error)) }];
         parts.extend(inside.parts(key).unwrap_or_else(failing));
+        // Just before the enclave's manifest, where a host of an earlier release passes over them.
+        parts.splice(parts.len() - 1..parts.len() - 1, state.digests.parts());
     }
     parts
 }
 
 pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<State> {
-    let mut parts = parts.into_iter().filter(|(role, _)| !Kept::is_role(role));
-    let outline: Outline = value_of(parts.next())?;
+    let (mut index, parts): (Vec<_>, Vec<_>) =
+        parts.into_iter().partition(|(role, _)| role == digests::INDEX);
+    let mut parts = parts.into_iter().filter(|(role, _)| !Kept::is_role(role) && !Digests::is_page(role));
+    let (_, first) = parts.next().ok_or(io::Error::other("its outline is missing"))?;
+    let (outline, rest): (Outline, _) = postcard::take_from_bytes(&first).map_err(io::Error::other)?;
     let mut state = State::new(context);
+    if !rest.is_empty() {
+        state.witnessed = postcard::from_bytes(rest).map_err(io::Error::other)?;
+    }
     for _ in 0..outline.entry_parts {
         value_of::<Vec<Bytes>>(parts.next())?.into_iter().for_each(|entry| drop(state.catalog.push(entry)));
     }
@@ -81,6 +92,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result
         outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
     state.minted_today = outline.minted_today;
     state.kept = outline.kept;
+    state.digests = if index.is_empty() { Digests::default() } else { value_of(index.pop())? };
     state.doubt = outline.doubt;
     state.history = outline.history;
     state.is_in_outage = outline.outages.is_in_outage();
