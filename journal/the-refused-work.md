@@ -26,7 +26,7 @@ To land it whole would have added features that no independent test had seen, to
 - A replacement node cannot get an upgraded build if the ledger has lost its binary.
 - A keeper is ready before each writer has learnt of its restart.
 - A rate for each phone-day reads high, unmarked, if apps run only with a network.
-- Arithmetic on lower bounds has no mark of its own in exports and Prometheus.
+- Arithmetic on lower bounds had no mark of its own in exports and Prometheus. [It has now](bug-ap56-a-multiple-lost-its-mark.md).
 - On nodes, the simulator's seed 11615 failed there. It was not played here.
 
 ## Bugs that it shows, and that were fixed later

@@ -6,7 +6,7 @@ import { writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { setTimeout } from "node:timers/promises";
 
-import { PATIENCE_MS, api, browse, inspect, link, open, origin, see, tally } from "./browser.js";
+import { PATIENCE_MS, api, browse, inspect, open, origin, see, tally } from "./browser.js";
 
 const { TALLY, TALLY_DIR, PATH } = process.env;
 const rowOf = (page, name) => page.getByRole("row").filter({ has: page.getByRole("rowheader", { name }) });

@@ -410,7 +410,7 @@ mod tests {
     fn a_multiple_of_a_lower_bound_is_one_unless_its_weight_may_be_negative() {
         for (number, expected) in [
             ("n * IF(k = 2, 20, 5)", [true, true]),
-            ("n * CASE WHEN k < 0 THEN 0.5 WHEN k = 2 THEN 3 END", [true, true]),
+            ("n * CASE WHEN k < 0 THEN 4 WHEN k = 2 THEN 3 END", [true, true]),
             ("n / (24 * 60)", [true, true]),
             ("n / (1 / 8)", [true, true]),
             ("IF(k = 2, n, 2 * n)", [true, true]),
