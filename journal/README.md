@@ -741,6 +741,9 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [K8's rest: a spent token is forgotten with its group's disks](bug-k8-a-spent-token-is-forgotten.md)
 - [KD23: a far larger fleet was thought to lose a large job's release](bug-kd23-a-large-fleet-gives-up-no-release.md)
 - [KD32: openraft has fixes that are in no release](bug-kd32-unreleased-fixes-in-openraft.md)
+- [RS50: a fenced start trusted restored keepers](bug-rs50-a-fenced-start-trusted-restored-keepers.md)
+- [RS51: a forged entry gave up a release that was served](bug-rs51-a-forged-entry-gave-up-a-release.md)
+- [RS53: a stale write made a restored keeper vouch](bug-rs53-a-stale-write-made-a-keeper-vouch.md)
 - [RS20: no command could read a group's copy of the log](bug-rs20-no-command-read-a-groups-log.md)
 - [RS3: an import on empty disks dropped groups, tokens and columns](bug-rs3-an-import-on-empty-disks-dropped-the-settings.md)
 - [RS30: two ways out of a restore blocked each other](bug-rs30-two-ways-out-blocked-each-other.md)

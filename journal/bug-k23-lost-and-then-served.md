@@ -32,4 +32,4 @@ So `tally release give-up` asks every front, the ledger and each release's group
 
 **Test.** `k23_*`, in `accidents`.
 
-**Cost.** It takes a command, which `tally status` names. It is final, even if a disk with the numbers turns up later.
+**Cost.** It takes a command, which `tally status` names. If a disk with the numbers turns up later, [they are served after all](bug-rs51-a-forged-entry-gave-up-a-release.md).

@@ -19,4 +19,4 @@ By reading, the argument holds: the two disks that answer are the same in both s
 
 ## A fix was possible
 
-The argument holds only for a rule that goes by the group's disks. [A cold start now consults the witnesses](a-cold-start-consults-the-witnesses.md). The tests are `v8_*`, in `accidents`.
+The argument holds only for a rule that goes by the group's disks. [A cold start now consults the witnesses](a-cold-start-consults-the-witnesses.md). That helps [only if two of them have kept running](bug-rs50-a-fenced-start-trusted-restored-keepers.md). The tests are `v8_*`, in `accidents`.

@@ -10,7 +10,7 @@ use transport::{Bytes, Client, Method, PlainText, StatusCode};
 use crate::{
     AcceptorState, AddEntries, Error, Held, MAX_PAGE_BYTES, Proposal, Watermark, WatermarkWriter, bad_answer,
     endpoint::Endpoint,
-    watermarks::{Answer, Holding},
+    watermarks::{Answer, Challenge, Holding},
 };
 
 /// Bounds what the issuer can make a keeper keep: three times what 40 million accounts need, with their tags.
@@ -112,12 +112,24 @@ impl Keeper {
         watermark: Watermark,
         replaces: Option<Watermark>,
     ) -> Result<Holding, Error> {
-        let request = writer.request(watermark, replaces);
+        self.write_watermark_after(None, writer, watermark, replaces).await
+    }
+
+    /// The same, by a replica that has caught up with its group since it saw the keeper's `challenge`.
+    pub async fn write_watermark_after(
+        &self,
+        challenge: Option<Challenge>,
+        writer: &WatermarkWriter,
+        watermark: Watermark,
+        replaces: Option<Watermark>,
+    ) -> Result<Holding, Error> {
+        let request = writer.request(watermark, replaces).repeating(challenge);
         let body = postcard::to_stdvec(&request).expect("bytes and numbers always encode");
         let response = self.endpoint.call(Method::POST, "watermark", body.into()).await?.ok()?;
         let (answer, rest): (Answer, _) = postcard::take_from_bytes(&response.body).map_err(bad_answer)?;
         let watermark = answer.verify(&self.key, &request).map_err(bad_answer)?;
-        Ok(Holding { watermark, contact: postcard::from_bytes(rest).unwrap_or_default() })
+        let (contact, challenge) = postcard::from_bytes(rest).ok().unzip();
+        Ok(Holding { watermark, contact: contact.unwrap_or_default(), challenge })
     }
 
     /// Whether a server answers at its address.

@@ -73,7 +73,7 @@ pub struct Request {
     nonce: Hash,
 }
 
-/// Its answer. A [`Contact`] follows, unless the keeper is an older one.
+/// Its answer. A [`Contact`] and a [challenge](Holding::challenge) follow, unless the keeper is an older one.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
     held: Write,
@@ -87,7 +87,12 @@ pub struct Holding {
     pub watermark: Watermark,
     /// When the group last wrote it.
     pub contact: Contact,
+    /// Drawn by the keeper's process. Its contact begins only with a write that repeats this, since any other may be an old one.
+    pub challenge: Option<Challenge>,
 }
+
+/// See [`Holding::challenge`]. It is repeated as the start of a request's nonce.
+pub type Challenge = [u8; 8];
 
 /// When the group last told a keeper's present process the watermark that it holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +174,16 @@ impl Request {
     /// Whether `log` has certified the key of its register.
     pub fn is_certified_by(&self, log: &VerifierKey) -> bool {
         Ed25519.is_valid(log.public_key(), &message(CERTIFICATE, &self.register.key), &self.certificate)
+    }
+
+    /// Whether it was made after the keeper's process had shown `challenge`.
+    pub fn repeats(&self, challenge: &Challenge) -> bool {
+        self.nonce.0.starts_with(challenge)
+    }
+
+    pub(crate) fn repeating(mut self, challenge: Option<Challenge>) -> Self {
+        challenge.iter().for_each(|it| self.nonce.0[..it.len()].copy_from_slice(it));
+        self
     }
 
     fn answered_with(&self, held: &Write) -> Vec<u8> {

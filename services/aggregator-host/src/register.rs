@@ -41,7 +41,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use transport::StatusCode;
-use witness_client::{Error, Keeper, Seat, WatermarkWriter, watermarks::Contact};
+use witness_client::{
+    Error, Keeper, Seat, WatermarkWriter,
+    watermarks::{Challenge, Contact},
+};
 
 pub(crate) use self::record::Record;
 use self::record::unsealed;
@@ -85,6 +88,8 @@ struct Heard {
     held: Option<Watermark>,
     /// When it had been told that.
     contact: Contact,
+    /// What a write must repeat, while its process has had no contact.
+    challenge: Option<Challenge>,
     /// When it first gave that answer.
     held_since: Option<Instant>,
     /// When the call began that it last answered.
@@ -226,15 +231,17 @@ async fn keep_at(node: &Node, witness: usize) {
 /// Returns whether the witness now holds a watermark of our generation.
 async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Result<bool, Setback> {
     let register = &node.register;
-    let Heard { held, held_since, .. } = register.heard.borrow()[witness];
+    let Heard { held, held_since, challenge, .. } = register.heard.borrow()[witness];
     let is_empty = held.is_some_and(is_blank);
     let (ours, replaces) = match wanted.zip(held) {
-        Some((wanted, held)) if wanted.generation == held.generation && !held.covers(wanted) => {
+        Some((wanted, held))
+            if challenge.is_none() && wanted.generation == held.generation && !held.covers(wanted) =>
+        {
             (wanted, Some(held))
         }
         _ => {
             let is_ready = node.replica.read(State::awaits_ledger) == Ok(false);
-            if is_ready && is_empty {
+            if is_ready && (is_empty || challenge.is_some()) {
                 node.replica.barrier().await?;
             }
             // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
@@ -264,10 +271,15 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
     let is_spared = held.is_some_and(|held| held.covers(ours)) && !node.replica.leads();
     let (written, replaces) = if only_asks || is_spared { (blank(), None) } else { (ours, replaces) };
     let asked_at = Instant::now();
-    let write =
-        register.witnesses[witness].write_watermark(&register.writer, sent(written), replaces.map(sent));
+    let write = register.witnesses[witness].write_watermark_after(
+        challenge,
+        &register.writer,
+        sent(written),
+        replaces.map(sent),
+    );
     let answer = write.await;
     let contact = answer.as_ref().map_or(Contact::Never, |it| it.contact);
+    let challenge = answer.as_ref().ok().and_then(|it| it.challenge).filter(|_| contact == Contact::Never);
     let answer = answer.map(|it| received(it.watermark));
     if matches!(&answer, Err(Error::Refused(why)) if why.status == StatusCode::CONFLICT) && replaces.is_some()
     {
@@ -291,7 +303,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble = answer.as_ref().err().map(ToString::to_string).or(trouble.map(Into::into));
         if let Ok(held) = answer {
             (heard.held, heard.asked_at, heard.asked_by) = (Some(held), Some(asked_at), ours.generation);
-            (heard.took, heard.contact) = (asked_at.elapsed(), contact);
+            (heard.took, heard.contact, heard.challenge) = (asked_at.elapsed(), contact, challenge);
             heard.holds_nothing_later = comes_after == Ok(true);
             heard.held_since = if is_news { Some(Instant::now()) } else { held_since };
         }

@@ -16,7 +16,7 @@ use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{Problem, StatusCode};
 use witness_client::{
     DiskProblems, KeeperSetup,
-    watermarks::{Answer, Answerer, Contact, MAX_MESSAGE_BYTES, Name, RECENT, Request, Write},
+    watermarks::{Answer, Answerer, Challenge, Contact, MAX_MESSAGE_BYTES, Name, RECENT, Request, Write},
 };
 
 use crate::BODY_TIMEOUT;
@@ -29,6 +29,7 @@ const FOLDER: &str = "watermarks";
 struct WatermarkStore {
     log: VerifierKey,
     key: Answerer,
+    challenge: Challenge,
     folder: Arc<DataFolder>,
     problems: DiskProblems,
     /// What is known to be synced. Each has its own lock, so that no group waits for another's write.
@@ -60,6 +61,7 @@ impl WatermarkStore {
         Ok(Self {
             log: log.clone(),
             key: Answerer::new(seed),
+            challenge: *platform::Seed::generate().bytes().first_chunk().expect("a seed is longer"),
             folder,
             problems: problems.clone(),
             synced: Mutex::default(),
@@ -67,13 +69,15 @@ impl WatermarkStore {
     }
 
     /// Takes the write if it supersedes what is held, and answers with what is then on the disk.
-    async fn exchange(&self, request: Request) -> Result<(Answer, Contact), Problem> {
+    async fn exchange(&self, request: Request) -> Result<(Answer, Contact, Challenge), Problem> {
         let mut synced = self.register_for(&request).await?.lock_owned().await;
         let (folder, problems, write) = (self.folder.clone(), self.problems.clone(), request.write.clone());
         let file = format!("{}-{}", hex::encode(request.register.key), request.register.group);
+        let is_in_contact =
+            request.repeats(&self.challenge) || synced.as_ref().is_some_and(|it| it.told_at.is_some());
         // The lock goes with the work, so a caller that hangs up cannot part the comparison from the write.
         let work = move || -> Result<Option<Synced>> {
-            let told = write.replaces.and(Some(write.watermark));
+            let told = write.replaces.and(Some(write.watermark)).filter(|_| is_in_contact);
             let told_at = |held: &Write| (told == Some(held.watermark)).then(Instant::now);
             let before = match &mut *synced {
                 Some(held) if !write.supersedes(held.write.watermark) => {
@@ -103,7 +107,7 @@ impl WatermarkStore {
             Some(at) if at.elapsed() < RECENT => Contact::Recent,
             Some(_) => Contact::Earlier,
         };
-        Ok((self.key.answer(&request, held.write), contact))
+        Ok((self.key.answer(&request, held.write), contact, self.challenge))
     }
 
     async fn register_for(&self, request: &Request) -> Result<Arc<Mutex<Option<Synced>>>, Problem> {

@@ -84,11 +84,11 @@ fn of_job(state: &State, shelves: &Shelves, job: &Hash) -> Vec<Missing> {
             ReleaseStatus::Ready(keys) if coordinator(*job, release.slots, &keys).is_none() => Why::Lost,
             ReleaseStatus::Ready(_) => Why::NotDrafted,
             ReleaseStatus::Lost | ReleaseStatus::Unaffordable => Why::Lost,
-            ReleaseStatus::Charged(entry) if given_up::is_logged(&state.catalog, &entry) => Why::Lost,
             ReleaseStatus::Charged(entry) if entry.is_too_large => Why::TooLarge,
             ReleaseStatus::Charged(entry) if shelves.has(Visibility::Private, entry.numbers) => {
                 return None;
             }
+            ReleaseStatus::Charged(entry) if given_up::is_logged(&state.catalog, &entry) => Why::Lost,
             ReleaseStatus::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Stranded,
             ReleaseStatus::Charged(_) => Why::NotStored,
         };

@@ -68,3 +68,20 @@ async fn k23_a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost
     .await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rs51_no_entry_gives_up_a_release_whose_numbers_are_there() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    let release = eventually("the charge", async || {
+        let charged = stage.log().await?.jobs()[&stage.hourly].releases.get(&hours(1, 1)).copied();
+        charged.ok_or(anyhow::anyhow!("it is not shown"))
+    });
+    let (entry, ledger) =
+        ([ledger_client::given_up::entry(&release.await)], stage.cluster.deployment().ledger().unwrap());
+    eventually("the entry", async || ledger.append(&entry).await).await;
+    stage.go_to(4).await;
+    stage.assert_whole(1).await;
+}

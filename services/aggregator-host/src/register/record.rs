@@ -47,6 +47,12 @@ impl Record {
         if answers.iter().any(|it| is_blank(it.held)) {
             return Err(format!("one of the {kept_by} has lost its register").into());
         }
+        if answers.iter().filter(|it| is_vouched_for(it.held, it.contact)).count() + quorum <= witnesses.len()
+        {
+            return Err(
+                format!("most {kept_by} have restarted too, and their disks may be old copies").into()
+            );
+        }
         if answers.iter().any(|it| it.contact == Contact::Recent) {
             return Err(format!("an earlier start has only just written to the {kept_by}").into());
         }

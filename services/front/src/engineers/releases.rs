@@ -158,9 +158,6 @@ impl Shared {
         &self,
         entry: &ReleaseEntry,
     ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
-        if self.read(|catalog| Ok(given_up::is_logged(catalog, entry)))? {
-            return Ok(Err(ReleaseStanding::Lost));
-        }
         // A copy that is kept in memory is shared, and has been counted already.
         let (blob, _turn) = match self.blobs.kept_copy(Visibility::Private, &entry.numbers) {
             Some(blob) => (Some(blob), None),
@@ -170,6 +167,9 @@ impl Shared {
             }
         };
         Ok(match blob {
+            None if self.read(|catalog| Ok(given_up::is_logged(catalog, entry)))? => {
+                Err(ReleaseStanding::Lost)
+            }
             // Not `lost` yet, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
             None => Err(ReleaseStanding::Pending),
             Some(blob) if !self.is_attested(entry, blob.clone()).await? => {

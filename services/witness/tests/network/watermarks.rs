@@ -74,20 +74,17 @@ async fn an_empty_register_refuses_a_write_that_names_a_watermark_to_replace() {
 }
 
 #[tokio::test]
-async fn a_keeper_vouches_only_for_what_the_group_has_told_its_present_process() {
-    let (mut rig, writer) = (Rig::new().await, certified_key().writer(0));
-    let (ask, write) = ((at(0, 0), None), (at(1, 5), Some(at(0, 0))));
-    let (behind, refresh) = ((at(1, 4), Some(at(1, 3))), (at(1, 5), Some(at(1, 5))));
-    for life in [[(ask, false), (write, true), (ask, true)], [(behind, false), (refresh, true), (ask, true)]]
-    {
+async fn rs53_a_keeper_vouches_only_for_a_write_that_was_made_for_its_present_process() {
+    let (mut rig, writer, mut stale) = (Rig::new().await, certified_key().writer(0), None);
+    for batches in [5, 6, 6] {
         rig.start(0).await;
-        for ((watermark, replaces), vouches) in [(ask, false)].into_iter().chain(life) {
-            let answer = rig.keeper(0).write_watermark(&writer, watermark, replaces).await;
-            assert_eq!(
-                answer.unwrap().contact != witness_client::watermarks::Contact::Never,
-                vouches,
-                "after {watermark:?}"
-            );
+        let keeper = rig.keeper(0);
+        let fresh = keeper.write_watermark(&writer, at(0, 0), None).await.unwrap().challenge;
+        for (challenge, vouches) in [(None, false), (stale, false), (fresh, true), (None, true)] {
+            let answer =
+                keeper.write_watermark_after(challenge, &writer, at(1, batches), Some(at(0, 0))).await;
+            assert_eq!(answer.unwrap().contact != witness_client::watermarks::Contact::Never, vouches);
         }
+        stale = fresh;
     }
 }
