@@ -62,6 +62,11 @@ impl Copies {
         *self.is_copy.borrow() == Some(false)
     }
 
+    /// What keeps it from writing, in words that follow "it waits for".
+    pub fn lacks(&self) -> Option<String> {
+        self.is_copy.borrow().is_none().then(|| "the ledger or a peer, to say that it is no copy".to_owned())
+    }
+
     /// Why it counts nothing, if it is a copy, or has not found out in a `silence`.
     pub fn problem(&self, silence: Duration) -> Option<String> {
         match *self.is_copy.borrow() {

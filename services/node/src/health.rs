@@ -11,7 +11,10 @@ use crate::{Node, counter::awaits_a_seal};
 impl Node {
     /// What keeps it from giving receipts, in words that follow "it waits for".
     fn lacks_for_receipts(&self) -> Option<String> {
-        self.lacks_membership().or_else(|| self.keys.lacks()).or_else(|| self.writing.lacks())
+        self.lacks_membership()
+            .or_else(|| self.keys.lacks())
+            .or_else(|| self.copies.lacks())
+            .or_else(|| self.writing.lacks())
     }
 
     /// What keeps it from being ready, in the same words. Its triple can spare no other machine until then.

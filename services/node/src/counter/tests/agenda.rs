@@ -29,7 +29,7 @@ fn a_count_builds_on_the_latest_checkpoint_of_its_own_day() {
     world.close(1, hours(0, 3), frozen(7));
     world.close(1, hours(3, 4), frozen(8));
     let check = Check { roots: vec![root(8), root(7)], needs: Needs::OF_A_COUNT };
-    assert_eq!(world.agenda().tasks, [count(4, &[1], Some(8)), Task::Check(check)]);
+    assert_eq!(world.agenda().tasks, [count(4, &[1], Some(8)), Task::Check(check), count(24, &[2], None)]);
     world.close(1, hours(4, 24), frozen(9));
     assert_eq!(world.agenda().tasks, [count(24, &[2], None)]);
 }
