@@ -79,19 +79,18 @@ async fn each_upload_counts_once_in_every_release_and_then_only_the_numbers_are_
     for hour in (1..6).map(|hour| hours(hour, 1)) {
         assert_eq!(stage.counted(stage.hourly, hour).await, stage.acknowledged(hour));
     }
-    for hour in [20, 40, 50] {
-        stage.set_clock(hour);
-        let has_come = |log: Catalog| (log.position().time() >= slot(hour).time()).then_some(());
-        eventually("that hour", async || stage.log().await.ok().and_then(has_come).ok_or("not yet")).await;
+    // The two hours with uploads keep a root and a page of digests each, for seven more days.
+    for (hours, kept) in [(&[20, 40, 50][..], 18 + 4), (&[71, 92, 113, 134, 155, 176, 192], 18)] {
+        crate::triple::live_through(&stage, hours.iter().copied()).await;
+        eventually("the deletion of all but those and 18 releases' numbers", async || {
+            for node in nodes(&stage) {
+                let (files, segments) = (stored(node, "files").len(), stored(node, "batches").len());
+                ensure!(files == kept && segments <= 3, "{files} files and {segments} segments are left");
+            }
+            Ok(())
+        })
+        .await;
     }
-    eventually("the deletion of all but 18 releases' numbers", async || {
-        for node in nodes(&stage) {
-            let (files, segments) = (stored(node, "files").len(), stored(node, "batches").len());
-            ensure!(files == 18 && segments <= 3, "{files} files and {segments} segments are left");
-        }
-        Ok(())
-    })
-    .await;
     assert_nothing_is_logged_twice(&stage).await;
 }
 
@@ -339,4 +338,29 @@ async fn nodes_give_back_a_release_that_the_ledger_and_the_fronts_have_lost() {
     forgetful.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
     stage.cluster.start_all().unwrap();
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Ok(numbers));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the released job's checkpoint still opens")]
+async fn known_issue_jn24_a_longer_release_keeps_the_counts_of_one_that_is_out() {
+    let stage = Stage::on_nodes().await;
+    let (job, slots) = (stage.publish(&small_job(2, 2)).await, hours(2, 2));
+    stage.publish(&Job { name: "long".into(), ..small_job(2, 46) }).await;
+    stage.go_to(2).await;
+    let key = stage.save_some().await[0].header.key;
+    for hour in [5, 20, 30] {
+        stage.go_to(hour).await;
+    }
+    assert_eq!(stage.counted(job, slots).await, stage.acknowledged(slots));
+    cut_power(nodes(&stage));
+    stage.recover().await;
+    let machine = stage.cluster.deployment().machine(&nodes(&stage)[0].node().machine);
+    let config: node::NodeConfig =
+        serde_json::from_slice(&fs::read(machine.path().join("node.json")).unwrap()).unwrap();
+    let (pass, wanted) = (
+        Pass::of(&config.peer_seed, config.token.plain_text()),
+        Wanted::Partial(PartialId { key, job, slots }),
+    );
+    eventually("its state", async || Peer::dial(&config.listen_partials, &pass, wanted).await).await;
+    panic!("the released job's checkpoint still opens");
 }
