@@ -17,3 +17,4 @@ No day's count needs another day's checkpoint, so each day now has its own line 
 
 **What is left.** The rest of that day waits for a person, as `known_issue_jn15_` shows, and stores keep all later batches meanwhile. Its later hours cannot be counted first, since a token counts where it is first met.
 To skip the section would make a release short, and to give up by a timer would lose saved uploads to a bug that could be mended.
+By reading, a section that crashes or hangs the enclave can no longer be given up, since the node ends before it can say so.

@@ -15,11 +15,15 @@ To infer the time from the replacing offer's first slot would still lose the nex
 
 The first fix missed deployments with tokens, as an independent test of it found (RS40). There the keys leave the offers only when `--now` takes effect, after the drain. The closes are now tried then too, and `mishaps::rs40_*` shows that.
 
-## The third fix
-A group that lost its disks after its drain still took the hours until it was started, and so did one whose build was retired. The command was the wrong place, since it runs once.
-Now the ledger's leader logs those closes, for every such group, as soon as a witnessed offer has replaced its key. They begin with the first slot that is over ten minutes away. The command's own closes are gone.
+**What is left.** A group that loses its disks after its drain still takes the hours until it is started, or drained again. So does one whose build is retired. `known_issue_rs16_` in `nodes` shows it.
 
-**Test.** `draining::rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour`, which failed before. A retired build has no test of its own. **Cost.** One entry for each key.
+## A third fix, which was taken back
+The ledger's leader logged those closes for every drained or retired group, as soon as a witnessed offer had replaced its key. That passed the test above.
+
+It assumed that no upload is for a slot that has not begun. That holds for Tally's phones, but groups accept any slot of an offer. An independent test (ND51) sealed one upload for a later hour, and drained the healthy group. The group answered `unused` with `lost`, and that hour and its day were lost for all groups.
+So any client could turn an ordinary drain into a loss, which is worse than the bug. By reading, the command's closes have the same flaw, but only for a group that is down.
+
+The fix can return once both cores refuse uploads for slots that have not begun. That needs care, since a group that is cut off from the ledger has an old time, and must go on saving.
 
 ## OP14: the only group that worked could be drained
 The guard went by the log, where a dead group's keys stay on offer. It now asks the machines, for up to 30 s, and refuses to drain a running group if all that would be left are down. The test is `draining::op14_*`.

@@ -209,7 +209,11 @@ impl Survey {
             let mut offered = offer.into_iter().flat_map(|offer| offer.weights());
             offered.any(|place| hurried.contains(&place.0) && !staying.contains(&place))
         };
-        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
+        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await?;
+        for group in hurried {
+            self.close_coming_slots_if_down(group).await?;
+        }
+        Ok(())
     }
 
     /// Those that are drained, and not removed.
@@ -449,7 +453,11 @@ impl Survey {
         let lags = |survey: &Self, group| {
             !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
         };
-        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await?;
+        for group in drained {
+            self.close_coming_slots_if_down(group).await?;
+        }
+        Ok(())
     }
 
     /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.

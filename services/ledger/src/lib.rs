@@ -52,7 +52,6 @@ mod stores;
 mod succession;
 mod timekeeping;
 mod turns;
-mod withdrawn_keys;
 
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};

@@ -132,11 +132,7 @@ async fn serve(config: Config) -> Result<()> {
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 
     let lead = || async {
-        tokio::join!(
-            offering.run(&node),
-            crate::withdrawn_keys::keep_closing(&node),
-            crate::distance::give_way_while_far(&node)
-        );
+        tokio::join!(offering.run(&node), crate::distance::give_way_while_far(&node));
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
