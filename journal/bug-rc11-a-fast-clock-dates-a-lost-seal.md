@@ -33,4 +33,4 @@ Nodes close lost slots at once, so phones seal nothing for them, and give no `sa
 **Cost.** A new holder logs no record until its first checkpoint. The hour in which the disks were lost still goes whole, with what is saved in it before the seal, and so does the next if it begins within ten minutes.
 If only two keepers have restarted, a slow seal is still dated by when it is logged. It is slow then only while a third keeper is silent.
 
-**What is left (ND52).** An independent test of this fix sealed one upload for ten hours ahead. A lost seal reaches to the highest slot that its segment is known to hold, so those hours were lost too. Nodes would have to refuse slots that have not begun. That was not tried.
+**What is left (ND52).** An independent test of this fix sealed one upload for ten hours ahead. Its segment then ends at that slot, so every count until then needs its lost batches, and those hours were lost too. That is older than this fix. Nodes would have to refuse slots that have not begun. That was not tried.
