@@ -683,6 +683,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD10, JN1: events that had not counted were given up after seven days](bug-kd10-carried-for-only-seven-days.md)
 - [KD11, KD12 and others: what a phone cannot keep or know](bug-kd11-what-a-phone-cannot-keep.md)
 - [A column named `companion` gave Kotlin that did not compile](bug-kotlin-companion.md)
+- [ND50: an inquiry went to a gateway key that had been retired](bug-nd50-an-inquiry-to-a-retired-gateway-key.md)
 - [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
 - [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
 - [LG2, DL6, RS10: slow witnesses stopped revocations, releases and the import](bug-lg2-slow-witnesses.md)

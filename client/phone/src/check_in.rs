@@ -356,7 +356,7 @@ impl<S: Storage> Phone<S> {
         if let Goal::Upload(began) = goal {
             // Only now, when it has just been sent once more in vain.
             self.discard_if_hopeless(&view, &head)?;
-            if let Some((request, exchange)) = self.inquiry(&head) {
+            if let Some((request, exchange)) = self.inquiry(&view, &head) {
                 return Ok(self.ask(vec![request], Stage::Inquire { exchange, began, view, head }));
             }
         }

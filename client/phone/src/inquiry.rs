@@ -1,7 +1,7 @@
 //! Asking for the verdict on an upload that gets no receipt, as when its key has expired or its build is retired.
 
 use digests::{Answer, Inquiry};
-use protocol::{GRACE_SECONDS, decode};
+use protocol::{Entry, GRACE_SECONDS, Slot, View, decode};
 
 use crate::{Fate, Phone, Request, Response, Storage, StorageError, head::Head, relayed, relayed::Wrapped};
 
@@ -16,14 +16,19 @@ pub(crate) enum Reply {
 
 impl<S: Storage> Phone<S> {
     /// The request that asks about the pending upload, if its slot can have closed.
-    pub(crate) fn inquiry(&self, head: &Head) -> Option<Wrapped> {
+    pub(crate) fn inquiry(&self, view: &View, head: &Head) -> Option<Wrapped> {
         let pending = self.state.pending.as_ref().filter(|_| self.config.inquires())?;
         let (key, digest) =
             pending.name().filter(|_| head.time >= pending.slot.plus(1).time() + GRACE_SECONDS)?;
         let inquiry =
             Inquiry { key, slot: pending.slot, prefix: digest.prefix(), size: head.checkpoint.size };
-        relayed::wrap_request(&self.config, pending, Request::get(inquiry.path(), digests::MAX_ANSWER_BYTES))
-            .ok()
+        // The key of the upload's own offer may have been retired since.
+        let current = match head.includes(&view.offer).map(|_| decode(&view.offer.entry)) {
+            Ok(Ok(Entry::Offer(offer))) if offer.slots.contains(Slot::at(head.time)) => offer.gateway,
+            _ => None,
+        };
+        let bare = Request::get(inquiry.path(), digests::MAX_ANSWER_BYTES);
+        relayed::wrap_request(&self.config, current.or(pending.gateway), bare).ok()
     }
 
     /// Ends the pending upload if `response` proves its verdict, or if none can come any more.

@@ -102,3 +102,22 @@ fn known_issue_s11b_an_upload_that_was_lost_on_its_way_is_carried_though_its_slo
     inquire(&mut world, &mut phone, |_, _, _| Some(encode(&Answer::NoList).into())).unwrap();
     assert_eq!(times_counted(&world), 1, "the warning was never counted");
 }
+
+#[test]
+fn nd50_an_inquiry_is_encapsulated_to_the_gateway_key_that_is_on_offer_now() {
+    let [old, new] = [1, 2].map(|seed| protocol::SecretKey::new(&[seed; 32]).public());
+    assert_ne!(old.0[0], new.0[0]);
+    let mut world = World::new([job("a")]);
+    let mut phone =
+        Phone::open(world.config().inquiring().encapsulating(), MemoryStorage::default()).unwrap();
+    let mut key_ids = Vec::new();
+    for gateway in [old, new] {
+        world.offer.gateway = Some(gateway);
+        world.pass(48);
+        _ = phone.check_in_with(world.time, |request| {
+            key_ids.extend(request.body.as_ref().map(|body| body[0]));
+            request.body.is_none().then(|| world.serve(request))?
+        });
+    }
+    assert_eq!(key_ids, [old, old, new].map(|key| key.0[0]));
+}
