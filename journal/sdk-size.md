@@ -18,6 +18,8 @@ Nothing had been checking, and the list of public suffixes had arrived since.
 | The history's date without `strftime`, measured with other changes to the tree | 2,828,488 |
 | Format 3, with the new timetable and vault | 3,002,432 |
 | Identical functions folded by the linker | 2,967,744 |
+| Inquiries, and every late action | 3,009,088 |
+| AWS-LC without tables for unwinding | 2,932,832 |
 
 We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB.
 
@@ -26,5 +28,6 @@ We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's 
   domain each time, so it gave away no more. Update it before each release of an app.
 - Portable SHA-256 is slower. Rewriting the state file took 4.8 to 6.0 ms of processor time, where the old library took 2.6 to 2.9; that also includes the file's growth by half. It must fit in a fixed 100 ms, so a phone may be
   about 16 times slower than this machine. Under the heaviest offer, 100 of 100 warned phones still finished counting in time.
+- A report of a crash inside AWS-LC may lack the frames that called it. No panic passes through that code, since it calls no Rust.
 
 **Left to try.** Blind RSA costs about 65 KB of big integers that AWS-LC also has. No build for ARM has been measured.
