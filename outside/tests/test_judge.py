@@ -323,6 +323,19 @@ def first_saved(f):
     )
 
 
+def saved_before_another_began(f):
+    """A send that was told `saved`, after which its slot took an upload that had not been sent yet."""
+    uploads, last_began = f.good.uploads, {}
+    for name, upload in uploads.items():
+        if "saved" in f.good.receipts[name]:
+            began = min(sent.began for sent in f.good.sends[name])
+            last_began[upload.key, upload.slot] = max(began, last_began.get((upload.key, upload.slot), began))
+    honest = (
+        (s, uploads[s.upload]) for s in f.all("sent") if s.upload in uploads and uploads[s.upload].kind == "honest"
+    )
+    return next(s for s, u in honest if u.receipts.get(s.receipt) == "saved" and s.at < last_began[u.key, u.slot])
+
+
 @breaks("closed-is-true")
 def an_open_slot_is_called_closed(f):
     saved = f.good.uploads[first_saved(f).upload]
@@ -336,14 +349,14 @@ def an_open_slot_is_called_closed(f):
 
 @breaks("closed-is-true")
 def a_closed_slot_takes_new_uploads(f):
-    sent = first_saved(f)
+    sent = saved_before_another_began(f)
     tell_closed(f, sent)
     sent.clock += 2 * 3600
 
 
 @breaks("closed-is-true")
 def a_slot_that_refused_a_late_upload_takes_new_ones(f):
-    sent = first_saved(f)
+    sent = saved_before_another_began(f)
     upload = f.one("sealed", upload=sent.upload)
     upload.token = "its own"
     sent.receipt = next(receipt for receipt, word in upload.receipts.items() if word == "refused")

@@ -11,8 +11,8 @@ use crate::toolkit::{jobs::*, *};
 
 const PHONES_PER_GROUP: u64 = 120;
 const PHONES: u64 = 2 * PHONES_PER_GROUP;
-/// The outline, the ledger's entries, each of two jobs' counts, and the day's ids with their one chunk.
-const PARTS: usize = 6;
+/// The outline, the ledger's entries, each of two jobs' counts, the day's ids with their one chunk, and the slot's digests.
+const PARTS: usize = 7;
 /// Once the keys are logged, only a batch or a large draft makes a longer record.
 const LARGE_RECORD_BYTES: usize = 4096;
 /// A record names Raft ids, which are random and take 9 or 10 bytes each, and indexes, which depend on timing.

@@ -160,9 +160,9 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
     group.expect(&first, Saved);
     group.expect(&others()[1..], Refused);
 
-    // The close put the token into a chunk, which a restart reads back from the disk. The slot's cells are another.
+    // The close put the token into a chunk, which a restart reads back from the disk. The slot's cells and its digests are two more.
     for replica in &group.replicas {
-        files::checkpoint_parts(&replica.process.data_folder(), 5);
+        files::checkpoint_parts(&replica.process.data_folder(), 6);
     }
     group.kill();
     group.start();

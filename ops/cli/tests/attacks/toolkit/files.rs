@@ -58,8 +58,9 @@ pub fn records(segment: &[u8]) -> Vec<(Range<usize>, usize)> {
 
 /// Waits until a replica's checkpoint is at rest with `count` parts, and returns their names and sizes. The five that say
 /// what the enclave's other parts are do not count: its manifest, and its lists of keys, of days, of one key's tables and of the census's cells.
+/// Nor does the host's index of digests.
 pub fn checkpoint_parts(data: &Path, count: usize) -> BTreeMap<PathBuf, usize> {
-    let count = count + 5;
+    let count = count + 6;
     let written = |path: &Path| fs::metadata(data.join(path)).and_then(|file| file.modified()).ok();
     let mut before = BTreeMap::new();
     find(&format!("a checkpoint of {count} parts"), || {
