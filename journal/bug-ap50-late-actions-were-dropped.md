@@ -8,7 +8,7 @@
 
 **Fix.** No correction closes a row. It keeps each way in which it was counted, five at most, and a counter gets what exceeds them all. We first meant to close each cursor by itself, but that would still have lost a report on the day after a late block. A list of none or one is encoded as the `Option` was, so stored rows open unchanged.
 
-The separate step that erased counted warnings is gone. Events fold first. If rows must go even so, counted warnings go first, and only as many as it takes.
+Events now fold first. Then a row forgets its names beyond 20,000, then counted warnings go, as few as it takes, and only then more names and rows. Our first version forgot every name before any counted warning. An independent test found that 950 counted warnings then cost a fresh one its report, in a burst of 15,000 (PH55, `ph55_` in `phone`).
 
 **Test.** `ap50_` and `ap51_` in `sdk` draw the times of runs and of three actions on each warning, with lost receipts and bursts. Before the fix they counted 6 and 4 reports of 12, and `ap51_` counted 5 with only the first fix.
 

@@ -1,6 +1,9 @@
 //! Keeping the rows within the fixed size of the state file, and the fixed time for counting them (P7).
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    mem,
+};
 
 use protocol::encode;
 use question::WARNINGS;
@@ -14,6 +17,8 @@ const TWIN_BYTES: usize = 10;
 
 /// A row keeps the names of at least so many of its newest twins, so that the user can still act on those.
 const MIN_NAMES: usize = 4;
+/// Counted warnings make way for so many, since the user is likelier to act on a fresh one.
+const PROMISED_NAMES: usize = 20_000;
 
 /// How full one table is.
 #[derive(Default)]
@@ -36,7 +41,9 @@ impl Rows {
         let measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
         if let Some((bytes, rows)) = self.excess(&measured) {
             let mut sizes = self.fold(&measured, bytes, rows);
-            self.forget_names(&mut sizes);
+            self.forget_names(&mut sizes, PROMISED_NAMES);
+            self.drop_idle(&mut sizes);
+            self.forget_names(&mut sizes, MIN_NAMES);
             self.drop_oldest(sizes);
         }
     }
@@ -98,41 +105,48 @@ impl Rows {
     }
 
     /// Makes room by forgetting the oldest names in the rows that have most. Those warnings still count, but take no more actions.
-    fn forget_names(&mut self, sizes: &mut [usize]) {
+    fn forget_names(&mut self, sizes: &mut [usize], least: usize) {
         let excess = sizes.iter().sum::<usize>().saturating_sub(MAX_WARNINGS_BYTES).div_ceil(TWIN_BYTES);
         let beyond = |row: &Row, kept: usize| row.twins.len().saturating_sub(kept);
         let mut kept = MAX_WARNINGS_BYTES / TWIN_BYTES;
-        while kept > MIN_NAMES && self.rows.iter().map(|row| beyond(row, kept)).sum::<usize>() < excess {
-            kept -= kept.div_ceil(8);
+        while kept > least && self.rows.iter().map(|row| beyond(row, kept)).sum::<usize>() < excess {
+            kept = least.max(kept - kept.div_ceil(8));
         }
         for (row, size) in self.rows.iter_mut().zip(sizes) {
             *size -= TWIN_BYTES * row.twins.drain(..beyond(row, kept)).len();
         }
     }
 
-    /// Warnings that every job has counted go first. Then the oldest of the largest table do, so that a flood of one kind of
-    /// event cannot push out a rare kind.
+    /// Makes room by dropping the oldest of the warnings that every job has counted.
+    fn drop_idle(&mut self, sizes: &mut Vec<usize>) {
+        let mut bytes: usize = sizes.iter().sum();
+        let mut warnings = self.rows.iter().filter(|row| row.event.table == WARNINGS).count();
+        let mut all_sizes = mem::take(sizes).into_iter();
+        self.rows.retain(|row| {
+            let size = all_sizes.next().expect("each row has a size");
+            let must_go = row.is_idle() && (bytes > MAX_WARNINGS_BYTES || warnings > MAX_WARNINGS);
+            if must_go {
+                (bytes, warnings) = (bytes - size, warnings.saturating_sub(1));
+            } else {
+                sizes.push(size);
+            }
+            !must_go
+        });
+    }
+
+    /// The oldest of the largest table go first, so that a flood of one kind of event cannot push out a rare kind.
     fn drop_oldest(&mut self, sizes: Vec<usize>) {
         let (mut tables, mut is_kept) = (tables(&self.rows, sizes), vec![true; self.rows.len()]);
-        let is_idle = |(place, _): &(usize, usize)| self.rows[*place].is_idle();
-        if let Some(warnings) = tables.get_mut(WARNINGS) {
-            let (idle, others): (VecDeque<_>, _) = warnings.rows.drain(..).partition(is_idle);
-            warnings.rows.extend(idle.into_iter().chain(others));
-        }
         loop {
             let is_too_large = tables.values().map(|table| table.bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
             let too_full =
                 tables.values_mut().filter(|table| is_too_large || table.rows.len() > MAX_WARNINGS);
-            let Some(table) =
-                too_full.max_by_key(|table| (table.rows.front().is_some_and(is_idle), table.bytes))
-            else {
-                break;
-            };
+            let Some(table) = too_full.max_by_key(|table| table.bytes) else { break };
             let (place, size) = table.rows.pop_front().expect("a table that is too full has a row");
             (is_kept[place], table.bytes) = (false, table.bytes - size);
             let row = &self.rows[place];
             *if row.waiting == 0 { &mut self.dropped_if_carried } else { &mut self.dropped } +=
-                if row.is_idle() { 0 } else { row.times.into() };
+                u64::from(row.times);
         }
         let mut is_kept = is_kept.into_iter();
         self.rows.retain(|_| is_kept.next() == Some(true));

@@ -293,3 +293,21 @@ fn known_issue_h16_an_events_age_is_right_though_the_clock_is_set_before_the_che
     world.pass(5);
     assert_eq!(counts(&mut world, &mut phone), [0], "its age has shifted");
 }
+
+#[test]
+fn ph55_counted_warnings_make_way_for_the_names_of_20_000_fresh_ones_and_no_more() {
+    for (counted, burst, acts_on_fresh) in [(950, 19_000, true), (1, 40_000, false)] {
+        let mut world = World::new([with_action("reported")]);
+        let mut phone = world.phone();
+        let long = |n| Columns::default().integer("n", 1).name("note", &format!("{n:060}"));
+        let old = (0..counted).map(|n| Event::from(phone::Warning::new(long(n))).at(world.time - 4 * HOUR));
+        let old = phone.record_events(old.collect()).unwrap();
+        for _ in 0..2 {
+            world.collect(&mut phone);
+            world.pass(24);
+        }
+        let fresh = phone.record_all(vec![warning(1); burst]).unwrap();
+        phone.record_action(if acts_on_fresh { fresh[1] } else { old[0] }, Action::Reported).unwrap();
+        assert_eq!(counts(&mut world, &mut phone), [1], "{burst}");
+    }
+}
