@@ -720,6 +720,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PH31, PH32: runs that were given to a fetch](bug-ph31-a-weekly-phone-skipped-a-run.md)
 - [PH33: a clock that was a day fast had the phone poll all day](bug-ph33-a-fast-clock-polled-all-day.md)
 - [PH4: a first upload erased two days, and said `saved`](bug-ph4-a-first-upload-erased-two-days.md)
+- [PH51 to PH53: what format 4 left open](bug-ph51-what-format-4-left-open.md)
 - [AP50, AP51: late actions that were dropped](bug-ap50-late-actions-were-dropped.md)
 - [AP52, AP58: a failed or late run cost the token](bug-ap52-a-failed-run-cost-the-token.md)
 - [AP53: an outage passed for a fast clock](bug-ap53-an-outage-passed-for-a-fast-clock.md)

@@ -97,7 +97,10 @@ impl<S: Storage> Phone<S> {
             // It takes effect even if it cannot be written.
             phone.name_domains(false).ok();
         }
-        if is_updated {
+        // An earlier version would open its own format, and miss what this one had logged there.
+        let is_of_earlier_format =
+            phone.free_blocks.end() > 0 && phone.config.clock().is_some() && !phone.state.has_tail;
+        if is_updated || is_of_earlier_format {
             // The change log's rows are taken to be of the schema in its file. If this fails, they pass for older.
             phone.commit(|_| ()).ok();
         }

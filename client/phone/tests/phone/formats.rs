@@ -100,3 +100,40 @@ fn jn30_a_flipped_bit_in_the_number_of_a_files_format_loses_nothing() {
         }
     }
 }
+
+/// Opens a real phone's state again after `change`. It had recorded 20 warnings, one by one.
+fn reopened(change: impl FnOnce(&mut Vec<u8>)) -> Phone<MemoryStorage> {
+    let config = World::new([]).config().with_clock(Arc::new(Stopped));
+    let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+    phone.opt_in().unwrap();
+    (0..20).for_each(|n| _ = phone.record(warning(n)).unwrap());
+    let mut storage = phone.into_storage();
+    let mut file = storage.read(File::State).unwrap().unwrap().to_vec();
+    change(&mut file);
+    storage.write(File::State, file.into()).unwrap();
+    Phone::open(config, storage).unwrap()
+}
+
+/// Earlier formats lack so much at their end.
+const TAIL_BYTES: usize = 8192;
+
+#[test]
+fn ph53_a_file_of_an_earlier_format_is_replaced_before_anything_is_logged_in_it() {
+    let mut length = 0;
+    let phone = reopened(|file| {
+        length = file.len();
+        file.truncate(length - TAIL_BYTES);
+    });
+    assert_eq!(phone.events().count(), 20);
+    assert_eq!(phone.into_storage().read(File::State).unwrap().unwrap().len(), length);
+}
+
+#[test]
+#[should_panic(expected = "the page is lost")]
+fn known_issue_ph51_a_zeroed_block_of_the_change_log_loses_nothing() {
+    let phone = reopened(|file| {
+        let blocks = file.chunks_mut(4096).rev().skip(TAIL_BYTES / 4096);
+        blocks.take(64).filter(|block| block.iter().any(|it| *it != 0)).take(1).for_each(|it| it.fill(0));
+    });
+    assert_eq!(phone.events().count(), 20, "the page is lost");
+}

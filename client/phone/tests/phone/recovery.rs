@@ -393,3 +393,18 @@ fn ph30_accounts_that_are_named_share_no_request_and_a_reinstall_still_gets_its_
     assert!(bobs.requests.iter().all(|it| it.body.is_none() || !alices.requests.contains(it)));
     sign_in(&mut alices, "alice", &vault).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "two accounts sent one request")]
+fn known_issue_ph52_a_request_that_got_no_token_is_not_sent_for_the_next_account() {
+    let mut alices = with_long_runs([]);
+    let mut bobs = alices.clone();
+    let [mut elsewhere, mut app] = [(); 2].map(|()| install(&alices, &Vault::default()));
+    fetch(&mut alices, &mut elsewhere).unwrap();
+    app.name_account("alice");
+    assert_eq!(fetch(&mut alices, &mut app), Err("unissued"));
+    app.name_account("bob");
+    fetch(&mut bobs, &mut app).unwrap();
+    let are_apart = bobs.requests.iter().all(|it| it.body.is_none() || !alices.requests.contains(it));
+    assert!(are_apart, "two accounts sent one request");
+}
