@@ -153,6 +153,9 @@ Where a later decision replaced part of a page, this index says so.
 - [Judging a run from outside](history-checker.md)
 - [A rush that could not overflow](a-rush-that-could-not-overflow.md)
 - [What lost disks excuse](what-lost-disks-excuse.md)
+- [KD37, KD38, K23b, Z2, Z2b: excuses were wider than their faults](bug-kd37-kd38-excuses-were-wider-than-their-faults.md)
+- [KD33 to KD42: tests that had been eased](bug-kd33-tests-that-had-been-eased.md)
+- [Stated limits, and contradictions, held against the requirements](limits-against-the-requirements.md)
 - [Simulating a fleet](fleet.md)
 - [Tokens for simulated phones](tokens-for-simulated-phones.md)
 - [A fleet on several machines](fleets-on-several-machines.md)
@@ -620,6 +623,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP32: a home that became read-only stopped uploads without tokens](bug-ap32-a-home-became-read-only.md)
 - [AP5, AP11: the history lost events on a nearly full disk, and had no checksum](bug-ap5-the-history-needed-too-much-room.md)
 - [AP54: one untidy row let two stray quotation marks swallow the others](bug-ap54-one-untidy-row-hid-a-stray-quote.md)
+- [AP55: a new role dropped the provider's keys](bug-ap55-a-new-role-dropped-the-providers-keys.md)
+- [AP56: a multiple of a lower bound lost its "at least"](bug-ap56-a-multiple-lost-its-mark.md)
 - [AP6: a change of directory lost rows and an opt-out](bug-ap6-a-relative-folder.md)
 - [AP8: phones that never answer a long job again were counted as able to](bug-ap8-wiped-phones-in-a-long-job.md)
 - [AP9, PH9: an opt-out could be forgotten, or forged by damage](bug-ap9-consent-was-a-files-length.md)
@@ -762,3 +767,4 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
 - [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)
+- [RS54: a damaged file of revocations kept a replica down](bug-rs54-a-damaged-file-of-revocations.md)
