@@ -6,7 +6,7 @@
 
 **Cause.** Both copies of a page are in one block, and the parity does not cover the change log. A request that got no token is kept, whoever signs in next. And pages were logged in a file of an earlier format.
 
-**Fix.** Opening a file of an earlier format replaces it, so an earlier version refuses it. PH51 and PH52 have had no attempt, for lack of time.
+**Fix.** Opening a file of an earlier format replaces it, so an earlier version refuses it. We first knew such a file by its missing tail, but format 3 has one, so its number decides. PH51 and PH52 have had no attempt, for lack of time.
 
 **Test.** `ph53_`, `known_issue_ph51_` and `known_issue_ph52_` in `phone`.
 

@@ -51,7 +51,10 @@ impl<S: Storage> Phone<S> {
     /// format that this version does not know are refused, and nothing is written.
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
         let state = File::State.read(&mut storage)?.unwrap_or_default();
+        let format = state.get(size_of::<u32>()).copied();
         let state = unless_damaged(State::from_file(&state, &config))?;
+        // An earlier version would open its own format, and miss what this one had logged there.
+        let is_of_earlier_format = state.is_some() && format < Some(File::State.format());
         let head = Head::open(&mut storage, &config)?;
         let mark = File::OptOut.read(&mut storage)?;
         let (mut state, free_blocks) = state.unwrap_or_else(|| {
@@ -97,9 +100,6 @@ impl<S: Storage> Phone<S> {
             // It takes effect even if it cannot be written.
             phone.name_domains(false).ok();
         }
-        // An earlier version would open its own format, and miss what this one had logged there.
-        let is_of_earlier_format =
-            phone.free_blocks.end() > 0 && phone.config.clock().is_some() && !phone.state.has_tail;
         if is_updated || is_of_earlier_format {
             // The change log's rows are taken to be of the schema in its file. If this fails, they pass for older.
             phone.commit(|_| ()).ok();

@@ -132,7 +132,7 @@ impl File {
 
     /// The format in which the file is written. The state's stands for the whole folder, so raise it when any file changes.
     /// The checksum leaves it out, so a reader goes by the body alone: **no format's body may decode as an earlier one's**.
-    fn format(self) -> u8 {
+    pub(crate) fn format(self) -> u8 {
         match self {
             Self::State => 4,
             Self::Entries | Self::Secret => 2,

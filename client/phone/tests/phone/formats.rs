@@ -114,18 +114,14 @@ fn reopened(change: impl FnOnce(&mut Vec<u8>)) -> Phone<MemoryStorage> {
     Phone::open(config, storage).unwrap()
 }
 
-/// Earlier formats lack so much at their end.
+/// What follows the change log.
 const TAIL_BYTES: usize = 8192;
 
 #[test]
 fn ph53_a_file_of_an_earlier_format_is_replaced_before_anything_is_logged_in_it() {
-    let mut length = 0;
-    let phone = reopened(|file| {
-        length = file.len();
-        file.truncate(length - TAIL_BYTES);
-    });
+    let phone = reopened(|file| file[4] = 3);
     assert_eq!(phone.events().count(), 20);
-    assert_eq!(phone.into_storage().read(File::State).unwrap().unwrap().len(), length);
+    assert!(phone.into_storage().read(File::State).unwrap().unwrap()[4] > 3);
 }
 
 #[test]
