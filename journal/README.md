@@ -772,3 +772,4 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
 - [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)
 - [RS54: a damaged file of revocations kept a replica down](bug-rs54-a-damaged-file-of-revocations.md)
+- [ND52: an upload for a later hour widens a loss of disks](bug-nd52-an-upload-for-a-later-hour.md)
