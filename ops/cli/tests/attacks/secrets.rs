@@ -31,7 +31,7 @@ fn p7_planted_counts_and_keys_are_in_no_file_link_or_log() {
         group.checkpoint_always();
         group.kill();
         group.start();
-        files::checkpoint_parts(&group.replicas[0].process.data_folder(), 5);
+        files::checkpoint_parts(&group.replicas[0].process.data_folder(), 6);
         group.replicas[2].process.kill();
         group.replicas[2].set_disk(&files::Files::new());
         group.start();
