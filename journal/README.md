@@ -723,6 +723,9 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PH33: a clock that was a day fast had the phone poll all day](bug-ph33-a-fast-clock-polled-all-day.md)
 - [PH4: a first upload erased two days, and said `saved`](bug-ph4-a-first-upload-erased-two-days.md)
 - [PH40 to PH45: what the fixes of KD3, JN18 and PH6 got wrong](bug-ph40-late-actions-counted-wrongly.md)
+- [PH50: a count behind a `WHERE` lacks the few old phones, unmarked](bug-ph50-old-phones-behind-a-where.md)
+- [PH54: a later schema takes "at least" off a release](bug-ph54-a-later-schema-takes-a-mark-off.md)
+- [PH56: a well-quoted note of two lines was refused](bug-ph56-a-well-quoted-note-was-refused.md)
 - [PH5: weekly phones ran out of tokens](bug-ph5-weekly-phones-ran-out-of-tokens.md)
 - [PH6: after an update, older rows went only into a rate's denominator](bug-ph6-old-rows-in-a-denominator.md)
 - [PH7, DL12: `day-used` just after midnight skipped the day](bug-ph7-day-used-skipped-a-day.md)

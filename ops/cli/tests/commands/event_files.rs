@@ -277,6 +277,20 @@ fn two_stray_quotation_marks_swallow_no_rows_however_untidy() {
 }
 
 #[test]
+fn a_well_quoted_note_may_have_a_comma_in_each_of_two_lines() {
+    let site = site_with("", BY_ACTION);
+    let prose = "phone,note,action\nann,\"Hello, Ann\nIf so, click here\",none\nbob,fine,none\n";
+    assert_eq!(truth(&tried_on(&site, prose, "")), json!({ "none": [2] }));
+    for rows in [
+        "ann, x,\"none\nbob, y,none\"\n",
+        "ann,\"x, none\nbob,y, none\ncat, z\",none\n",
+        "ann,\"x, none\nbob,y\",none\n",
+    ] {
+        refuses(&site, format!("phone,note,action\n{rows}"), "in row 1: a quotation mark is not closed");
+    }
+}
+
+#[test]
 fn was_blocked_and_was_reported_follow_from_the_action_unless_the_file_has_them() {
     let counts = "COUNTIF(was_blocked = 1) AS blocked, COUNTIF(was_reported = 1) AS reported FROM warnings";
     let site = site_with("", counts);

@@ -37,6 +37,19 @@ pub async fn create(stage: &Stage, name: &str, options: &str, what: &str) -> Has
 
 /// In `slot`, a new phone checks in for each of these numbers of `warnings`. With the default `limits` it skips every job.
 async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform: &str, warnings: &[usize]) {
+    check_in_with(Schema::EXAMPLE, stage, slot, job, limits, platform, warnings).await;
+}
+
+/// The same, from apps that have this `schema`.
+async fn check_in_with(
+    schema: &str,
+    stage: &Stage,
+    slot: Slot,
+    job: Hash,
+    limits: Limits,
+    platform: &str,
+    warnings: &[usize],
+) {
     // No hour of the day may pass before the job is on offer.
     if Slot::at(persist(async || stage.api.time().await).await.witnessed_time) < slot.day().slots().start {
         stage.advance_to(slot.day().slots().start).await;
@@ -46,7 +59,7 @@ async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform
     wait_until_offered(&stage.site, job).await;
     let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
     let config = Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), limits);
-    let phones = Phones { config: config.with_schema(Schema::EXAMPLE.parse().unwrap()), https, front };
+    let phones = Phones { config: config.with_schema(schema.parse().unwrap()), https, front };
     let one = |count: &usize| {
         let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
         phone.describe(Columns::default().name("platform", platform).name("region", "BR")).unwrap();
@@ -255,6 +268,25 @@ async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
     fs::write(stage.site.path("grown.toml"), Schema::EXAMPLE.replace("from = 5\n", "from = 4\n")).unwrap();
     eventually(|| stage.site.run("schema apply grown.toml"));
     assert_eq!(read(&stage, "get n").caveats, [Caveat::OlderApps]);
+}
+
+/// See journal/bug-ph54-a-later-schema-takes-a-mark-off.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the release has lost its mark")]
+async fn known_issue_ph54_a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 1", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
+    let old = Schema::EXAMPLE.replace("from = 5\nto = 9\nexpect = [15, ", "from = 6\nto = 9\nexpect = [");
+    let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n");
+    for schema in [Schema::EXAMPLE, &old] {
+        check_in_with(schema, &stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    }
+    settle(&stage, START.plus(24), &["coverage", "n"]).await;
+    let is_marked = || first(&read(&stage, "get n")).2.contains(&Lack::Phones);
+    assert!(is_marked());
+    fs::write(stage.site.path("grown.toml"), grown).unwrap();
+    eventually(|| stage.site.run("schema apply grown.toml"));
+    assert!(is_marked(), "the release has lost its mark");
 }
 
 #[tokio::test(flavor = "multi_thread")]

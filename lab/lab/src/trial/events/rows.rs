@@ -72,22 +72,26 @@ impl Rows {
     }
 
     /// Refuses a row of which two lines would each be a row of this `width`, as between two stray quotation marks. The commas of
-    /// prose, which have spaces after them, are not taken for delimiters.
+    /// prose, which have spaces after them, are not taken for delimiters, unless something else speaks for a stray mark.
     pub fn check_is_one(&self, row: &ByteRecord, width: usize) -> Result<()> {
         if memchr2(b'\n', b'\r', row.as_slice()).is_none() {
             return Ok(());
         }
         let text = Vec::from_iter(row).join(&self.delimiter);
-        let is_row = |line: &&[u8]| {
+        let is_row = |line: &[u8], may_be_spaced: bool| {
             let mut cells = Vec::from_iter(line.split(|it| *it == self.delimiter));
             while cells.len() > width && cells.pop_if(|it| it.trim_ascii().is_empty()).is_some() {}
             let of_prose =
                 cells[1..].iter().filter(|cell| self.delimiter != b'\t' && cell.starts_with(b" ")).count();
             // One cell of several may begin with a space.
-            cells.len() - of_prose == width || (cells.len(), of_prose) == (width, 1) && width > 2
+            cells.len() - of_prose == width || may_be_spaced && (cells.len(), of_prose) == (width, 1)
         };
         let lines = text.split(|it| b"\r\n".contains(it)).filter(|line| !line.is_empty());
-        ensure!(lines.filter(is_row).count() < 2, "{OPEN_QUOTE} until a later row");
+        let [tidy, all] =
+            [false, width > 2].map(|spaced| lines.clone().filter(|it| is_row(it, spaced)).count());
+        // Two lines that are rows only by a comma and a space inside the quotation marks.
+        let is_prose = (tidy, all) == (0, 2) && !row.iter().any(|cell| cell.starts_with(b" "));
+        ensure!(all < 2 || is_prose, "{OPEN_QUOTE} until a later row");
         Ok(())
     }
 }

@@ -61,8 +61,12 @@ struct Jobs([CheckedJob; 2]);
 
 impl Jobs {
     fn grouped_by(keys: &str) -> Self {
+        Self::with(&format!("GROUP BY {keys}"))
+    }
+
+    fn with(clauses: &str) -> Self {
         let sql = format!(
-            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*) AS n FROM warnings GROUP BY {keys}"
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*) AS n FROM warnings {clauses}"
         );
         let schema: Schema = SCHEMA.parse().unwrap();
         let jobs = [
@@ -335,4 +339,17 @@ fn known_issue_an22_a_cohort_holds_though_its_few_old_phones_are_warned_far_more
     let fleet = [Crowd { phones: 1_000_000, ..CALM }, small, old];
     let counts = with_truth(&Jobs::grouped_by("platform").week(&fleet, 0)[0], &fleet, 1);
     assert!(holds(&counts[1]), "short, and unmarked");
+}
+
+/// See journal/bug-ph50-old-phones-behind-a-where.md.
+#[test]
+#[should_panic(expected = "short, and unmarked")]
+fn known_issue_ph50_a_filtered_count_holds_though_its_region_has_all_of_the_few_old_phones() {
+    let all_warned = |region, phones| Crowd { region, phones, warned: phones, warnings: 2, ..CALM };
+    let fleet =
+        [all_warned(0, 1_000_000), all_warned(1, 2000), Crowd { can_answer: false, ..all_warned(1, 6000) }];
+    let jobs = Jobs::with("WHERE region = 1 GROUP BY platform");
+    let is_right = |fleet: &[Crowd]| holds(&with_truth(&jobs.week(fleet, 0)[0], &fleet[1..], 1)[0]);
+    assert!(is_right(&fleet.map(|it| Crowd { can_answer: true, ..it })));
+    assert!(is_right(&fleet), "short, and unmarked");
 }
