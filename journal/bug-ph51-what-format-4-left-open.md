@@ -6,8 +6,12 @@
 
 **Cause.** Both copies of a page are in one block, and the parity does not cover the change log. A request that got no token is kept, whoever signs in next. And pages were logged in a file of an earlier format.
 
-**Fix.** Opening a file of an earlier format replaces it, so an earlier version refuses it. We first knew such a file by its missing tail, but format 3 has one, so its number decides. PH51 and PH52 have had no attempt, for lack of time.
+**Fix.** Opening a file of an earlier format replaces it, so an earlier version refuses it. We first knew such a file by its missing tail, but format 3 has one, so its number decides. PH52 has had no attempt, for lack of time.
 
-**Test.** `ph53_`, `known_issue_ph51_` and `known_issue_ph52_` in `phone`.
+For PH51, each call writes its page and then a spare of it in another block. Pages fill the log from its start and spares from its end, and when they meet the file is replaced. If the disk is full, pages take the spares' blocks, so K20e stays fixed. The format is the same, since a reader already took the longest version of each page.
 
-**Cost, and what is left.** One write at the first launch after the update. If the disk is full then, pages still go into the old file. For PH51, a page's second copy could go in another block. For PH52, a request could be drawn anew when the account changes, but the first account's secret must be kept, since its token may have been signed.
+**Test.** `ph51_`, `ph53_` and `known_issue_ph52_` in `phone`. The first zeroes each written block of the log in turn.
+
+**Cost, and what is left.** One write at the first launch after the update. If the disk is full then, pages still go into the old file. For PH52, a request could be drawn anew when the account changes, but the first account's secret must be kept, since its token may have been signed.
+
+With spares, a call writes and syncs two blocks where it wrote one, and the file is replaced after 31 pages, not 64. We did not time it, and both writes must fit in the 400 ms that a task waits for the writer. Past 31 pages on a full disk, each call first tries to replace the file, and pages go without spares, so one damaged block can still lose a page in silence. So can a page whose spare's write failed or was cut short.

@@ -5,7 +5,8 @@
 //! empties the log, so the file's size never follows from the events (P7), and whatever wipes the events wipes them here too.
 //!
 //! Small changes share a *page*, so that a full disk does not use up the log. Each call writes the whole of the last page to another
-//! block, and only then is the block that had it free.
+//! block, and only then is the block that had it free. It then writes a *spare* of the page, so that one damaged block loses nothing.
+//! Pages fill the log from its start, and spares from its end. A spare's block counts as free, so on a full disk pages take it.
 
 use std::ops::Range;
 
@@ -107,6 +108,13 @@ impl FreeBlocks {
         }
         let bytes = block_of(next, changes, 2).or_else(|| block_of(next, changes, 1))?;
         Some(Block { offset, bytes, in_use })
+    }
+
+    /// The offset for a spare of `block`, which is free once `block` has been written. `None` if half of the log is in use.
+    pub fn spare_for(&self, block: &Block) -> Option<usize> {
+        let place = BLOCKS - block.in_use.count_ones() as usize;
+        let is_free = place > BLOCKS / 2 && block.in_use & (1 << place) == 0;
+        Some(self.offset_of(place)).filter(|offset| is_free && offset + BLOCK_BYTES <= self.log.end)
     }
 
     /// Says that `block` has been written.

@@ -13,7 +13,7 @@ use tlog::{Checkpoint, Hash};
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
     Storage, StorageError, Warning, WarningId,
-    change_log::{BLOCK_BYTES, FreeBlocks},
+    change_log::{BLOCK_BYTES, Block, FreeBlocks},
     check_in::Waiting,
     evidence,
     head::Head,
@@ -169,24 +169,43 @@ impl<S: Storage> Phone<S> {
 
     /// Makes `changes`, in order, with one write. After an error the phone has made none of them, and the call can be
     /// repeated. Its time depends on the changes, so no request may wait for it.
-    pub fn apply(&mut self, mut changes: Vec<Change>) -> Result<(), StorageError> {
+    pub fn apply(&mut self, changes: Vec<Change>) -> Result<(), StorageError> {
+        self.write_changes(changes, false)
+    }
+
+    fn write_changes(&mut self, mut changes: Vec<Change>, is_disk_full: bool) -> Result<(), StorageError> {
         if self.state.opted_out {
             return Ok(());
         }
         if !self.state.names_domains {
             changes.iter_mut().for_each(|change| change.wipe_domains(&self.config));
         }
-        if let Some(block) = self.free_blocks.block_for(&changes) {
-            if self.free_blocks.needs_sync {
-                File::State.overwrite(&mut self.storage, 0, Bytes::new())?;
+        let config = self.config.clone();
+        let Some(block) = self.free_blocks.block_for(&changes) else {
+            return self.commit_at_once(|state| state.apply(changes, &config));
+        };
+        if !is_disk_full && self.free_blocks.spare_for(&block).is_none() {
+            // A page goes without a spare only if there is no room for a new file.
+            match self.commit_at_once(|state| state.apply(changes.clone(), &config)) {
+                Err(error) if error.is_for_lack_of_room() => {}
+                written => return written,
             }
-            File::State.overwrite(&mut self.storage, block.offset, block.bytes.clone())?;
-            self.free_blocks.add(block);
-            self.state.apply(changes, &self.config);
-        } else {
-            let config = self.config.clone();
-            self.commit_at_once(|state| state.apply(changes, &config))?;
         }
+        self.log_changes(block, changes)
+    }
+
+    /// Writes `block`, which holds `changes`, and then its spare.
+    fn log_changes(&mut self, block: Block, changes: Vec<Change>) -> Result<(), StorageError> {
+        if self.free_blocks.needs_sync {
+            File::State.overwrite(&mut self.storage, 0, Bytes::new())?;
+        }
+        File::State.overwrite(&mut self.storage, block.offset, block.bytes.clone())?;
+        if let Some(offset) = self.free_blocks.spare_for(&block) {
+            // The changes are durable by now, so the call must not fail and be repeated.
+            _ = File::State.overwrite(&mut self.storage, offset, block.bytes.clone());
+        }
+        self.free_blocks.add(block);
+        self.state.apply(changes, &self.config);
         Ok(())
     }
 
@@ -195,7 +214,7 @@ impl<S: Storage> Phone<S> {
     pub fn apply_first(&mut self, changes: &[Change]) -> Result<usize, StorageError> {
         let fits = |count: &usize| self.free_blocks.block_for(&changes[..*count]).is_some();
         let Some(count) = (1..=changes.len()).take_while(fits).last() else { return Ok(0) };
-        self.apply(changes[..count].to_vec()).map(|()| count)
+        self.write_changes(changes[..count].to_vec(), true).map(|()| count)
     }
 
     /// The same as [`apply`](Self::apply), for when a request waits. It writes the whole state, even if there are no changes.

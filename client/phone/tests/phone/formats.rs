@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use phone::{Config, File, Limits, MemoryStorage, Phone, Storage, StorageError};
+use phone::{Columns, Config, File, Limits, MemoryStorage, Phone, Storage, StorageError, Warning};
 use tlog::Hash;
 
 use crate::{
@@ -125,11 +125,23 @@ fn ph53_a_file_of_an_earlier_format_is_replaced_before_anything_is_logged_in_it(
 }
 
 #[test]
-#[should_panic(expected = "the page is lost")]
-fn known_issue_ph51_a_zeroed_block_of_the_change_log_loses_nothing() {
-    let phone = reopened(|file| {
-        let blocks = file.chunks_mut(4096).rev().skip(TAIL_BYTES / 4096);
-        blocks.take(64).filter(|block| block.iter().any(|it| *it != 0)).take(1).for_each(|it| it.fill(0));
-    });
-    assert_eq!(phone.events().count(), 20, "the page is lost");
+fn ph51_a_zeroed_block_of_the_change_log_loses_nothing() {
+    let config = World::new([]).config().with_clock(Arc::new(Stopped));
+    // Small warnings share a page. Large ones have one each, up to half of the log and past it.
+    for (warnings, length) in [(20, 1), (31, 1500), (40, 1500)] {
+        let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+        phone.apply_in_fixed_time(&[]).unwrap();
+        let columns = Columns::default().name("note", &"x".repeat(length));
+        (0..warnings).for_each(|_| _ = phone.record(Warning::new(columns.clone())).unwrap());
+        let mut storage = phone.into_storage();
+        let whole = storage.read(File::State).unwrap().unwrap();
+        let blocks = (1..=64).map(|back| whole.len() - TAIL_BYTES - back * 4096);
+        for start in blocks.filter(|start| whole[*start..][..4096] != [0; 4096]) {
+            let mut file = whole.to_vec();
+            file[start..][..4096].fill(0);
+            storage.write(File::State, file.into()).unwrap();
+            let phone = Phone::open(config.clone(), storage.clone()).unwrap();
+            assert_eq!(phone.events().count(), warnings, "{start}");
+        }
+    }
 }
