@@ -31,6 +31,12 @@ fn chunk_files(replica: &Replica) -> Vec<std::path::PathBuf> {
         .collect()
 }
 
+/// A start ignores a chunk that was written after the manifest, so damage to that one would show nothing.
+fn is_in_checkpoint(chunk: &std::path::Path) -> bool {
+    let written = |path: &std::path::Path| std::fs::metadata(path).and_then(|file| file.modified()).ok();
+    written(chunk).is_some_and(|at| Some(at) < written(&chunk.with_file_name("manifest")))
+}
+
 #[test]
 fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_deleted() {
     let job =
@@ -69,7 +75,7 @@ fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_de
             let chunk = find("a chunk on disk", || {
                 // Retries add to the log, and so bring the next checkpoint nearer.
                 group.save(&third[..200]);
-                chunk_files(replica).pop()
+                chunk_files(replica).into_iter().find(|chunk| is_in_checkpoint(chunk))
             });
             replica.process.kill();
             if number == 0 {
