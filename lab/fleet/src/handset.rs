@@ -32,6 +32,8 @@ pub struct Handset {
     pub storage: MemoryStorage,
     /// The warnings of its last upload, which a later one may carry, and those that it has recorded since.
     pub unsealed: Vec<Vec<u64>>,
+    /// The places of the dated warnings in its last upload.
+    pub last_places: BTreeSet<(bool, i64)>,
     /// The serial number of that upload, and how many of those warnings are from before it was sealed.
     pub last_sealed: Option<(u64, usize)>,
     /// Where each check-in's events went.

@@ -327,7 +327,12 @@ impl<'a> Visit<'a> {
         self.handset.days.hold(self.phone.held_uploads());
         let mut earlier = self.handset.days.seal(slot, sent.serial);
         let before = self.handset.last_sealed.replace((sent.serial, self.handset.unsealed.len()));
-        earlier.extend(before.filter(|(_, warnings)| *warnings > erased).map(|(serial, _)| serial));
+        // Dated warnings may wait for a later upload, so only their places tell which were sealed before.
+        let places = whole_days::sealed_places(&self.phone);
+        let repeats = !places.is_disjoint(&self.handset.last_places);
+        self.handset.last_places = places;
+        let is_carried = |warnings| if by_day.is_some() { repeats } else { warnings > erased };
+        earlier.extend(before.filter(|(_, warnings)| is_carried(*warnings)).map(|(serial, _)| serial));
         recorder.record(Event::Sealed(Sealed {
             serial: sent.serial,
             at_ms: recorder.now_ms(),

@@ -1,5 +1,7 @@
 //! Workloads with a dimension `event_date`, whose jobs on warnings all count whole days.
 
+use std::collections::BTreeSet;
+
 use phone::{Event, MemoryStorage, Phone, Value, coverage::EVENT_DATE};
 
 use crate::{
@@ -33,4 +35,15 @@ pub fn sealed(phone: &Phone<MemoryStorage>, recorded: &[Vec<u64>], date: usize) 
         Some(row)
     };
     phone.sealed_days().filter_map(row).collect()
+}
+
+/// The place of each dated warning in the pending upload, after whether it is there for the jobs by whole days or for the others.
+pub fn sealed_places(phone: &Phone<MemoryStorage>) -> BTreeSet<(bool, i64)> {
+    let (prompt, by_day) = (phone.sealed_events(), phone.sealed_days());
+    let events = prompt.map(|event| (false, event)).chain(by_day.map(|(event, _)| (true, event)));
+    let place = |(is_by_day, event): (bool, &Event)| match event.columns.get(PLACE) {
+        Some(&Value::Integer(place)) => Some((is_by_day, place)),
+        _ => None,
+    };
+    events.filter_map(place).collect()
 }
