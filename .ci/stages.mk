@@ -27,6 +27,8 @@ stage-taint: stage-build stage-enclave
 ifneq ($(filter stage-all,$(MAKECMDGOALS)),)
 # Servers keep real time, so none runs beside a compiler.
 stage-tests stage-outside: stage-sdk stage-test-tools stage-lint stage-fuzz stage-enclave stage-doctests
+# Its proxies are Python, and starve beside the other tests. See journal/bug-fl12-the-tour-stuck-on-a-busy-machine.md.
+stage-outside: stage-tests
 # A host gives its enclave five seconds to answer, and under Valgrind that takes a core of its own.
 stage-taint: stage-tests stage-outside
 endif
