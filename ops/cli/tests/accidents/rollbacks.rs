@@ -197,6 +197,26 @@ async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_o
 #[tokio::test(flavor = "multi_thread")]
 async fn k5_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at_first() {
     let stage = Stage::start().await;
+    roll_back_two_disks_while_the_third_is_away(&stage).await;
+    stage.recover().await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn k5_a_rollback_of_two_disks_is_reported_if_the_third_is_declared_lost() {
+    let stage = Stage::start().await;
+    let away = roll_back_two_disks_while_the_third_is_away(&stage).await;
+    let line = format!("machine lost {}", away.node().machine);
+    eventually(&line, async || stage.tally(&line)).await;
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(4).await;
+    assert_lost(&stage, 1).await;
+}
+
+/// Returns the third, once the others are waiting for it.
+async fn roll_back_two_disks_while_the_third_is_away(stage: &Stage) -> &Process {
     let [a, b, c] = stage.aggregators().await;
     c.kill();
     stage.until_two_vote([a, b]).await;
@@ -207,7 +227,7 @@ async fn k5_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at
         assert!(std::process::Command::new("cp").arg("-a").args([disk, copy]).status().unwrap().success());
     }
     stage.recover().await;
-    save_some_unseen_by_the_ledger(&stage).await;
+    save_some_unseen_by_the_ledger(stage).await;
 
     cut_power([a, b, c, stage.all(Role::Front)[0]]);
     for (disk, copy) in &old_disks {
@@ -216,10 +236,7 @@ async fn k5_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at
     }
     [a, b, stage.all(Role::Front)[0]].iter().for_each(|process| process.start().unwrap());
     stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
-    stage.recover().await;
-    stage.save_some().await;
-    stage.go_to(4).await;
-    stage.assert_whole(1).await;
+    c
 }
 
 #[tokio::test(flavor = "multi_thread")]

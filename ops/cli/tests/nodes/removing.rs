@@ -154,6 +154,8 @@ async fn jn9_a_triple_is_kept_while_it_stores_another_shards_uploads_or_counts()
     live_through(&stage, [80, 100, 121]).await;
     assert_eq!(stage.counted(long, hours(73, 6)).await, stage.acknowledged(hours(73, 6)));
     // It has the only copy of that hour's digests too.
-    live_through(&stage, (144..=264).step_by(20)).await;
+    live_through(&stage, (144..=244).step_by(20)).await;
+    assert_it_is_kept(&stage).await;
+    live_through(&stage, [264]).await;
     give(&stage, "group remove 1").await;
 }
