@@ -13,7 +13,7 @@ else
     side_jobs := $(cores)
 endif
 ASIDE = CARGO_BUILD_JOBS=$(side_jobs) nice
-# A place stands for about one busy core (.config/nextest.toml). The other cores are for bursts, and for `outside`.
+# A place stands for about one busy core (.config/nextest.toml). The other cores are for bursts.
 TESTS_AT_ONCE ?= $(shell echo $$((($(cores) * 3 + 2) / 4)))
 
 .PHONY: stage-all $(STAGES) $(STAGES:%=stage-%)
@@ -27,10 +27,10 @@ stage-taint: stage-build stage-enclave
 ifneq ($(filter stage-all,$(MAKECMDGOALS)),)
 # Servers keep real time, so none runs beside a compiler.
 stage-tests stage-outside: stage-sdk stage-test-tools stage-lint stage-fuzz stage-enclave stage-doctests
-# Its proxies are Python, and starve beside the other tests. See journal/bug-fl12-the-tour-stuck-on-a-busy-machine.md.
-stage-outside: stage-tests
-# A host gives its enclave five seconds to answer, and under Valgrind that takes a core of its own.
-stage-taint: stage-tests stage-outside
+# These two need quiet cores. One thread carries every link of `outside`, and an enclave under Valgrind has five seconds
+# to answer. So they come last, and run side by side only if each can have eight of its own.
+stage-outside stage-taint: stage-tests
+stage-taint: $(shell [ $(cores) -ge 16 ] || echo stage-outside)
 endif
 
 # Programs and tests in one command: apart, their libraries get different features, and are compiled twice.
@@ -71,7 +71,7 @@ doctests:
 	$(ASIDE) cargo test --locked --workspace --doc --no-fail-fast
 
 outside:
-	tools/pin 8 outside/run test
+	tools/pin --first 8 outside/run test
 
 taint:
 	tools/install oblivious

@@ -17,7 +17,7 @@ from . import taps
 
 class Network:
     def __init__(self, secret):
-        self.secret, self.sightings = secret, 0
+        self.secret, self.sightings, self.unproved = secret, 0, set()
         self.carried, self.held = 0, Counter()
         # By source and target: the bytes so far, and the seconds that each is delayed.
         self.sent, self.delays = Counter(), {}
@@ -67,7 +67,8 @@ class Network:
         if link not in self.proxies:
             as_server = as_client = None
             if port == callee.ports[0] and self.sees_inside(caller, callee):
-                as_server, as_client = taps.posing_as(callee.folder, callee.role), taps.trusting_anyone()
+                as_server = taps.posing_as(callee.folder, callee.role, self.unproved)
+                as_client = taps.trusting_anyone()
             dial = dict(host=callee.address, port=port, ssl=as_client)
             accept = partial(End, self, caller.name, callee.name, dial=dial)
             starting = self.loop.create_server(accept, callee.address, 0, ssl=as_server)

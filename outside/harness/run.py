@@ -205,4 +205,5 @@ class Run:
         files = [path for machine in machines for path in machine.folder.rglob("*") if path.is_file()]
         found = [str(path) for path in files if any(map(path.read_bytes().__contains__, wanted))]
         found += ["a link between servers"] * self.cluster.network.sightings
+        self.site.record("tapped", unproved=sorted(self.cluster.network.unproved))
         self.site.record("searched", secret=secret, files=len(files), carried=self.cluster.network.carried, found=found)

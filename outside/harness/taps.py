@@ -6,6 +6,7 @@ import json
 import ssl
 import tempfile
 import tomllib
+from functools import cache
 from pathlib import Path
 
 from cryptography import x509
@@ -13,13 +14,18 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 
-def posing_as(folder: Path, role: str) -> ssl.SSLContext:
-    """How a proxy answers in the place of the server in `folder`. A caller names the key that it wants proved."""
+def posing_as(folder: Path, role: str, unproved: set[str]) -> ssl.SSLContext:
+    """How a proxy answers in the place of the server in `folder`. A caller names the key that it wants proved.
+
+    A name with no key is added to `unproved`: its calls fail, which is a fault that no schedule asked for.
+    """
     contexts: dict[str | None, ssl.SSLContext] = {}
 
     def choose(connection: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: object) -> None:
         if name not in contexts:
             contexts.update(map(proving, seeds(folder, role)))
+        if name not in contexts:
+            unproved.add(f"{name} at {folder.name}")
         connection.context = contexts.get(name, connection.context)
 
     server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -33,9 +39,12 @@ def seeds(folder: Path, role: str) -> list[bytes]:
         settings = json.loads((folder / settings["host"]).read_text())
     if "callers" not in settings:
         return [bytes.fromhex(settings["seed"])]
-    return [hashlib.sha256(f"tally server key v1\n{caller}".encode()).digest() for caller in settings["callers"]]
+    derived = [hashlib.sha256(f"tally server key v1\n{caller}".encode()).digest() for caller in settings["callers"]]
+    # Whoever asks the ledger which tokens are revoked has it prove the log's key.
+    return derived + ([bytes.fromhex(settings["log_seed"])] if role == "ledger" else [])
 
 
+@cache
 def proving(seed: bytes) -> tuple[str, ssl.SSLContext]:
     key = Ed25519PrivateKey.from_private_bytes(seed)
     name = f"{key.public_key().public_bytes_raw()[:8].hex()}.tally.internal"
@@ -55,6 +64,7 @@ def proving(seed: bytes) -> tuple[str, ssl.SSLContext]:
     return name, server
 
 
+@cache
 def trusting_anyone() -> ssl.SSLContext:
     """For calls to the run's own servers, on loopback."""
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -39,6 +39,10 @@ def test_the_tour_exercises_and_keeps(good, rule):
     ]
 
 
+def test_fl12_the_proxies_prove_every_key_that_is_asked_for(good):
+    assert [tapped.unproved for tapped in good.events["tapped"]] == [[]]
+
+
 @pytest.mark.parametrize("rule, doctor", DOCTORS)
 def test_a_doctored_record_breaks(tour, good, rule, doctor):
     forgery = Forgery(tour, good)
