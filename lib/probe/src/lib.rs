@@ -4,7 +4,8 @@
 //! a *prober* does what a phone does: it reads a view, and sends each group a *probe* that looks like an upload. A group that could
 //! have opened such an upload gives the [`ANSWER`] once it has committed something.
 //!
-//! A group's *floor* passes a slot when one prober has had 55 answers while phones were shown later slots. The slot is then
+//! A group's *floor* passes a slot when one prober has had 55 answers while phones were shown the next slot, or else 62, which span
+//! a whole hour, while they were shown any later ones. The slot is then
 //! [due](first_not_due) an hour after its end, and without the floor a day after. See `journal/probes.md`.
 
 mod floor;
