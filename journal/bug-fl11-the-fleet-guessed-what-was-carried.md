@@ -11,4 +11,6 @@ Many warnings alone did not reproduce it. With the front down for 1.5 s on the f
 
 **The fix.** Dated warnings have numbers, and the fleet compares those in each upload with those in the last. The same workload then has no case.
 
-**Cost.** None to the product. No test in the suite makes that backlog certain yet.
+**Test.** `fl11_`, in `fleet`, plays such a workload, and failed without the fix.
+
+**Cost.** None to the product.

@@ -207,6 +207,23 @@ fn jobs_by_whole_days_are_counted_exactly_and_keep_their_budgets() {
     assert!(broken.contains_key("phone-keeps-job-budget"), "{broken:?}");
 }
 
+/// With the front down, hours end between recording and sealing, so the oldest warnings wait for a later upload.
+#[test]
+fn fl11_warnings_that_wait_for_a_later_upload_are_counted_once() {
+    let run = Run::of(
+        r#"phones = 200
+        days = 3
+        phase = [{ duration_s = 12, rate = 45 }]
+        dimension = [{ name = "event_date", cardinality = 9 }]
+        job = [{ group_by = ["event_date"], k = 1, audit = true, window_h = 24, max_count = 2, max_cohorts = 7 }]
+        warnings = { zero_share = 0.0, alpha = 0.1, max = 60 }
+        network = { lost_ack = 0.2, duplicate = 0.2, rtt_ms = 100 }
+        fault = [{ at_s = 1, action = "kill", role = "front", for_s = 1.5 }]"#,
+        &plain_unless(""),
+    );
+    assert_eq!(run.victims().len(), 1);
+}
+
 #[test]
 fn jobs_of_every_shape_are_counted_over_several_days() {
     let run = Run::raced_and_paced(
