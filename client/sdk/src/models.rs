@@ -2,8 +2,8 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, HashMap},
-    io::ErrorKind,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    io::{self, ErrorKind},
 };
 
 use bytes::Bytes;
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const PREFIX: &str = "model-";
+/// An empty file for each version that the app has asked for by its number.
+const PINNED: &str = "pinned-";
 const VERSION_COLUMN: &str = "model_version";
 /// The largest blob that a ledger stores.
 const MAX_FILE_BYTES: usize = 64 << 20;
@@ -41,18 +43,19 @@ impl Tally {
         let session = self.session().ok_or_else(|| TallyError::Model(BUSY.into()))?;
         session.is_for_models.set(true);
         self.refresh(&session)?;
-        let version = self.download_model(&session, version)?;
+        let is_by_version = version.is_some();
+        let version = self.download_model(&session, version, true)?;
         let version = version.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
         let offered = manifests(&self.phone_in_fixed_time());
         drop(session);
-        self.load(&offered, Some(version))
+        self.load(&offered, Some(version)).inspect(|it| self.pin(is_by_version.then_some(it.version)))
     }
 
     /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
     #[uniffi::method(default(version = None))]
     pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let offered = manifests(&self.store.phone());
-        self.load(&offered, version)
+        self.load(&offered, version).inspect(|_| self.pin(version))
     }
 }
 
@@ -63,11 +66,12 @@ impl Tally {
     }
 
     /// Downloads what the phone lacks of a model in the last offer that it verified: the given version, or else the newest.
-    /// Returns its version, or `None` if that offer has no such model.
+    /// Returns its version, or `None` if that offer has no such model. Only if the app itself asks does a [pinned](Self::pin) one make way.
     pub(crate) fn download_model(
         &self,
         session: &Session,
         version: Option<u32>,
+        is_apps_call: bool,
     ) -> Result<Option<u32>, TallyError> {
         let (offered, attached) = {
             let phone = self.phone_in_fixed_time();
@@ -80,11 +84,21 @@ impl Tally {
         let kept: BTreeSet<_> =
             offered.iter().chain(&attached).flat_map(|model| model.files.values()).map(file_name).collect();
         self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
-        self.download_whole(session, wanted)?;
+        let pins = self.folder.names(|name| name.starts_with(PINNED))?;
+        let pinned = offered.iter().filter(|it| !is_apps_call && pins.contains(&pin_name(it.version)));
+        let needed = pinned.chain([wanted]).flat_map(|model| model.files.values()).map(file_name).collect();
+        self.download_whole(session, wanted, &needed)?;
         // Only so that its requests are those of an app that can run them. So a failure is no error.
         let mut others = attached.iter().flat_map(|model| &model.files);
         others.try_for_each(|(name, hash)| self.download(session, name, hash)).ok();
         Ok(Some(wanted.version))
+    }
+
+    /// Has the daily work keep a model that the app runs by its version. If this fails, the next call tries again.
+    fn pin(&self, version: Option<u32>) {
+        if let Some(name) = version.map(pin_name).filter(|name| !self.folder.path.join(name).exists()) {
+            self.folder.replace(&name, &[]).ok();
+        }
     }
 
     /// The newest first. But those whose versions the app's schema lacks come last, since their warnings cannot be recorded.
@@ -112,27 +126,36 @@ impl Tally {
         Err(TallyError::Model(obstacle))
     }
 
-    /// If only other models' files leave no room for it, they make way, but not before all of it has come.
-    fn download_whole(&self, session: &Session, model: &protocol::Model) -> Result<(), TallyError> {
-        let own: BTreeSet<_> = model.files.values().map(file_name).collect();
-        let is_anothers = |name: &str| name.starts_with(PREFIX) && !own.contains(name);
-        let (mut unstored, mut needed) = (Vec::new(), SPARE_BYTES);
+    /// If only the files of models that are not `needed` leave no room for it, they make way, but not before all of it has come.
+    fn download_whole(
+        &self,
+        session: &Session,
+        model: &protocol::Model,
+        needed: &BTreeSet<String>,
+    ) -> Result<(), TallyError> {
+        let is_spare = |name: &str| name.starts_with(PREFIX) && !needed.contains(name);
+        let (mut unstored, mut room) = (BTreeMap::new(), SPARE_BYTES);
         for (name, hash) in &model.files {
+            if unstored.contains_key(hash) {
+                continue;
+            }
             let Some(file) = self.fetch_unless_held(session, name, hash)? else { continue };
             match self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file) {
                 Err(why) if why.kind() == ErrorKind::StorageFull => {
-                    needed += file.len() as u64;
-                    if self.folder.free_bytes()? + self.folder.bytes_in(is_anothers)? < needed {
-                        return Err(why.into());
-                    }
-                    unstored.push((hash, file));
+                    room += file.len() as u64;
+                    unstored.insert(hash, file);
                 }
                 stored => stored?,
             }
+            // After every file, since one that fits takes room too.
+            if !unstored.is_empty() && self.folder.free_bytes()? + self.folder.bytes_in(is_spare)? < room {
+                return Err(io::Error::from(ErrorKind::StorageFull).into());
+            }
         }
         for (hash, file) in unstored {
-            self.folder.remove(is_anothers)?;
-            self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?;
+            self.folder.remove(is_spare)?;
+            // With the old model gone, the spare room must absorb any error in that reckoning.
+            self.folder.replace(&file_name(hash), &file)?;
         }
         Ok(())
     }
@@ -164,6 +187,10 @@ impl Tally {
 /// Those of the last offer that `phone` verified.
 fn manifests(phone: &Phone<Folder>) -> Vec<protocol::Model> {
     phone.models().into_iter().cloned().collect()
+}
+
+fn pin_name(version: u32) -> String {
+    format!("{PINNED}{version}")
 }
 
 /// Files go by their hashes, so no name that the operator chose becomes a path.
