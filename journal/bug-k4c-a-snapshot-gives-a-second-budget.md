@@ -16,3 +16,7 @@ every running metered job. Even that fails for a snapshot that is restored on th
 ## A second reading
 
 The argument holds: the two phones have the same disk and the same clock.
+
+## The moved folder
+The vault notices a folder that was moved aside and back. A computer whose home could not be written had no vault, so it now keeps one beside the folder. Whoever can move the folder can nearly always write there.
+It does not use a place that other users can write, such as `/tmp`, since they could supply a vault of their own and read the secrets. `k4c_with_no_home_` in `sdk` failed without this.

@@ -7,7 +7,7 @@ use std::{
     io,
     os::unix::{
         ffi::OsStringExt,
-        fs::{DirBuilderExt, symlink},
+        fs::{DirBuilderExt, MetadataExt, symlink},
     },
     path::{self, Path, PathBuf},
     sync::Arc,
@@ -58,11 +58,21 @@ pub(crate) fn vault_in_home(folder: &mut Folder, given: &str) -> io::Result<Opti
     if cfg!(any(target_os = "android", target_os = "ios")) {
         return Err(io::Error::other("no home outlasts the app here, so give Tally a vault"));
     }
-    env::home_dir().map_or(Ok(None), |home| vault_under(&home, folder, given))
+    default_for(env::home_dir().as_deref(), folder, given)
+}
+
+/// Without a home, it is beside the folder, unless other users could put one of their own there.
+fn default_for(home: Option<&Path>, folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
+    if let Some(vault) = home.map_or(Ok(None), |home| vault_under(home, folder, given))? {
+        return Ok(Some(vault));
+    }
+    let is_private = |path: &PathBuf| path.metadata().is_ok_and(|it| it.mode() & 0o022 == 0);
+    let parent = folder.path.parent().map(Path::to_owned).filter(is_private);
+    parent.map_or(Ok(None), |parent| vault_under(&parent, folder, given))
 }
 
 /// It is named by the folder's path, which is the same after a reinstall. A folder that is moved keeps the vault that it had, so
-/// that no secret is ever in two. A `home` that can hold no vault gives none, and a reinstall there waits for its token.
+/// that no secret is ever in two. A `home` that can hold no vault gives none.
 fn vault_under(home: &Path, folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
     let vaults = path::absolute(home.join(VAULTS))?;
     let named_by = |path: &Path| vaults.join(Hash::of(path.as_os_str().as_encoded_bytes()).to_string());
@@ -131,7 +141,7 @@ impl From<UnexpectedUniFFICallbackError> for VaultError {
 
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
+    use std::{os::unix::fs::PermissionsExt, process::Command};
 
     use super::*;
 
@@ -169,6 +179,28 @@ mod tests {
     fn dl15_a_home_that_can_hold_no_vault_gives_none() {
         let parent = tempfile::tempdir().unwrap();
         assert!(default_vault(Path::new("/dev/null"), &parent.path().join("app")).is_none());
+    }
+
+    #[test]
+    fn k4c_with_no_home_a_folder_that_is_moved_aside_and_back_shares_a_vault_with_the_one_in_its_place() {
+        for home in [None, Some(Path::new("/dev/null"))] {
+            let parent = tempfile::tempdir().unwrap();
+            let set_mode = |mode| fs::set_permissions(&parent, PermissionsExt::from_mode(mode)).unwrap();
+            set_mode(0o1777);
+            let mut shared = Folder::claim(parent.path().join("shared")).unwrap();
+            assert!(default_for(home, &mut shared, "shared").unwrap().is_none());
+            set_mode(0o755);
+            let [app, aside] = ["app", "aside"].map(|name| parent.path().join(name));
+            let vault = || {
+                let mut folder = Folder::claim(app.clone()).unwrap();
+                default_for(home, &mut folder, app.to_str().unwrap()).unwrap().expect("it has no vault")
+            };
+            vault().write(b"first".into()).unwrap();
+            fs::rename(&app, &aside).unwrap();
+            vault().write(b"second".into()).unwrap();
+            fs::remove_dir_all(&app).and_then(|()| fs::rename(&aside, &app)).unwrap();
+            assert_eq!(vault().read().unwrap().unwrap(), b"second");
+        }
     }
 
     #[test]
