@@ -772,6 +772,11 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP16. An older model that is still offered keeps the room that the newest needs](bug-ap16-an-older-model-keeps-the-room.md)
 - [PV8: with typical noise and long releases, busy phones held whole answers back](bug-pv8-long-releases-hold-answers-back.md)
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
+- [A hint in place of trials (PH8, PH30, PH52)](a-hint-in-place-of-trials.md)
+- [JN19: days without a launch were left out of rates](bug-jn19-days-without-a-launch.md)
+- [AP70, AP16b: making room deleted a model that the app needed](bug-ap70-a-model-was-deleted-in-vain.md)
+- [AP52b: a run with no network used up the day's retries](bug-ap52b-a-run-without-a-network-took-the-retries.md)
+- [KD17, JN20: a host that lies can have an event counted three times](bug-kd17-a-host-that-lies.md)
 - [AP40. One flipped bit still loses flushed rows in silence (JO4 is only partly fixed; one fault; rare)](bug-ap40-a-flipped-bit-passes-for-a-restore.md)
 - [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)
 - [RS54: a damaged file of revocations kept a replica down](bug-rs54-a-damaged-file-of-revocations.md)

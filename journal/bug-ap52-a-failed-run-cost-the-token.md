@@ -19,3 +19,7 @@ We thought of forgetting the counts of tries too. Then a relay that cannot be re
 **Cost, and what is left.** A healthy issuer still sees one shared run for each token. One that refuses a weekly phone gets two, where it got one. A shared run may now hold a pending upload as well as the day's.
 
 A phone that comes back with no token still gives its run to the fetch. An upload in that run would leave at a moment that the issuer chose, so privacy wins (`known_issue_ap58_`). And a shared run that times out is not made again that day, since both servers may have seen it. A phone to which that happens every time, and that is not run when it asks, runs out (`known_issue_ap52_`).
+
+## A shared run that sealed nothing
+A run whose view timed out put no upload beside its fetch, so the next run may be shared in its place. An operator who withholds views gets more fetches, and still at most three uploads beside them, which a test holds.
+`ap52_a_phone_whose_first_run_` was an expected failure before. `known_issue_ap52_` now loses the upload itself, which may have been seen, and so must not go beside a second fetch.

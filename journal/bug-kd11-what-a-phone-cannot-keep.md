@@ -7,7 +7,7 @@ These came from a reading of the documents and the journal of `0a02a54c`. Each o
 | KD12, JN22 | A new handset has no token for up to 31 days. It keeps its events, which only jobs by `event_date` then lose | The issuer cannot tell it from a second device that is in use, nor revoke a blind token, so a second token would break the limit of one upload a day. Moving the secret needs a place that both handsets read and the operator cannot, and then both could spend it (JN31). Shorter runs shorten the wait |
 | KD11, JN21 | Rows beyond 1,000 different ones, or 256 KiB, are dropped with `STORE_FULL` | The file's size and the time to count must not follow from the rows (P7), so there is some bound. A higher one slows every phone |
 | JN18 | A phone uploads before 03:00, and then not for a week. Jobs by `event_date` that read actions lack the day before | It cannot know that it will be away. To send that day unfinished would change logged jobs for every phone, and they have no eighth day |
-| JN19 | An app that is launched only to record covers no quiet day | To the SDK, a day on which it is not launched is like one on which the phone was off |
+| JN19 | An app that is launched only to record covers no quiet day | We thought such a day was like one on which the phone was off. [It is not](bug-jn19-days-without-a-launch.md) |
 | JN31 | Two devices with copies of one vault spend one token twice | Each sees just what it would see alone |
 | H16 | A clock that is set between an event and the check-in shifts its age | No other clock outlasts a restart of the phone |
 | K4f | Where files have neither a time of creation nor reserved space, a change of mode passes for a restore | The time of last change is then all that no copy keeps. To ignore it would give a second budget |

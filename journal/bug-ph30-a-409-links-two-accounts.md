@@ -17,4 +17,6 @@ The SDK's core never sees a credential, and an issuer may lie, so only the app c
 
 **Test.** `ph30_` in `phone`.
 
-**Cost, and what is left.** A token that was fetched before the app named its account cannot be recovered after a reinstall. The issuer can still count a device's secrets. An app that names no account is as it was, which `known_issue_ph8_` and `known_issue_ph30` show.
+**Cost, and what is left.** A token that was fetched before the app named its account cannot be recovered after a reinstall. The issuer can still count a device's secrets. An app that names no account is as it was.
+
+The rest was fixed by [a hint in the 409](a-hint-in-place-of-trials.md).

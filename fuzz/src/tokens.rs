@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use aggregator::fuzzing::Opener;
+use hint::{Conflict, Hint};
 use phone::Blinding;
 use protocol::{
     Entry, Header, IssuerKey, Offer, RSA_BYTES, TokenRequest, TokenTerms, Verdict, decode, encode,
@@ -24,14 +25,18 @@ static KEY: LazyLock<IssuerKey> =
 /// The first byte says what the rest is.
 pub fn tokens(input: &[u8]) -> bool {
     let Some((kind, bytes)) = input.split_first() else { return false };
-    match kind % 4 {
+    match kind % 5 {
         0 => TokenRequest::parse(bytes).is_ok_and(|request| {
             assert_eq!(request.bytes(), bytes);
             true
         }),
         1 => token(bytes),
         2 => issuer(bytes),
-        _ => upload(bytes),
+        3 => upload(bytes),
+        _ => Conflict::parse(bytes).is_some_and(|conflict| {
+            assert_eq!(Conflict::parse(&conflict.body()), Some(conflict));
+            true
+        }),
     }
 }
 
@@ -41,6 +46,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         vector("token"),
         [vector("response"), encode(&*KEY)].concat(),
         vector("token"),
+        Conflict::new(Some(Hint { salt: [1; 32], check: [2; 5] })).body(),
     ])
 }
 

@@ -47,14 +47,15 @@ impl Blinding {
 
     /// The same, but always the same request for one `secret`. Requests for other runs, keys or deployments say nothing of it.
     pub fn derive(secret: &[u8; 32], key: &IssuerKey, trust: &Hash, run: Day) -> Option<Self> {
-        let context = Hash::of_parts(&[b"tally recovery v1\n", &trust.0, &run.0.to_le_bytes(), &key.id().0]);
-        let mut stream = Stream { key: hmac::Key::new(hmac::HMAC_SHA256, secret), context, taken: 0 };
-        let mut nonce = Zeroizing::new([0; 32]);
-        let Ok(()) = stream.try_fill_bytes(&mut *nonce);
-        let message = TokenTerms::new(&token_challenge(trust, run), key).message(&nonce);
+        let (message, mut stream) = message_from(secret, key, trust, run);
         let blinded = Rsa::from_der(&key.pkcs1()).ok()?.blind(&mut stream, &message).ok()?;
         let request = TokenRequest { key: key.short_id(), blinded: blinded.blind_message.0.try_into().ok()? };
         Some(Self { key: key.clone(), message, request: request.bytes().into(), inverse: blinded.secret.0 })
+    }
+
+    /// Whether it was [derived](Self::derive) from `secret`.
+    pub(crate) fn is_from(&self, secret: &[u8; 32], trust: &Hash, run: Day) -> bool {
+        *Zeroizing::new(message_from(secret, &self.key, trust, run).0) == self.message
     }
 
     /// What to send to the issuer, as often as it takes.
@@ -71,6 +72,15 @@ impl Blinding {
         blinded.secret.0.zeroize();
         Some(Token([&self.message[..], &signature.ok()?.0].concat()))
     }
+}
+
+/// The token's message, and what is left of the stream.
+fn message_from(secret: &[u8; 32], key: &IssuerKey, trust: &Hash, run: Day) -> (Vec<u8>, Stream) {
+    let context = Hash::of_parts(&[b"tally recovery v1\n", &trust.0, &run.0.to_le_bytes(), &key.id().0]);
+    let mut stream = Stream { key: hmac::Key::new(hmac::HMAC_SHA256, secret), context, taken: 0 };
+    let mut nonce = Zeroizing::new([0; 32]);
+    let Ok(()) = stream.try_fill_bytes(&mut *nonce);
+    (TokenTerms::new(&token_challenge(trust, run), key).message(&nonce), stream)
 }
 
 impl Token {

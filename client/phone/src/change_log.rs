@@ -5,8 +5,8 @@
 //! empties the log, so the file's size never follows from the events (P7), and whatever wipes the events wipes them here too.
 //!
 //! Small changes share a *page*, so that a full disk does not use up the log. Each call writes the whole of the last page to another
-//! block, and only then is the block that had it free. It then writes a *spare* of the page, so that one damaged block loses nothing.
-//! Pages fill the log from its start, and spares from its end. A spare's block counts as free, so on a full disk pages take it.
+//! block, and only then is the block that had it free. It then writes the *parity* of all the pages to the log's last block,
+//! so that one damaged block loses nothing. A parity that is torn or out of date gives no page that passes its checksum, but one that was written.
 
 use std::ops::Range;
 
@@ -17,11 +17,14 @@ use zeroize::Zeroizing;
 use crate::{
     Change,
     padding::{pad, unpad},
+    parity,
 };
 
 /// A whole page of flash, so that a write which a power cut tears cannot damage an earlier one.
 pub(crate) const BLOCK_BYTES: usize = 4096;
 const BLOCKS: usize = u64::BITS as usize;
+/// The place of the parity.
+const PARITY: usize = BLOCKS - 1;
 pub(crate) const LOG_BYTES: usize = BLOCKS * BLOCK_BYTES;
 /// A record is a checksum, a length of four bytes, and then a [`Page`] with its padding. A block holds two copies of
 /// one if they fit, so that a flipped bit loses nothing.
@@ -37,6 +40,8 @@ pub(crate) struct FreeBlocks {
     last: Block,
     /// Whether a free block may have the only durable version of a page, since the process that wrote the next was killed.
     pub needs_sync: bool,
+    /// A page that only the parity gave, and the offset of the free block that is kept for it.
+    pub repaired: Option<(usize, Bytes)>,
 }
 
 /// The block of a page. A new log has a blank for its last, so that to drop it takes the same time whatever was recorded.
@@ -44,6 +49,8 @@ pub(crate) struct FreeBlocks {
 pub(crate) struct Block {
     pub offset: usize,
     pub bytes: Bytes,
+    /// Of the latest version of each page, once this one has been written.
+    pub parity: Bytes,
     /// A bit for each block that has the latest version of a page, once this one has been written.
     in_use: u64,
 }
@@ -52,39 +59,47 @@ impl FreeBlocks {
     /// Those of an empty log that follows the first `used` bytes of a file.
     pub fn after(used: usize) -> Self {
         let start = used.next_multiple_of(BLOCK_BYTES);
-        let last = Block { offset: start, bytes: secret(vec![0; BLOCK_BYTES]), in_use: 0 };
-        Self { log: start..start + LOG_BYTES, last, needs_sync: false }
+        let blank = secret(vec![0; BLOCK_BYTES]);
+        let last = Block { offset: start, bytes: blank, parity: parity_of([]), in_use: 0 };
+        Self { log: start..start + LOG_BYTES, last, needs_sync: false, repaired: None }
     }
 
     /// Reads the log that follows the first `used` bytes of `file`.
     ///
-    /// A block that fails its checksum is from a write that never succeeded. The others still count.
+    /// A block that fails its checksum is damaged, or is from a write that never succeeded. The others still count.
     pub fn read(file: &[u8], used: usize) -> (Vec<Change>, Self) {
-        let (mut free, mut pages) = (Self::after(used), Vec::<(usize, Page)>::new());
+        let (mut free, mut pages) = (Self::after(used), Pages::default());
         free.log.end = free.log.end.min(file.len());
         let (blocks, _) = file.get(free.log.clone()).unwrap_or_default().as_chunks::<BLOCK_BYTES>();
         for (place, block) in blocks.iter().enumerate() {
             // Before format 4, each call had the next block to itself.
-            let Some(page) =
-                page_in(block).or_else(|| Some((place as u32, unpad(record_in(block, Hash::of)?)?)))
-            else {
-                continue;
-            };
-            let found = pages.binary_search_by_key(&page.0, |(_, (number, _))| *number);
-            free.needs_sync |= found.is_ok();
-            match found {
-                Ok(found) if pages[found].1.1.len() < page.1.len() => pages[found] = (place, page),
-                Ok(_) => {}
-                Err(gap) => pages.insert(gap, (place, page)),
+            let earlier = || Some((place as u32, unpad(record_in(block, Hash::of)?)?));
+            let page = if place < PARITY { whole_page(block) } else { None };
+            let page = page.or_else(|| Some((earlier()?, secret(block.to_vec()))));
+            let count = pages.0.len();
+            if let Some((page, bytes)) = page {
+                pages.add(place, page, bytes);
+                free.needs_sync |= pages.0.len() == count;
             }
         }
-        if let Some(&(place, _)) = pages.last() {
-            let in_use = pages.iter().map(|(place, _)| 1 << place).sum();
-            free.last =
-                Block { offset: free.offset_of(place), bytes: secret(blocks[place].to_vec()), in_use };
+        let place = pages.in_use().trailing_ones() as usize;
+        if let Some((page, bytes)) = blocks.get(PARITY).and_then(|parity| pages.missing_from(parity))
+            && place < PARITY
+            && pages.add(place, page, bytes.clone())
+        {
+            free.repaired = Some((free.offset_of(place), bytes));
+        }
+        if let Some((place, _, bytes)) = pages.0.last() {
+            let parity = parity_of(pages.0.iter().map(|(.., bytes)| &bytes[..]));
+            free.last = Block {
+                offset: free.offset_of(*place),
+                bytes: bytes.clone(),
+                parity,
+                in_use: pages.in_use(),
+            };
         }
         let mut changes = Vec::new();
-        pages.into_iter().for_each(|(_, (_, more))| changes.extend(more));
+        pages.0.into_iter().for_each(|(_, (_, more), _)| changes.extend(more));
         (changes, free)
     }
 
@@ -96,30 +111,30 @@ impl FreeBlocks {
     /// A block that adds `changes` to the log. `None` if no block is free, or if they need more than one.
     pub fn block_for(&self, changes: &[Change]) -> Option<Block> {
         let place = self.last.in_use.trailing_ones() as usize;
-        let offset = Some(self.offset_of(place)).filter(|offset| offset + BLOCK_BYTES <= self.log.end)?;
+        let offset = (place < PARITY && self.log.len() == LOG_BYTES).then(|| self.offset_of(place))?;
         let (in_use, mut next) = (self.last.in_use | 1 << place, BLOCKS as u32);
         if let Some((number, mut longer)) = page_in(&self.last.bytes) {
             longer.extend_from_slice(changes);
             if let Some(bytes) = block_of(number, &longer, 2) {
                 let freed = (self.last.offset - self.log.start) / BLOCK_BYTES;
-                return Some(Block { offset, bytes, in_use: in_use & !(1 << freed) });
+                let parity = parity_of([&self.last.parity[..], &self.last.bytes, &bytes]);
+                return Some(Block { offset, bytes, parity, in_use: in_use & !(1 << freed) });
             }
             next = number.checked_add(1)?;
         }
         let bytes = block_of(next, changes, 2).or_else(|| block_of(next, changes, 1))?;
-        Some(Block { offset, bytes, in_use })
+        let parity = parity_of([&self.last.parity[..], &bytes]);
+        // An earlier format may have a page where the parity goes.
+        (in_use >> PARITY == 0).then_some(Block { offset, bytes, parity, in_use })
     }
 
-    /// The offset for a spare of `block`, which is free once `block` has been written. `None` if half of the log is in use.
-    pub fn spare_for(&self, block: &Block) -> Option<usize> {
-        let place = BLOCKS - block.in_use.count_ones() as usize;
-        let is_free = place > BLOCKS / 2 && block.in_use & (1 << place) == 0;
-        Some(self.offset_of(place)).filter(|offset| is_free && offset + BLOCK_BYTES <= self.log.end)
+    pub fn parity_offset(&self) -> usize {
+        self.offset_of(PARITY)
     }
 
-    /// Says that `block` has been written.
+    /// Says that `block` has been written, and any page that was repaired.
     pub fn add(&mut self, block: Block) {
-        (self.last, self.needs_sync) = (block, false);
+        (self.last, self.needs_sync, self.repaired) = (block, false, None);
     }
 
     fn offset_of(&self, place: usize) -> usize {
@@ -127,10 +142,57 @@ impl FreeBlocks {
     }
 }
 
+/// The latest version of each page, in order, with its place in the log and its block.
+#[derive(Default)]
+struct Pages(Vec<(usize, Page, Bytes)>);
+
+impl Pages {
+    /// Returns whether `page` is new, or longer than the version that was known.
+    fn add(&mut self, place: usize, page: Page, bytes: Bytes) -> bool {
+        match self.0.binary_search_by_key(&page.0, |(_, (number, _), _)| *number) {
+            Ok(found) if self.0[found].1.1.len() < page.1.len() => self.0[found] = (place, page, bytes),
+            Ok(_) => return false,
+            Err(gap) => self.0.insert(gap, (place, page, bytes)),
+        }
+        true
+    }
+
+    fn in_use(&self) -> u64 {
+        self.0.iter().map(|(place, ..)| 1 << place).sum()
+    }
+
+    /// The one page that `parity` has beyond these. A free block may have given an earlier version of it in its place.
+    fn missing_from(&self, parity: &[u8]) -> Option<(Page, Bytes)> {
+        let blocks = || self.0.iter().map(|(.., bytes)| &bytes[..]);
+        let rest = parity_of(blocks().chain([parity]));
+        // If nothing is missing, each page would pass for the missing one.
+        let is_whole = rest.iter().all(|byte| *byte == 0);
+        let instead_of = |earlier| whole_page(&parity_of([&rest[..], earlier]));
+        whole_page(&rest).or_else(|| blocks().filter(|_| !is_whole).find_map(instead_of))
+    }
+}
+
+fn parity_of<'a>(blocks: impl IntoIterator<Item = &'a [u8]>) -> Bytes {
+    let mut parity = vec![0; BLOCK_BYTES];
+    blocks.into_iter().for_each(|block| parity::flip(&mut parity, block));
+    secret(parity)
+}
+
+/// The page in `block`, and that block as it was written.
+fn whole_page(block: &[u8]) -> Option<(Page, Bytes)> {
+    let padded = record_in(block, checksum)?;
+    Some((unpad(padded)?, filled_with(padded)))
+}
+
+fn filled_with(padded: &[u8]) -> Bytes {
+    let copies = BLOCK_BYTES / (size_of::<Hash>() + padded.len());
+    secret([&checksum(padded).0[..], padded].repeat(copies).concat())
+}
+
 fn block_of(number: u32, changes: &[Change], copies: usize) -> Option<Bytes> {
     let padded = pad(&(number, changes), BLOCK_BYTES / copies - FRAMING);
     let fits = copies * (size_of::<Hash>() + padded.len()) == BLOCK_BYTES;
-    fits.then(|| secret([&checksum(&padded).0[..], &padded].repeat(copies).concat()))
+    fits.then(|| filled_with(&padded))
 }
 
 fn page_in(block: &[u8]) -> Option<Page> {

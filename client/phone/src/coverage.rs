@@ -53,7 +53,7 @@ pub(crate) struct Coverage {
     sealed_until: Option<Slot>,
     /// The last day of which only some rows are left. No job by whole days sees it, or any before it.
     last_broken_day: Option<Day>,
-    /// The first hour of each of the latest days in which the app tried to check in.
+    /// An hour of each of the latest days on which the app ran, or could have.
     attempts: BTreeSet<Slot>,
     /// The first day that jobs which wait for actions have not been given, if that is known.
     settled_until: Option<Day>,
@@ -138,6 +138,15 @@ impl Coverage {
             self.attempts.retain(|it| it.day().0.abs_diff(now.day().0) <= days_kept(it.day()));
             self.attempts.insert(now);
         }
+    }
+
+    /// The app could have been launched on each day from that of `since` to that of `now`. Only those after an earlier attempt
+    /// count, since it may have been installed, or the user may have agreed, at any time before the first.
+    pub fn note_on(&mut self, since: Slot, now: Slot) {
+        let after_last = self.attempts.range(..now).next_back().map_or(now.day().0, |it| it.day().0 + 1);
+        let first = after_last.max(since.day().0).max(now.day().0.saturating_sub(MAX_DAYS_OWED));
+        (first..now.day().0).for_each(|day| self.note_attempt(Day(day).slots().start));
+        self.note_attempt(now);
     }
 
     /// For an upload of a phone that holds events of these `hours`.

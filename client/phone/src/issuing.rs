@@ -1,20 +1,17 @@
 //! Asking the issuer for tokens.
 //!
 //! A phone may not know which account is signed in, and two accounts must never send the same request. So each request is made from
-//! a new [`Secret`]. Only if the issuer says that the account has had its token does the phone try the device's earlier secrets.
-//! Those may be another account's. They give other requests than they gave it only if the app names its accounts.
+//! a new [`Secret`]. If the issuer says that the account has had its token, its [`Hint`] tells which of the device's earlier secrets
+//! gave that request. No other is tried, since it may be another account's.
 
-use bytes::Bytes;
-use protocol::{Day, IssuerKey, OfferError};
+use hint::{Conflict, Hint};
+use protocol::{Day, IssuerKey, OfferError, TokenRequest};
 use tlog::Hash;
 use zeroize::Zeroizing;
 
 use crate::{
     Blinding, Outcome, Phone, Refusal, Request, Response, Storage, random, tokens::Progress, vault::Secret,
 };
-
-/// The [`Response`] that an app gives for the issuer's status 409.
-pub const ALREADY_ISSUED: Bytes = Bytes::from_static(b"already_issued");
 
 /// Requests for the issuer that are out, whatever else the phone is doing.
 #[must_use]
@@ -28,10 +25,10 @@ pub struct TokenOrder {
 struct Ask {
     run: Day,
     blinding: Blinding,
-    /// The earlier secret that it was made from, if it was.
-    recovered: Option<Secret>,
-    /// The earlier secrets that are left to try, the likeliest last.
-    untried: Vec<Secret>,
+    /// Its secret, if no request has been made from that before. If this one is refused, the secret is then of no use to anyone.
+    drawn: Option<Secret>,
+    /// The device's other secrets for that run.
+    earlier: Vec<Secret>,
 }
 
 impl TokenOrder {
@@ -80,16 +77,24 @@ impl<S: Storage> Phone<S> {
         for (&run, (key, progress)) in &mut tokens {
             // All that an earlier installation had is recovered in one fetch.
             let is_recovered = !order.asks.is_empty() && vault.secrets_for(run).next().is_some();
-            if matches!(progress, Progress::Due(due) if *due <= self.today(now) || is_recovered) {
-                let secret = random();
-                *progress = Progress::Asked(self.blinding(&secret, key, run)?);
-                recovery.set_secret(run, &secret);
+            let needs_request = match &*progress {
+                Progress::Due(due) => *due <= self.today(now) || is_recovered,
+                // Another account made it. Its secret stays, in case it was signed.
+                Progress::Asked(asked) => recovery.secret_of(run).is_some_and(|it| {
+                    it.run.is_some()
+                        && !asked.is_from(&self.for_account(&it.bytes), self.config.digest(), run)
+                }),
+                Progress::Signed(_) => false,
+            };
+            let drawn = needs_request.then(|| Secret { bytes: *random(), run: Some(run) });
+            if let Some(secret) = &drawn {
+                *progress = Progress::Asked(self.blinding(&secret.bytes, key, run)?);
+                recovery.set_secret(run, &secret.bytes);
             }
             if let Progress::Asked(blinding) = progress {
                 let earlier = vault.secrets_for(run).filter(|it| Some(*it) != recovery.secret_of(run));
-                let mut untried: Vec<_> = earlier.cloned().collect();
-                untried.reverse();
-                order.asks.push(Ask { run, blinding: blinding.clone(), recovered: None, untried });
+                let earlier = earlier.cloned().collect();
+                order.asks.push(Ask { run, blinding: blinding.clone(), drawn, earlier });
             }
         }
         // Commit point. The issuer signs one request for a run, so only these bytes may ever leave. It is written even if
@@ -106,28 +111,50 @@ impl<S: Storage> Phone<S> {
         responses: impl IntoIterator<Item = Response>,
     ) -> Result<TokenOrder, Refusal> {
         let (mut tokens, mut recovery) = (self.state.tokens.clone(), self.state.recovery.clone());
-        let (mut asks, mut refusal) = (Vec::new(), order.refusal);
-        for (Ask { run, blinding, recovered, mut untried }, response) in order.asks.into_iter().zip(responses)
-        {
+        let (mut asks, mut refusal, mut refused) = (Vec::new(), order.refusal, Vec::new());
+        for (Ask { run, blinding, drawn, earlier }, response) in order.asks.into_iter().zip(responses) {
             let Some((key, progress @ Progress::Asked(_))) = tokens.get_mut(&run) else { continue };
-            if response == Some(ALREADY_ISSUED)
-                && let Some(secret) = untried.pop()
-            {
-                let blinding = self.blinding(&secret.bytes, key, run)?;
-                asks.push(Ask { run, blinding, recovered: Some(secret), untried });
+            let Some(response) = response else {
+                refusal = refusal.or(Some(Refusal::Unissued));
+                continue;
+            };
+            if let Some(token) = blinding.finish(&response) {
+                *progress = Progress::Signed(token);
                 continue;
             }
-            match response.filter(|it| *it != ALREADY_ISSUED).map(|response| blinding.finish(&response)) {
-                Some(Some(token)) => {
-                    *progress = Progress::Signed(token);
-                    recovery.iter_mut().zip(recovered).for_each(|(own, it)| own.set_secret(run, &it.bytes));
-                }
-                Some(None) => refusal = Some(Refusal::ForgedToken),
-                None => refusal = refusal.or(Some(Refusal::Unissued)),
+            let Some(conflict) = Conflict::parse(&response) else {
+                refusal = Some(Refusal::ForgedToken);
+                continue;
+            };
+            refused.extend(drawn);
+            if let Some((secret, blinding)) = conflict.hint.and_then(|it| self.hinted(it, earlier, key, run))
+            {
+                *progress = Progress::Asked(blinding.clone());
+                recovery.iter_mut().for_each(|own| own.set_secret(run, &secret.bytes));
+                asks.push(Ask { run, blinding, drawn: None, earlier: Vec::new() });
+            } else {
+                // It is never sent again, since another account may be signed in by then.
+                (*progress, refusal) = (Progress::Due(Day(0)), refusal.or(Some(Refusal::Unissued)));
             }
         }
+        recovery.iter_mut().for_each(|own| own.secrets.retain(|it| !refused.contains(it)));
         self.commit(|state| (state.tokens, state.recovery) = (tokens, recovery))?;
+        self.forget_secrets(&refused)?;
         Ok(TokenOrder { asks, refusal })
+    }
+
+    /// The one of `secrets` whose request `hint` names.
+    fn hinted(
+        &self,
+        hint: Hint,
+        secrets: Vec<Secret>,
+        key: &IssuerKey,
+        run: Day,
+    ) -> Option<(Secret, Blinding)> {
+        secrets.into_iter().find_map(|secret| {
+            let blinding = self.blinding(&secret.bytes, key, run).ok()?;
+            hint.names(&TokenRequest::parse(&blinding.request()).ok()?.blinded).then_some((secret, blinding))
+        })
     }
 
     /// Complains of any token that did not come.
@@ -137,8 +164,11 @@ impl<S: Storage> Phone<S> {
     }
 
     fn blinding(&self, secret: &[u8; 32], key: &IssuerKey, run: Day) -> Result<Blinding, OfferError> {
-        let for_account = |account: Hash| Hash::of_parts(&[b"tally account v1\n", secret, &account.0]).0;
-        let secret = Zeroizing::new(self.account.map_or(*secret, for_account));
-        Blinding::derive(&secret, key, self.config.digest(), run).ok_or(OfferError::Issuers)
+        Blinding::derive(&self.for_account(secret), key, self.config.digest(), run).ok_or(OfferError::Issuers)
+    }
+
+    fn for_account(&self, secret: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+        let named = |account: Hash| Hash::of_parts(&[b"tally account v1\n", secret, &account.0]).0;
+        Zeroizing::new(self.account.map_or(*secret, named))
     }
 }

@@ -84,7 +84,7 @@ pub use event::{
     WARNINGS_SEEN, Warning, WarningId,
 };
 pub use evidence::{Evidence, Finding};
-pub use issuing::{ALREADY_ISSUED, TokenOrder};
+pub use issuing::TokenOrder;
 pub use limits::{Excess, Limits, work};
 pub use meter::{Admitted, HeldBack, Meter};
 pub use model::{CheckedModel, ModelError};

@@ -24,6 +24,6 @@ pub(crate) fn repair(bytes: &mut [u8], parity: &[u8], is_whole: impl Fn(&[u8]) -
     }
 }
 
-fn flip(bytes: &mut [u8], bits: &[u8]) {
+pub(crate) fn flip(bytes: &mut [u8], bits: &[u8]) {
     bytes.iter_mut().zip(bits).for_each(|(byte, bits)| *byte ^= bits);
 }

@@ -13,7 +13,7 @@ use tlog::{Checkpoint, Hash};
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
     Storage, StorageError, Warning, WarningId,
-    change_log::{BLOCK_BYTES, Block, FreeBlocks},
+    change_log::{BLOCK_BYTES, FreeBlocks},
     check_in::Waiting,
     evidence,
     head::Head,
@@ -169,11 +169,7 @@ impl<S: Storage> Phone<S> {
 
     /// Makes `changes`, in order, with one write. After an error the phone has made none of them, and the call can be
     /// repeated. Its time depends on the changes, so no request may wait for it.
-    pub fn apply(&mut self, changes: Vec<Change>) -> Result<(), StorageError> {
-        self.write_changes(changes, false)
-    }
-
-    fn write_changes(&mut self, mut changes: Vec<Change>, is_disk_full: bool) -> Result<(), StorageError> {
+    pub fn apply(&mut self, mut changes: Vec<Change>) -> Result<(), StorageError> {
         if self.state.opted_out {
             return Ok(());
         }
@@ -184,28 +180,18 @@ impl<S: Storage> Phone<S> {
         let Some(block) = self.free_blocks.block_for(&changes) else {
             return self.commit_at_once(|state| state.apply(changes, &config));
         };
-        if !is_disk_full && self.free_blocks.spare_for(&block).is_none() {
-            // A page goes without a spare only if there is no room for a new file.
-            match self.commit_at_once(|state| state.apply(changes.clone(), &config)) {
-                Err(error) if error.is_for_lack_of_room() => {}
-                written => return written,
-            }
-        }
-        self.log_changes(block, changes)
-    }
-
-    /// Writes `block`, which holds `changes`, and then its spare.
-    fn log_changes(&mut self, block: Block, changes: Vec<Change>) -> Result<(), StorageError> {
         if self.free_blocks.needs_sync {
             File::State.overwrite(&mut self.storage, 0, Bytes::new())?;
         }
-        File::State.overwrite(&mut self.storage, block.offset, block.bytes.clone())?;
-        if let Some(offset) = self.free_blocks.spare_for(&block) {
-            // The changes are durable by now, so the call must not fail and be repeated.
-            _ = File::State.overwrite(&mut self.storage, offset, block.bytes.clone());
+        // The parity is then all that holds a page, and a power cut could tear it.
+        if let Some((offset, page)) = self.free_blocks.repaired.clone() {
+            File::State.overwrite(&mut self.storage, offset, page)?;
         }
+        File::State.overwrite(&mut self.storage, block.offset, block.bytes.clone())?;
+        // The changes are durable by now, so the call must not fail and be repeated.
+        _ = File::State.overwrite(&mut self.storage, self.free_blocks.parity_offset(), block.parity.clone());
         self.free_blocks.add(block);
-        self.state.apply(changes, &self.config);
+        self.state.apply(changes, &config);
         Ok(())
     }
 
@@ -214,7 +200,7 @@ impl<S: Storage> Phone<S> {
     pub fn apply_first(&mut self, changes: &[Change]) -> Result<usize, StorageError> {
         let fits = |count: &usize| self.free_blocks.block_for(&changes[..*count]).is_some();
         let Some(count) = (1..=changes.len()).take_while(fits).last() else { return Ok(0) };
-        self.write_changes(changes[..count].to_vec(), true).map(|()| count)
+        self.apply(changes[..count].to_vec()).map(|()| count)
     }
 
     /// The same as [`apply`](Self::apply), for when a request waits. It writes the whole state, even if there are no changes.
@@ -303,10 +289,16 @@ impl<S: Storage> Phone<S> {
     /// Says that the app is running at `now`, by the phone's clock in Unix seconds. A later upload then [covers](crate::coverage)
     /// this day, which without one of its own would pass for a day on which the phone was off. It writes once a day at most.
     pub fn note_running(&mut self, now: u64) -> Result<(), StorageError> {
+        self.note_on(now, now)
+    }
+
+    /// The same, on a device that has been on `since` then. Those days are covered too. Otherwise an app that is launched
+    /// only to record, or only with a network, would cover the days with events and leave out quiet ones.
+    pub fn note_on(&mut self, since: u64, now: u64) -> Result<(), StorageError> {
         if self.state.opted_out || self.state.rows.coverage.has_attempt(Slot::at(now)) {
             return Ok(());
         }
-        self.commit(|state| state.rows.coverage.note_attempt(Slot::at(now)))
+        self.commit(|state| state.rows.coverage.note_on(Slot::at(since), Slot::at(now)))
     }
 
     /// The same, for an app that says so only when a check-in has failed.

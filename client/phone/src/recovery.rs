@@ -51,6 +51,14 @@ impl<S: Storage> Phone<S> {
         self.update_vault(|_, _| ())
     }
 
+    /// Takes out of the vault secrets whose requests will never be signed, so that they push out none that was.
+    pub(crate) fn forget_secrets(&mut self, refused: &[Secret]) -> Result<(), StorageError> {
+        if !refused.is_empty() {
+            self.update_vault(|vault, _| vault.keep_secrets(&[], |it| !refused.contains(it)))?;
+        }
+        Ok(())
+    }
+
     /// Tells every other installation that `day` is used, by the token for `run` if there is one. This comes before each upload
     /// is sealed.
     pub(crate) fn claim_day(&mut self, day: Day, run: Option<Day>) -> Result<(), Refusal> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, TOKENS_PATH};
+use protocol::{Day, MAX_ENTRY_BYTES, TOKENS_PATH};
 use tlog::Hash;
 
 /// The longest view that a phone downloads.
@@ -12,6 +12,8 @@ pub const MAX_VIEW_BYTES: usize = 4 << 20;
 const MAX_PROVEN_ENTRY_BYTES: usize = MAX_ENTRY_BYTES + 4096;
 /// A receipt, and whatever a later version adds after it.
 const MAX_RECEIPT_BYTES: usize = 1024;
+/// A blind signature, or the document that comes with a 409.
+const MAX_ISSUED_BYTES: usize = 1024;
 /// The longest list of names that a phone downloads.
 pub const MAX_LIST_BYTES: usize = 16 << 20;
 
@@ -39,7 +41,7 @@ pub struct Request {
     pub pause: Duration,
 }
 
-/// The body of a 200 response. `None` for any other status, an error or a timeout: only what is signed can
+/// The body of a 200 response, or of the issuer's 409. `None` for any other status, an error or a timeout: only what is signed can
 /// change a phone's mind.
 pub type Response = Option<Bytes>;
 
@@ -71,7 +73,7 @@ impl Request {
 
     pub(crate) fn token(run: Day, request: Bytes) -> Self {
         let path = format!("{TOKENS_PATH}/{}", run.0);
-        Self { to: Destination::Issuer, body: Some(request), ..Self::get(path, RSA_BYTES) }
+        Self { to: Destination::Issuer, body: Some(request), ..Self::get(path, MAX_ISSUED_BYTES) }
     }
 
     /// A read from a front.

@@ -23,7 +23,7 @@ use crate::{
 
 /// How many whole hours a user has to act on a warning before jobs that read the action count it.
 pub const HOURS_TO_ACT: u32 = 3;
-/// How many later uploads may carry a row, so that a host which refuses them all cannot draw it into every one.
+/// How many later uploads may take a row off the phone, so that a host which refuses them all cannot draw it into every one.
 const MAX_CARRIES: usize = 2;
 
 /// When a job sees a row.
@@ -322,11 +322,12 @@ impl Rows {
         self.coverage.erase_sealed();
     }
 
-    /// The pending upload has not counted, and never will. So the cursors move back.
-    pub fn carry_sealed(&mut self) {
+    /// The pending upload has not counted, and never will. So the cursors move back. No host has seen the uploads that are `unsent`.
+    pub fn carry_sealed(&mut self, unsent: &[Slot]) {
         self.rows.iter_mut().for_each(|row| (row.waiting, row.sealed) = (row.waiting | row.sealed, 0));
         self.dropped += mem::take(&mut self.dropped_if_carried);
-        self.abandon(self.uploads.len().saturating_sub(MAX_CARRIES));
+        let sent = self.uploads.iter().enumerate().filter(|(_, slot)| !unsent.contains(slot));
+        self.abandon(sent.rev().nth(MAX_CARRIES).map_or(0, |(place, _)| place + 1));
     }
 
     /// Erases the rows that were first in one of the `oldest` uploads.

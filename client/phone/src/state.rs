@@ -76,6 +76,8 @@ pub(crate) struct State {
     pub sealed_backlog: Option<Slots>,
     /// The last day on which the app is known to have run with another schema.
     pub old_apps_day: Option<Day>,
+    /// Those of [`Rows::uploads`] of which no byte left the phone.
+    pub unsent: Vec<Slot>,
 }
 
 impl State {
@@ -125,7 +127,7 @@ impl State {
         let (padded, pending) = File::State.decode::<(Bytes, Option<P>)>(body)?;
         let padded = Zeroizing::new(Vec::from(padded));
         config.in_fixed_time(STATE_TIME, |_| {
-            let state = unpad_with_zeros::<S>(&padded, 0).or_else(|| unpad_with_zeros(&padded, later_fields));
+            let state = (0..=later_fields).find_map(|zeros| unpad_with_zeros::<S>(&padded, zeros));
             let state = state.ok_or(StorageError::UnknownFormat(File::State))?;
             let mut state = Self { pending: pending.map(P::into), ..state.into() };
             let free = replay(&mut state);
@@ -205,11 +207,13 @@ impl State {
         // An upload of format 1 is not listed, since it has no rows to carry.
         let held = self.rows.uploads().len().max(1);
         if fate.carries() {
-            self.rows.carry_sealed()
+            self.unsent.extend(self.rows.uploads().last().filter(|_| fate == Fate::Unsent));
+            self.rows.carry_sealed(&self.unsent)
         } else {
             self.backlog = self.sealed_backlog;
             self.rows.erase_sealed()
         }
+        self.unsent.retain(|slot| self.rows.uploads().contains(slot));
         if fate != Fate::Answered(Verdict::Saved) {
             self.lost_uploads += (held - self.rows.uploads().len()) as u32;
         }

@@ -9,7 +9,7 @@ use crate::{
     Https, HttpsError, Tally,
     folder::Folder,
     history::{self, Ending},
-    schedule::{DAY, now, pause_for},
+    schedule::{DAY, now, on_since, pause_for},
     session::{BUSY, Session},
     timetable::Timetable,
 };
@@ -133,7 +133,7 @@ impl Tally {
     pub(crate) fn flush_for(&self, session: &Session) {
         if !session.has_flushed.replace(true) {
             // If these writes fail, the rows stay in the queue, and the day is only missing from the next upload's coverage.
-            self.flush_in_fixed_time().0.note_running(now()).ok();
+            self.flush_in_fixed_time().0.note_on(on_since(), now()).ok();
         }
     }
 

@@ -93,7 +93,7 @@ impl Tally {
         let before = self.timetable(session);
         // A pending upload can leave even from a full disk.
         self.change_timetable(session, |it| it.begin_run(now())).ok();
-        let mut standing = self.standing(run);
+        let (mut standing, is_first) = (self.standing(run), before.awaits_first_check_in(now()));
         // Each is tried once. Both are only if the first reached no server that bars the second.
         loop {
             let untried = Standing { has_issuer: standing.has_issuer && work.tokens.is_none(), ..standing };
@@ -105,15 +105,22 @@ impl Tally {
                     self.end_fetch(session, work.tokens.insert(CheckIn::of(fetched, 0, session)))?;
                 }
                 Some(Task::Both) => {
+                    let last_sealed = self.phone_in_fixed_time().last_day();
                     self.change_timetable(session, |it| it.last_shared = now() / DAY)?;
                     self.begin_fetch(session, standing)?;
-                    let (checked_in, fetched) =
-                        self.fetch_tokens_beside(session, run, || self.check_in_task(session, run))?;
+                    let (checked_in, fetched) = self
+                        .fetch_tokens_beside(session, run, || self.check_in_task(session, run, is_first))?;
                     work.check_in = Some(checked_in);
+                    if self.phone_in_fixed_time().last_day() == last_sealed
+                        && standing.pending_since.is_none()
+                    {
+                        // No upload was beside the fetch, so the day's one shared run is still to be had.
+                        self.change_timetable(session, |it| it.last_shared = before.last_shared)?;
+                    }
                     self.end_fetch(session, work.tokens.insert(fetched))?;
                 }
                 Some(Task::CheckIn) if work.check_in.is_none() => {
-                    work.check_in = Some(self.check_in_task(session, run))
+                    work.check_in = Some(self.check_in_task(session, run, is_first))
                 }
                 _ => break,
             }
@@ -175,8 +182,7 @@ impl Tally {
     }
 
     /// The day's first goes on trying for its spare time, since the next run may come too late.
-    fn check_in_task(&self, session: &Session, run: Run) -> CheckIn {
-        let is_first = self.timetable(session).check_in.today(now()) == 0;
+    fn check_in_task(&self, session: &Session, run: Run, is_first: bool) -> CheckIn {
         let until = now() + if is_first { run.spare.as_secs() } else { 0 };
         let mut pause = ROUND_PAUSE;
         self.upload(session, |why| {
@@ -207,7 +213,7 @@ impl Tally {
         let refreshed = if is_behind && !has_tried_the_ledger { self.refresh(session) } else { Ok(()) };
         // A check-in will say what is wrong with the ledger.
         let is_news = refreshed.is_ok() || is_opted_out;
-        let downloaded = refreshed.and_then(|()| self.download_model(session, None));
+        let downloaded = refreshed.and_then(|()| self.download_model(session, None, false));
         session.is_for_models.set(false);
         match downloaded {
             Ok(_) => self.change_timetable(session, |it| it.download = Tries::default())?,

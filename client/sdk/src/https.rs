@@ -89,7 +89,7 @@ pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes
     });
     match response? {
         Response { status: 200, body } => Ok(body.into()),
-        Response { status: 409, .. } if request.to == phone::Destination::Issuer => Ok(phone::ALREADY_ISSUED),
+        Response { status: 409, body } if request.to == phone::Destination::Issuer => Ok(body.into()),
         Response { status, .. } => Err(HttpsError::NoResponse { why: format!("HTTP status {status}") }),
     }
 }

@@ -67,7 +67,7 @@ impl Https for Mutex<Servers> {
         }
         match (mishap, answer) {
             (None, Some(body)) => Ok(Response {
-                status: if body == phone::ALREADY_ISSUED { 409 } else { 200 },
+                status: if hint::Conflict::parse(&body).is_some() { 409 } else { 200 },
                 body: body.into(),
             }),
             (Some(Mishap::NoConnection), _) => Err(HttpsError::NotSent { why }),

@@ -2,6 +2,14 @@
 
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
+
+/// The clock that goes on while the device sleeps.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const SINCE_BOOT: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const SINCE_BOOT: ClockId = ClockId::Monotonic;
+
 pub(crate) const DAY: u64 = 24 * 3600;
 const FIRST_RETRY: u64 = 30;
 /// A slot stays open for an hour after it ends, or after an outage does, which leaves room for several retries.
@@ -39,6 +47,15 @@ pub(crate) fn now() -> u64 {
     CLOCK.get().unwrap_or(20_800 * DAY + DAY / 2)
 }
 
+/// Since when the device has been on, awake or asleep, by the phone's clock.
+pub(crate) fn on_since() -> u64 {
+    #[cfg(test)]
+    if CLOCK.get().is_some() {
+        return STARTED.get().min(now());
+    }
+    now().saturating_sub(clock_gettime(SINCE_BOOT).tv_sec.unsigned_abs())
+}
+
 /// Returns what waits for `time`, on whichever thread calls it.
 pub(crate) fn pause(time: Duration) -> impl FnOnce() {
     #[cfg(test)]
@@ -64,6 +81,13 @@ pub(crate) fn random_below(bound: u64) -> u64 {
 thread_local! {
     static DICE: std::cell::RefCell<rand_chacha::ChaCha8Rng> = std::cell::RefCell::new(rand::SeedableRng::seed_from_u64(0));
     static CLOCK: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
+    static STARTED: std::cell::Cell<u64> = const { std::cell::Cell::new(u64::MAX) };
+}
+
+/// Says when the device was started, for a thread whose clock is [set](set_clock).
+#[cfg(test)]
+pub(crate) fn set_start(time: u64) {
+    STARTED.set(time);
 }
 
 /// Stops the clock at `time`, for this thread, whose random moments then follow from a seed.

@@ -23,7 +23,12 @@ use std::{
 
 use phone::{Config, Phone, StorageError};
 
-use crate::{TallyError, folder::Folder, queue::Queue, schedule::now};
+use crate::{
+    TallyError,
+    folder::Folder,
+    queue::Queue,
+    schedule::{now, on_since},
+};
 
 /// How long the writer waits after a write has failed.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -269,7 +274,7 @@ impl Shared {
         if waited.timed_out() {
             let mut phone = self.phone();
             if !lock(&self.work).is_paused() {
-                phone.note_running(now()).ok();
+                phone.note_on(on_since(), now()).ok();
             }
         }
         !is_closing

@@ -15,7 +15,7 @@ use crate::{
     Deployment, Https, TallyError, Upload, Vault,
     folder::Folder,
     history,
-    schedule::now,
+    schedule::{now, on_since},
     store::{Store, lock},
     vault::vault_in_home,
     withdrawals::Withdrawals,
@@ -84,7 +84,7 @@ impl Tally {
         folder.vault = if vault.is_some() { vault } else { vault_in_home(&mut folder, given)? };
         let mut phone = Phone::open(config.clone(), folder.clone())?;
         // A day on which the app could have recorded counts in every rate, whether or not it does record, or check in.
-        phone.note_running(now()).ok();
+        phone.note_on(on_since(), now()).ok();
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder).ok();
@@ -169,7 +169,7 @@ impl Tally {
         if phone.is_opted_out() {
             phone.opt_in()?;
             self.store.opt_in();
-            phone.note_running(now()).ok();
+            phone.note_on(on_since(), now()).ok();
         }
         Ok(())
     }

@@ -170,6 +170,11 @@ impl Timetable {
         wishes.min().unwrap_or_else(|| next_check_in(now).max(self.check_in.barred_until))
     }
 
+    /// Whether no check-in has been tried today, or only in runs that have been [forgotten](Self::forget_run).
+    pub fn awaits_first_check_in(&self, now: u64) -> bool {
+        self.check_in.today(now) == 0 || self.last_run.0 != now / DAY
+    }
+
     /// The front may see a check-in now.
     pub fn begin_check_in(&mut self, now: u64) {
         self.check_in.add(now);

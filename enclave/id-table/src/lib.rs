@@ -90,6 +90,11 @@ impl IdTable {
         self.shards[fingerprint.shard()].lock().expect("no holder panics").contains(fingerprint)
     }
 
+    /// The start of the check that is remembered with the name of `fingerprint`.
+    pub fn check_of(&self, fingerprint: Fingerprint) -> Option<[u8; 5]> {
+        self.shards[fingerprint.shard()].lock().expect("no holder panics").check_of(fingerprint)
+    }
+
     /// Puts back `part` of the fingerprints that a table held, of which there are `total` in all. Several threads may do
     /// this at once, in any order.
     pub fn restore(&self, part: impl Iterator<Item = Fingerprint>, total: usize) {

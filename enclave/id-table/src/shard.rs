@@ -52,6 +52,12 @@ impl Shard {
         self.len > 0 && *self.place_of(wanted) == wanted
     }
 
+    pub fn check_of(&mut self, fingerprint: Fingerprint) -> Option<[u8; 5]> {
+        let cell = (self.len > 0).then(|| *self.place_of(Cell::of(fingerprint)))?;
+        let [a, b, c, d] = cell.low.to_le_bytes();
+        (!cell.is_empty()).then_some([a, b, c, d, cell.high as u8])
+    }
+
     /// Makes room for `len` cells in all.
     pub fn reserve(&mut self, len: usize) {
         let (needed, held) = (len.div_ceil(BLOCK_CELLS / 8 * 7), self.blocks.len());

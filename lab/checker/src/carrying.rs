@@ -6,18 +6,18 @@ use crate::{
     findings::{Check, Findings, Span},
 };
 
-/// An upload and the two that may carry it.
+/// An upload and the two that may carry it. One that never left the phone can have counted nothing, so it is not among them.
 const MOST_UPLOADS: usize = 3;
 
 pub fn judge(evidence: &Evidence, fates: &[Fate], findings: &mut Findings) {
-    let mut uploads_with = vec![1; evidence.uploads.len()];
+    let mut uploads_with = Vec::from_iter(evidence.uploads.iter().map(|it| usize::from(it.attempts > 0)));
     for upload in evidence.uploads.iter().filter(|upload| upload.phone.is_some()) {
         if upload.carries.is_empty() {
             findings.case(Check::EventsCountedOnce, true, String::new);
         }
         for &place in &upload.carries {
             let earlier = &evidence.uploads[place];
-            uploads_with[place] += 1;
+            uploads_with[place] += usize::from(upload.attempts > 0);
             let fault = if fates[place] == Fate::Counts {
                 Some("counted")
             } else if earlier.attempts > 0 && earlier.refused_ms.is_none() {

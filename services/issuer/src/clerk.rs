@@ -48,9 +48,12 @@ pub struct Desk {
     writing_since: watch::Sender<Option<Instant>>,
 }
 
+/// What the register knew of a request, and the [check](Register::check_of) that it holds for that account.
+pub type Known = (Use, Option<[u8; 5]>);
+
 enum Errand {
     /// The answer comes with the commit that it rests on.
-    Enter(Day, Fingerprint, oneshot::Sender<(Use, Commit)>),
+    Enter(Day, Fingerprint, oneshot::Sender<(Known, Commit)>),
     ForgetBefore(Day),
     Pause,
 }
@@ -76,7 +79,7 @@ impl Clerk {
 
     /// Answers once the account's line is on our disk, and [the copies hold it](Copies::hold). After `None` it may or may not
     /// be: ask again.
-    pub async fn enter(&self, run: Day, request: Fingerprint) -> Option<Use> {
+    pub async fn enter(&self, run: Day, request: Fingerprint) -> Option<Known> {
         if self.is_shut_out() {
             return None;
         }
@@ -100,7 +103,7 @@ impl Clerk {
         self.writing_since.borrow().is_some_and(|since| since.elapsed() > HANGS_AFTER)
     }
 
-    async fn enter_here(&self, run: Day, request: Fingerprint) -> Option<(Use, Commit)> {
+    async fn enter_here(&self, run: Day, request: Fingerprint) -> Option<(Known, Commit)> {
         let (reply, answer) = oneshot::channel();
         self.errands.try_send(Errand::Enter(run, request, reply)).ok()?;
         answer.await.ok()
@@ -147,7 +150,8 @@ impl Desk {
             match errand {
                 Errand::Enter(run, ..) if run < self.first_day => {}
                 Errand::Enter(run, request, reply) => {
-                    answers.push((run, reply, self.register(run)?.enter(request)))
+                    let register = self.register(run)?;
+                    answers.push((run, reply, (register.enter(request), register.check_of(request))))
                 }
                 Errand::ForgetBefore(day) => first_day = first_day.max(day),
                 Errand::Pause => {}
@@ -201,7 +205,7 @@ pub(crate) mod tests {
     }
 
     async fn enter(clerk: &Clerk, day: u32, request: Fingerprint) -> Option<Use> {
-        Some(clerk.enter_here(Day(day), request).await?.0)
+        Some(clerk.enter_here(Day(day), request).await?.0.0)
     }
 
     #[tokio::test]

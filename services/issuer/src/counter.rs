@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE};
+use hint::Conflict;
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{CACHE_CONTROL, CONTENT_TYPE},
@@ -54,12 +55,12 @@ impl Counter {
         }
     }
 
-    /// `run` is what follows [`TOKENS_PATH`]. Returns the outcome's name and the signature.
+    /// `run` is what follows [`TOKENS_PATH`]. Returns the outcome's name and the answer.
     async fn issue(
         &self,
         run: &str,
         request: Request<RequestBody>,
-    ) -> Result<(&'static str, Bytes), Problem> {
+    ) -> Result<(&'static str, Response<Bytes>), Problem> {
         let (head, body) = request.into_parts();
         if body.is_unwelcome() {
             return Err(overloaded());
@@ -76,15 +77,18 @@ impl Counter {
         let account = self.doorman.account(&head.headers).await?;
         let entered = self.clerk.enter(run, key.fingerprint(&account, &request.blinded));
         let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
-            Use::First => "issued",
-            Use::Retry => "repeated",
-            Use::Second => {
-                let detail = "this account has had its token for those days";
-                return Err(Problem::new(StatusCode::CONFLICT, "already_issued", detail));
+            (Use::First, _) => "issued",
+            (Use::Retry, _) => "repeated",
+            (Use::Second, Some(check)) if key.was_checked_as(&request.blinded, check) => "repeated",
+            (Use::Second, check) => {
+                let conflict = Conflict::new(check.map(|check| key.hint(&account, check)));
+                let mut response = respond("application/problem+json", "no-store", conflict.body().into());
+                *response.status_mut() = StatusCode::CONFLICT;
+                return Ok(("already_issued", response));
             }
         };
-        let signature = key.blind_sign(&request.blinded).ok_or_else(no_key)?;
-        Ok((outcome, Bytes::copy_from_slice(&signature)))
+        let signature = Bytes::copy_from_slice(&key.blind_sign(&request.blinded).ok_or_else(no_key)?);
+        Ok((outcome, respond("application/private-token-response", "no-store", signature)))
     }
 
     /// Whatever is wrong with a request is found here, before it costs the account its token.
@@ -136,9 +140,7 @@ impl Site for Counter {
                 let issued = self.issue(run, request).await;
                 self.outcomes
                     .count(issued.as_ref().map_or_else(|problem| &problem.code[..], |(outcome, _)| outcome));
-                issued.map(|(_, signature)| {
-                    respond("application/private-token-response", "no-store", signature)
-                })
+                issued.map(|(_, response)| response)
             }
             (&Method::GET | &Method::HEAD, None) if uri.path() == DIRECTORY_PATH => self.directory(),
             _ => {

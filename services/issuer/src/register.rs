@@ -46,6 +46,11 @@ impl Register {
         known
     }
 
+    /// What is on file of the one request that the account of `request` has made.
+    pub fn check_of(&self, request: Fingerprint) -> Option<[u8; 5]> {
+        self.table.check_of(request).filter(|_| !self.disputed.contains(&request.name))
+    }
+
     /// Puts every request so far on our own disk. After an error the register must not be used again.
     pub fn commit(&mut self, files: &IssuanceLog) -> io::Result<()> {
         files.append(self.own_file, files.length(self.own_file), &std::mem::take(&mut self.unwritten))

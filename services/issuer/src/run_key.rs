@@ -1,6 +1,7 @@
 //! The signing key for one run of days. It follows from a seed, so there is no store of keys to lose, to roll back or to run out.
 
 use aws_lc_rs::hmac;
+use hint::Hint;
 use id_table::Fingerprint;
 use platform::Seed;
 use protocol::{Day, IssuerKey, RSA_BYTES};
@@ -42,9 +43,22 @@ impl RunKey {
 
     /// What the register holds of a request. Without the seed it names nobody, and nobody can choose its place.
     pub(crate) fn fingerprint(&self, account: &[u8], blinded: &[u8; RSA_BYTES]) -> Fingerprint {
-        let (account, request) =
-            (keyed(&self.secret, b"account\n", account), keyed(&self.secret, b"request\n", blinded));
-        Fingerprint::from_hashes(account.as_ref(), request.as_ref())
+        let check = hint::check(&self.salt(account), blinded);
+        Fingerprint::from_hashes(keyed(&self.secret, b"account\n", account).as_ref(), &check)
+    }
+
+    /// For an account of which the register holds `check`.
+    pub(crate) fn hint(&self, account: &[u8], check: [u8; 5]) -> Hint {
+        Hint { salt: self.salt(account), check }
+    }
+
+    /// Whether `check` is what an earlier release put in the register for this request. No phone can compute that.
+    pub(crate) fn was_checked_as(&self, blinded: &[u8; RSA_BYTES], check: [u8; 5]) -> bool {
+        keyed(&self.secret, b"request\n", blinded).as_ref().starts_with(&check)
+    }
+
+    fn salt(&self, account: &[u8]) -> [u8; 32] {
+        keyed(&self.secret, b"salt\n", account).as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 }
 
@@ -97,6 +111,19 @@ mod tests {
             TokenTerms::new(&token_challenge(&trust, Day(1)), own.public()).check(token.bytes()).is_some()
         );
         assert!(other.blind_sign(&blinded).and_then(|signature| blinding.finish(&signature)).is_none());
+    }
+
+    #[test]
+    fn ph30_a_register_gives_a_hint_of_a_new_line_and_still_knows_the_request_of_an_old_one() {
+        let (key, mut table) = (key(1, 1), id_table::IdTable::default());
+        let [asked, other] = [[1; RSA_BYTES], [2; RSA_BYTES]];
+        let old = keyed(&key.secret, b"request\n", &asked);
+        table.insert(Fingerprint::from_hashes(&key.fingerprint(b"old", &asked).name, old.as_ref()));
+        table.insert(key.fingerprint(b"new", &asked));
+        let [old, new] = [b"old", b"new"].map(|it| table.check_of(key.fingerprint(it, &other)).unwrap());
+        assert!(key.was_checked_as(&asked, old) && !key.was_checked_as(&other, old));
+        assert!(key.hint(b"new", new).names(&asked) && !key.hint(b"new", new).names(&other));
+        assert_eq!(table.check_of(key.fingerprint(b"nobody", &asked)), None);
     }
 
     #[test]

@@ -137,6 +137,26 @@ fn kd10_an_event_is_carried_however_long_the_phone_stays_away() {
 }
 
 #[test]
+fn kd10_an_upload_that_never_left_is_not_one_of_an_events_three() {
+    // Whether each day's upload leaves, to be refused.
+    for (days, is_kept) in [("-----", true), ("-+--+--", true), ("+-+-+", false), ("--+++", false)] {
+        let mut world = World::new([job("a")]);
+        let mut phone = warned(&world);
+        for day in days.chars() {
+            if day == '+' {
+                assert_eq!(a_day(&mut world, &mut phone, Verdict::Refused), [1], "{days}");
+            } else {
+                without_signal(&mut world, &mut phone, &[]);
+                world.pass(24);
+            }
+            phone = restarted(&world, phone);
+        }
+        assert_eq!(a_day(&mut world, &mut phone, Verdict::Saved).len(), usize::from(is_kept), "{days}");
+        assert_eq!(phone.losses() == 0, is_kept, "{days}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the warning was given up")]
 fn known_issue_kd10_an_event_counts_though_three_uploads_in_a_row_were_refused() {
     let mut world = World::new([job("a")]);

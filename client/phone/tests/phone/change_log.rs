@@ -221,3 +221,37 @@ fn ap14_an_opt_in_that_failed_does_not_take_effect_at_the_next_launch() {
     phone.opt_in().unwrap_err();
     assert!(Phone::open(config, phone.into_storage()).unwrap().is_opted_out());
 }
+
+#[test]
+fn ph51_on_a_full_disk_no_zeroed_block_loses_a_warning_however_full_the_change_log_is() {
+    let config = real(&World::new([]));
+    let on_full_disk = |files: &MemoryStorage| {
+        let lacks_room = Some(io::ErrorKind::StorageFull);
+        Phone::open(config.clone(), Flash { files: files.clone(), lacks_room, ..Flash::default() }).unwrap()
+    };
+    // Three of these share a page.
+    let note = || Warning::new(Columns::default().name("note", &"x".repeat(600)));
+    let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+    phone.apply_in_fixed_time(&[]).unwrap();
+    let (mut files, mut kept) = (phone.into_storage(), 0);
+    loop {
+        let mut phone = on_full_disk(&files);
+        let more = (0..23).take_while(|_| phone.record(note()).is_ok()).count();
+        (files, kept) = (phone.into_storage().files, kept + more);
+        let whole = files.read(File::State).unwrap().unwrap();
+        for start in (3..=66).map(|back| whole.len() - back * 4096) {
+            let (mut file, mut damaged) = (whole.to_vec(), files.clone());
+            file[start..][..4096].fill(0);
+            damaged.write(File::State, file.into()).unwrap();
+            let mut phone = on_full_disk(&damaged);
+            assert_eq!(phone.events().count(), kept, "{start}");
+            // What was repaired outlasts the next write.
+            let added = usize::from(phone.record(note()).is_ok());
+            assert_eq!(on_full_disk(&phone.into_storage().files).events().count(), kept + added, "{start}");
+        }
+        if more < 23 {
+            break;
+        }
+    }
+    assert!(kept >= 3 * 61, "{kept}");
+}

@@ -87,10 +87,11 @@ fn a_phone_that_can_never_cover_all_its_days_still_sends_all_its_events() {
 
 #[test]
 #[should_panic(expected = "a quiet day is not covered")]
-fn known_issue_jn19_an_app_that_is_launched_only_to_record_covers_its_quiet_days_too() {
+fn known_issue_jn19_a_quiet_day_is_covered_though_the_phone_restarts_before_the_app_is_launched() {
     let (mut world, mut phone) = start();
     phone.record(Event::from(warning(1)).at(world.time + 24 * HOUR)).unwrap();
     world.pass(72);
+    phone.note_on(world.time - HOUR, world.time).unwrap();
     assert_eq!(hours(&mut world, &mut phone, 0), 72, "a quiet day is not covered");
 }
 

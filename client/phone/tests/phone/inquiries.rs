@@ -104,6 +104,18 @@ fn known_issue_s11b_an_upload_that_was_lost_on_its_way_is_carried_though_its_slo
 }
 
 #[test]
+#[should_panic(expected = "the warning was counted twice")]
+fn known_issue_kd17_jn20_a_host_that_logs_a_false_list_has_no_event_counted_twice() {
+    let (mut world, mut phone) = unanswered(true);
+    // The host leaves out of its list an upload that has counted.
+    let counted = std::mem::take(&mut world.counted);
+    world.pass(48);
+    inquire(&mut world, &mut phone, |_, _, answer| answer).unwrap();
+    world.counted.extend(counted);
+    assert_eq!(times_counted(&world), 1, "the warning was counted twice");
+}
+
+#[test]
 fn nd50_an_inquiry_is_encapsulated_to_the_gateway_key_that_is_on_offer_now() {
     let [old, new] = [1, 2].map(|seed| protocol::SecretKey::new(&[seed; 32]).public());
     assert_ne!(old.0[0], new.0[0]);

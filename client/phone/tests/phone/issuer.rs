@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 
 use blind_rsa_signatures::{DefaultRng, Deterministic, KeyPair, PSS, Sha384};
 use bytes::Bytes;
+use hint::{Conflict, Hint};
 use phone::Response;
 use protocol::{Day, IssuerKey, TokenRequest};
 
@@ -19,8 +20,15 @@ impl Issuer {
     pub fn answer(&mut self, day: Day, request: &Bytes) -> Response {
         let (first, response) =
             self.issued.entry(day).or_insert_with(|| (request.clone(), sign(day, request).unwrap()));
-        Some(if first == request { response.clone() } else { phone::ALREADY_ISSUED })
+        Some(if first == request { response.clone() } else { conflict_with(first) })
     }
+}
+
+/// The body of a 409 for an account that has made `request`.
+pub fn conflict_with(request: &[u8]) -> Bytes {
+    let salt = [5; 32];
+    let [check @ .., _] = hint::check(&salt, &TokenRequest::parse(request).unwrap().blinded);
+    Conflict::new(Some(Hint { salt, check })).body().into()
 }
 
 pub fn key(day: Day) -> IssuerKey {

@@ -8,6 +8,7 @@ use protocol::{Day, Hash, IssuerKey, RunLength, Slot, TOKEN_BYTES, Upload};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
+    issuer::conflict_with,
     metering::{Restored, real_config, two_uploads},
     world::{World, job, warning},
 };
@@ -333,16 +334,33 @@ fn a_vault_of_format_1_gives_a_reinstalled_app_its_token_and_the_day_on_which_th
     world.collect(&mut app);
 }
 
-#[test]
-#[should_panic(expected = "the two accounts are linked")]
-fn known_issue_ph8_an_issuer_that_answers_409_is_not_sent_another_accounts_request() {
+/// Whether an account whose issuer gives every request the 409 `of` another account's is made to send that very request.
+fn is_linked(of: impl Fn(&[u8]) -> Bytes, names: Option<[&str; 2]>) -> bool {
     let (mut first, vault) = (with_long_runs([]), Vault::default());
     let (mut second, mut apps) = (first.clone(), [(); 2].map(|()| install(&first, &vault)));
+    apps.iter_mut().zip(names.into_iter().flatten()).for_each(|(app, name)| app.name_account(name));
     fetch(&mut first, &mut apps[0]).unwrap();
-    _ = second.fetch_tokens_via(&mut apps[1], |request, response| {
-        assert!(request.body.is_none() || !first.requests.contains(request), "the two accounts are linked");
-        if request.body.is_some() { Some(phone::ALREADY_ISSUED) } else { response }
-    });
+    let firsts = first.requests.iter().find_map(|it| it.body.clone()).unwrap();
+    for _ in 0..3 {
+        _ = second.fetch_tokens_via(&mut apps[1], |request, response| {
+            if request.body.is_some() { Some(of(&firsts)) } else { response }
+        });
+    }
+    second.requests.iter().any(|it| it.body.as_ref() == Some(&firsts))
+}
+
+#[test]
+fn ph8_an_issuer_that_answers_409_is_not_sent_another_accounts_request() {
+    let without_hint = |_: &[u8]| hint::Conflict::new(None).body().into();
+    let of_another_request = |request: &[u8]| conflict_with(&[&request[..3], &[7; 256]].concat());
+    assert!(!is_linked(without_hint, None) && !is_linked(of_another_request, None));
+    assert!(!is_linked(conflict_with, Some(["alice", "bob"])));
+}
+
+#[test]
+#[should_panic(expected = "the guess was confirmed")]
+fn known_issue_ph8_an_issuer_cannot_test_a_guess_that_two_unnamed_accounts_share_a_device() {
+    assert!(!is_linked(conflict_with, None), "the guess was confirmed");
 }
 
 #[test]
@@ -379,32 +397,52 @@ fn known_issue_jn31_two_devices_with_copies_of_one_vault_do_not_both_upload_in_a
 }
 
 #[test]
-fn ph30_accounts_that_are_named_share_no_request_and_a_reinstall_still_gets_its_token() {
-    let (mut alices, vault) = (with_long_runs([]), Vault::default());
-    let mut bobs = alices.clone();
-    let sign_in = |world: &mut World, name, vault: &Vault| {
-        let mut app = install(world, vault);
-        app.name_account(name);
-        fetch(world, &mut app)
-    };
-    sign_in(&mut alices, "alice", &vault).unwrap();
-    sign_in(&mut bobs, "bob", &Vault::default()).unwrap();
-    assert_eq!(sign_in(&mut bobs, "bob", &vault), Err("unissued"));
-    assert!(bobs.requests.iter().all(|it| it.body.is_none() || !alices.requests.contains(it)));
-    sign_in(&mut alices, "alice", &vault).unwrap();
+fn ph30_accounts_share_no_request_named_or_not_and_a_reinstall_still_gets_its_token() {
+    for are_named in [true, false] {
+        let (mut alices, vault) = (with_long_runs([]), Vault::default());
+        let mut bobs = alices.clone();
+        let sign_in = |world: &mut World, name, vault: &Vault| {
+            let mut app = install(world, vault);
+            are_named.then(|| app.name_account(name));
+            fetch(world, &mut app)
+        };
+        sign_in(&mut alices, "alice", &vault).unwrap();
+        sign_in(&mut bobs, "bob", &Vault::default()).unwrap();
+        // More than the vault has room for.
+        (0..30).for_each(|_| assert_eq!(sign_in(&mut bobs, "bob", &vault), Err("unissued")));
+        assert!(are_apart(&alices, &bobs));
+        sign_in(&mut alices, "alice", &vault).unwrap();
+    }
+}
+
+fn are_apart(one: &World, other: &World) -> bool {
+    one.requests.iter().all(|it| it.body.is_none() || !other.requests.contains(it))
 }
 
 #[test]
-#[should_panic(expected = "two accounts sent one request")]
-fn known_issue_ph52_a_request_that_got_no_token_is_not_sent_for_the_next_account() {
+fn ph52_a_request_that_was_refused_is_not_sent_for_the_next_account_named_or_not() {
+    for are_named in [true, false] {
+        let mut alices = with_long_runs([]);
+        let mut bobs = alices.clone();
+        let [mut elsewhere, mut app] = [(); 2].map(|()| install(&alices, &Vault::default()));
+        fetch(&mut alices, &mut elsewhere).unwrap();
+        are_named.then(|| app.name_account("alice"));
+        assert_eq!(fetch(&mut alices, &mut app), Err("unissued"));
+        are_named.then(|| app.name_account("bob"));
+        fetch(&mut bobs, &mut app).unwrap();
+        assert!(are_apart(&alices, &bobs));
+    }
+}
+
+#[test]
+fn ph52_a_request_that_got_no_answer_is_sent_again_only_for_its_own_named_account() {
     let mut alices = with_long_runs([]);
-    let mut bobs = alices.clone();
-    let [mut elsewhere, mut app] = [(); 2].map(|()| install(&alices, &Vault::default()));
-    fetch(&mut alices, &mut elsewhere).unwrap();
+    let (mut bobs, mut app) = (alices.clone(), install(&alices, &Vault::default()));
+    for (world, name) in [(&mut alices, "alice"), (&mut bobs, "bob")] {
+        app.name_account(name);
+        world.fetch_tokens_via(&mut app, crate::world::drop_tokens).unwrap_err();
+    }
     app.name_account("alice");
-    assert_eq!(fetch(&mut alices, &mut app), Err("unissued"));
-    app.name_account("bob");
-    fetch(&mut bobs, &mut app).unwrap();
-    let are_apart = bobs.requests.iter().all(|it| it.body.is_none() || !alices.requests.contains(it));
-    assert!(are_apart, "two accounts sent one request");
+    fetch(&mut alices, &mut app).expect("hers was signed, and the phone finds it again");
+    assert!(are_apart(&alices, &bobs));
 }

@@ -239,3 +239,54 @@ fn ap16_an_older_model_makes_way_once_all_of_a_newer_one_that_then_fits_has_come
         assert_eq!(life.open().load_model(None).unwrap().version, runs);
     }
 }
+
+#[test]
+fn ap16b_the_daily_work_never_deletes_a_model_that_the_app_asks_for_by_its_version() {
+    let asks: [fn(&Tally) -> bool; 2] =
+        [|it| it.update_model(Some(1)).is_ok(), |it| it.load_model(Some(1)).is_ok()];
+    for ask in asks {
+        let mut life = Life::new();
+        fs::write(life.path("app.quota"), (7 << 20).to_string()).unwrap();
+        for version in [1, 2] {
+            {
+                let world = &mut lock(&life.servers).world;
+                let model = world.log_model(version, &vec![version as u8; 2 << 20]);
+                world.offer.models.push(model);
+            }
+            life.run_at(at(version.into(), 8));
+            assert!(if version == 1 { ask(&life.open()) } else { life.open().load_model(Some(1)).is_ok() });
+        }
+        assert_eq!(life.open().update_model(None).unwrap().version, 2, "the app itself may move on");
+    }
+}
+
+#[test]
+fn ap52b_a_run_with_no_network_does_not_use_up_the_retries_of_the_days_first_check_in() {
+    let (mut life, mut views) = (Life::new(), 0..);
+    life.befall("/", Some(NoConnection));
+    assert_eq!(code(life.run_at(at(1, 8))), "unreachable");
+    life.set_network(move |path| {
+        (path.starts_with("/v1/view") && views.next() == Some(0)).then_some(LostRequest)
+    });
+    assert_eq!(code(life.run_at(at(1, 20))), "saved");
+}
+
+#[test]
+fn ap70_the_only_model_stays_if_a_new_one_does_not_fit_whatever_the_order_of_its_files() {
+    for sizes in [[3 << 20, 1 << 20], [1 << 20, 3 << 20]] {
+        let mut life = Life::new();
+        fs::write(life.path("app.quota"), (15 << 19).to_string()).unwrap();
+        for (version, sizes) in [(1, &[2 << 20][..]), (2, &sizes)] {
+            {
+                let world = &mut lock(&life.servers).world;
+                let files =
+                    sizes.iter().enumerate().map(|(n, size)| (n.to_string(), world.blob(&vec![1; *size])));
+                let model = protocol::Model { version, files: files.collect() };
+                let model = world.log(Entry::Model(model));
+                world.offer.models.push(model);
+            }
+            life.run_at(at(version.into(), 8));
+            assert_eq!(life.open().load_model(None).unwrap().version, 1);
+        }
+    }
+}

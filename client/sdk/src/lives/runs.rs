@@ -150,17 +150,39 @@ fn known_issue_ap58_a_phone_that_comes_back_with_no_token_checks_in_on_its_one_r
     assert!(Life::new().run_at(at(20, 12)).unwrap().check_in.is_some(), "the run went to the fetch");
 }
 
-#[test]
-#[should_panic(expected = "a day has no upload")]
-fn known_issue_ap52_a_phone_whose_first_run_of_each_day_times_out_uploads_in_its_second() {
+/// The days with an upload, of 16 on which the requests that `time_out` do so in the first of two runs.
+fn days_with_uploads(time_out: fn(&str) -> bool) -> usize {
     let mut life = Life::new();
     for day in 1..=16 {
-        life.befall("/", Some(Mishap::LostRequest));
+        life.set_network(move |path| time_out(path).then_some(Mishap::LostRequest));
         life.run_at(at(day, 8));
         life.befall("/", None);
         life.run_at(at(day, 12));
     }
-    assert_eq!(life.times_of("/v1/upload").len(), 16, "a day has no upload");
+    days_of(&life.times_of("/v1/upload")).len()
+}
+
+#[test]
+fn ap52_a_phone_whose_first_run_of_each_day_times_out_uploads_in_its_second() {
+    assert_eq!(days_with_uploads(|_| true), 16);
+}
+
+#[test]
+#[should_panic(expected = "a day has no upload")]
+fn known_issue_ap52_a_phone_whose_every_shared_run_loses_both_its_posts_keeps_its_token() {
+    assert_eq!(days_with_uploads(|path| !path.starts_with("/v1/view")), 16, "a day has no upload");
+}
+
+#[test]
+fn ap52_a_front_that_withholds_views_gets_no_more_uploads_beside_fetches() {
+    let mut life = Life::new();
+    for day in 1..16 {
+        life.befall("/", Some(Mishap::LostResponse));
+        [2, 6].into_iter().for_each(|hour| _ = life.run_at(at(day, hour)));
+        life.befall("/v1/tokens", Some(Mishap::LostResponse));
+        life.run_at(at(day, 10));
+    }
+    assert!(life.matches().len() <= 3 && life.times_of("/v1/upload").len() == 15, "{:?}", life.matches());
 }
 
 #[test]
@@ -229,6 +251,19 @@ fn jn19_a_day_on_which_the_app_is_open_is_covered_though_it_has_no_event_and_no_
     }
     life.run_at(at(4, 9));
     assert_eq!(life.totals()[1], 4);
+}
+
+#[test]
+fn jn19_the_days_since_the_phone_started_are_covered_though_the_app_was_not_launched() {
+    // Before the opt-in, an hour into the second day, and on the day of the launch.
+    for (started, covered) in [(START - 3 * DAY, 5), (at(2, 1), 4), (at(5, 1), 1)] {
+        let mut life = Life::installed(RunLength::DEFAULT);
+        crate::schedule::set_start(started);
+        life.opt_in();
+        life.run_at(START);
+        life.run_at(at(5, 9));
+        assert_eq!(life.totals()[1], covered, "{started}");
+    }
 }
 
 #[test]

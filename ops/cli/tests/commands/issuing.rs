@@ -356,6 +356,28 @@ async fn an_account_gets_one_token_for_each_run_and_none_for_a_day_within_one() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn ph30_a_409_names_the_accounts_own_request_and_no_other_even_after_a_restart() {
+    let office = Office::open().await;
+    let keys = office.keys().await;
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    office.ask("zoe", DAY, &first).await.unwrap();
+    office.issuer().kill();
+    office.issuer().start().unwrap();
+    let client = office.https.clone().with_token(office.cluster.deployment().credential("zoe").unwrap());
+    let (address, path) = (office.issuer().node().address(Service::Main), format!("/v1/tokens/{}", DAY.0));
+    let answer = until(async || {
+        let answer = client.call(Method::POST, &address, &path, second.clone().into(), PATIENCE).await;
+        answer.ok().filter(|it| it.status == StatusCode::CONFLICT)
+    })
+    .await;
+    let hint = hint::Conflict::parse(&answer.body).unwrap().hint.unwrap();
+    assert_eq!(
+        [first, second].map(|it| hint.names(&TokenRequest::parse(&it).unwrap().blinded)),
+        [true, false]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
     let office = Office::open().await;
     let keys = office.keys().await;
