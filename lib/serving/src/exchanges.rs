@@ -4,7 +4,7 @@
 //! expects to be asked about, and lets the others run. The first question then answers them all. Every connection
 //! gets a secret of its own, used once.
 
-use std::{cell::RefCell, future::poll_fn, sync::Arc, task::Poll};
+use std::{cell::RefCell, future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
 use rustls::{
     Error, NamedGroup, PeerMisbehaved,
@@ -16,10 +16,14 @@ use rustls::{
 use x25519_batch::{Exchange, Point, exchange_all};
 use zeroize::Zeroizing;
 
+use crate::lag::Stopwatch;
+
 /// Enough to fill the lanes many times, and few enough to search.
 const MAX_TOGETHER: usize = 64;
 /// Handshakes that may wait for a place among those. Their turns are so quick that `lag` cannot see them queue.
 const MAX_WAITING: usize = 4 * MAX_TOGETHER;
+/// More may wait after a stall, but none for longer than this. Otherwise every handshake could be for a caller who has left.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// Each kind of key share that ends in an X25519 point: its group, how it begins, and the bytes before the point.
 const SHARES: [(NamedGroup, [u8; 4], usize); 2] = [
     (NamedGroup::X25519, [0x00, 0x1d, 0x00, 0x20], 0),
@@ -52,17 +56,23 @@ pub(crate) fn guess_share(hello: &[u8], group: NamedGroup) -> Option<Point> {
 }
 
 /// Says that rustls will soon ask this thread about `share`, and lets other connections say the same.
-pub(crate) async fn announce(share: Point) -> Announced {
+/// `None` if its turn was so long in coming that the caller may have given up.
+pub(crate) async fn announce(share: Point) -> Option<Announced> {
     // Those that fill the list are ahead in the queue. To go on alone would make a rush dearer than a lull.
     let waiting = WAITING.with(Arc::clone);
+    let mut waited = None;
     while ANNOUNCED.with_borrow(Vec::len) >= MAX_TOGETHER {
+        waited.get_or_insert_with(Stopwatch::start);
         let_others_run().await;
+    }
+    if waited.is_some_and(|it| it.read() > LONGEST_WAIT) {
+        return None;
     }
     drop(waiting);
     ANNOUNCED.with_borrow_mut(|all| all.push((share, None)));
     let announced = Announced(share);
     let_others_run().await;
-    announced
+    Some(announced)
 }
 
 /// Whether this thread has as many handshakes waiting as it can finish soon.

@@ -16,6 +16,8 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
+use crate::exchanges;
+
 /// The wait that a thread settles at under lasting overload. A check-in waits three times.
 const TARGET: Duration = Duration::from_millis(18);
 /// A thread that has been keeping up refuses nothing until the wait is this long.
@@ -50,11 +52,15 @@ struct Lag {
     /// Started at the last look.
     looked: Option<Stopwatch>,
     catching_up_until: Option<Instant>,
+    /// At the last look. Only a thread that was keeping up has stalls: overload makes gaps and silences of its own, and
+    /// each would let in the work that makes the next. See `journal/overload-that-ends.md`.
+    was_behind: bool,
     valve: Valve,
 }
 
+/// Times a wait, but for no more than [`WAIT_PER_WORK`] times the work that its thread does meanwhile.
 #[derive(Clone, Copy)]
-struct Stopwatch {
+pub(crate) struct Stopwatch {
     started: Instant,
     worked: Duration,
 }
@@ -78,12 +84,15 @@ pub(crate) fn refuses() -> bool {
         let passed = now.saturating_duration_since(last.started);
         if passed >= TICK {
             let look = *lag.looked.insert(Stopwatch::start());
-            if STALL.contains(&passed) && look.worked.saturating_sub(last.worked) < passed / 2 {
-                lag.catching_up_until = lag.catching_up_until.max(Some(now + CATCH_UP * passed));
+            if !lag.was_behind {
+                let was_idle = look.worked.saturating_sub(last.worked) < passed / 2;
+                let own = (STALL.contains(&passed) && was_idle).then(|| now + CATCH_UP * passed);
+                let others = *BURST_UNTIL.lock().expect("no holder panics");
+                lag.catching_up_until = lag.catching_up_until.max(own).max(others);
             }
-            lag.catching_up_until = lag.catching_up_until.max(*BURST_UNTIL.lock().expect("no holder panics"));
-            let wait = if lag.is_catching_up(now) { Duration::ZERO } else { lag.wait(now) };
-            lag.valve.adjust(wait, passed);
+            let wait = lag.wait(now);
+            lag.valve.adjust(if lag.is_catching_up(now) { Duration::ZERO } else { wait }, passed);
+            lag.was_behind = wait > TARGET || lag.valve.bias > 0.0 || exchanges::are_backed_up();
         }
         lag.valve.refuses()
     })
@@ -125,11 +134,11 @@ impl Lag {
 }
 
 impl Stopwatch {
-    fn start() -> Self {
+    pub fn start() -> Self {
         Self { started: Instant::now(), worked: cpu_time() }
     }
 
-    fn read(self) -> Duration {
+    pub fn read(self) -> Duration {
         self.started.elapsed().min(cpu_time().saturating_sub(self.worked) * WAIT_PER_WORK)
     }
 }
@@ -156,7 +165,7 @@ fn cpu_time() -> Duration {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::collections::VecDeque;
 
     use super::*;
@@ -237,7 +246,35 @@ mod tests {
         assert!([200, 1000].into_iter().all(|stall_ms| (0..50).any(|_| is_patient(stall_ms))));
     }
 
-    fn work(amount: Duration) {
+    /// Has the calling thread note whether it is behind, with no stall to its credit.
+    pub fn look_afresh() {
+        LAG.take();
+        refuses();
+        work(TICK);
+        refuses();
+        LAG.with_borrow_mut(|lag| lag.catching_up_until = None);
+    }
+
+    #[tokio::test]
+    async fn kd4_a_thread_that_is_behind_is_excused_by_no_gap_and_no_silence() {
+        for is_own in [true, false] {
+            look_afresh();
+            work(TOLERATED + RAMP);
+            // A busy machine may have made a stall of that.
+            refuses();
+            LAG.with_borrow_mut(|lag| lag.catching_up_until = None);
+            if is_own {
+                std::thread::sleep(2 * STALL.start);
+            } else {
+                expect_burst(2 * SILENCE);
+                work(TICK);
+            }
+            refuses();
+            assert!(!is_catching_up());
+        }
+    }
+
+    pub fn work(amount: Duration) {
         let enough = cpu_time() + amount;
         while cpu_time() < enough {}
     }

@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     convert::Infallible,
     future::poll_fn,
+    io::ErrorKind,
     sync::Arc,
     task::Poll,
     time::{Duration, Instant},
@@ -24,6 +25,7 @@ use crate::{
     pacing::{AFTER_HANDSHAKE, Shed},
     permits::Permits,
     socket::{Ending, Socket},
+    threads::is_swamped,
 };
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
@@ -48,7 +50,11 @@ pub async fn serve(
             let site = site.clone();
             let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
             // Each stage is boxed, so that a connection is as small as the one that it is in.
-            let Ok(stream) = Box::pin(tls.accept(socket, || threads.sheds_one())).await else { return };
+            let stream = match Box::pin(tls.accept(socket, is_swamped)).await {
+                Ok(stream) => stream,
+                Err(why) if why.kind() == ErrorKind::ResourceBusy => return threads.note_shed(),
+                Err(_) => return,
+            };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
                 let conversation =
                     multiplexed::converse(stream, activity, site, permits, limits.idle_timeout);

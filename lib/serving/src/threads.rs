@@ -84,14 +84,10 @@ impl Threads {
         self.shed.load(Relaxed)
     }
 
-    /// Whether the calling thread must close a new connection unanswered. If so, that one is counted.
-    pub(crate) fn sheds_one(&self) -> bool {
-        let sheds = is_swamped();
-        if sheds {
-            self.shed.fetch_add(1, Relaxed);
-            self.pacing.charge(BEFORE_HANDSHAKE, Instant::now());
-        }
-        sheds
+    /// Counts one such connection.
+    pub(crate) fn note_shed(&self) {
+        self.shed.fetch_add(1, Relaxed);
+        self.pacing.charge(BEFORE_HANDSHAKE, Instant::now());
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -156,7 +152,7 @@ impl Threads {
 
 /// Whether the calling thread should close a new connection unanswered, and so finish those that it has in time.
 /// One that is behind with only a few has been held up, and will catch up.
-fn is_swamped() -> bool {
+pub(crate) fn is_swamped() -> bool {
     let is_crowded = Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS;
     is_crowded && (lag::refuses() || exchanges::are_backed_up() && !lag::is_catching_up())
 }
@@ -213,8 +209,9 @@ impl Timesheet {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
+    use std::{pin::Pin, sync::mpsc};
 
+    use futures_util::FutureExt;
     use tokio::task::{JoinSet, yield_now};
 
     use super::*;
@@ -257,5 +254,33 @@ mod tests {
         }
         handshakes.shutdown().await;
         assert!(!exchanges::are_backed_up());
+    }
+
+    /// Handshakes that are announced or wait to be, and that are not run again until the test yields.
+    fn begin_handshakes(count: usize) -> Vec<Pin<Box<impl Future<Output = Option<exchanges::Announced>>>>> {
+        let mut all = Vec::from_iter((0..count).map(|_| Box::pin(exchanges::announce([9; 32]))));
+        all.iter_mut().for_each(|it| assert!(it.now_or_never().is_none()));
+        all
+    }
+
+    #[tokio::test]
+    async fn kd4_a_thread_that_shares_its_core_stays_swamped_while_handshakes_queue() {
+        let _crowd = JoinSet::from_iter((0..CROWDED_TASKS).map(|_| std::future::pending::<()>()));
+        let _queue = begin_handshakes(1000);
+        lag::tests::look_afresh();
+        for _ in 0..3 {
+            thread::sleep(2 * lag::STALL.start);
+            assert!(is_swamped());
+        }
+    }
+
+    #[tokio::test]
+    async fn kd4_no_handshake_is_made_for_a_caller_who_has_queued_for_a_second() {
+        let mut queue = begin_handshakes(1000);
+        let last = queue.pop().unwrap();
+        lag::tests::work(Duration::from_millis(1100));
+        drop(queue);
+        assert!(last.await.is_none());
+        assert!(exchanges::announce([9; 32]).await.is_some());
     }
 }

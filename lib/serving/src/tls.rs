@@ -77,7 +77,7 @@ impl Tls {
         groups.into_iter().map(config).collect::<anyhow::Result<_>>().map(Self)
     }
 
-    /// `refuses` is asked once the hello is here, before any cryptography.
+    /// `refuses` is asked once the hello is here, before any cryptography. A caller who is shed gets `ResourceBusy`.
     pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         mut socket: S,
@@ -97,6 +97,7 @@ impl Tls {
         let choice = hello.client_hello().named_groups().and_then(|groups| groups.iter().find_map(ours));
         let (group, config) = choice.unwrap_or(&self.0[0]);
         let announced = OptionFuture::from(guess_share(&seen, *group).map(announce)).await;
+        let announced = announced.map(|in_time| in_time.ok_or(io::ErrorKind::ResourceBusy)).transpose()?;
         let handshake = StartHandshake::from_parts(hello, socket).into_stream(config.clone());
         drop((announced, seen));
         handshake.await
