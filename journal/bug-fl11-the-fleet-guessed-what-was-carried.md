@@ -10,6 +10,7 @@ This workload dates warnings eight days back, so that happened whenever an hour 
 Many warnings alone did not reproduce it. With the front down for 1.5 s on the first day as well, 64 uploads were accused.
 
 **The fix.** Dated warnings have numbers, and the fleet compares those in each upload with those in the last. The same workload then has no case.
+A second reader saw that this missed a warning that came again after skipping an upload. The fleet now remembers the last upload of every warning.
 
 **Test.** `fl11_`, in `fleet`, plays such a workload, and failed without the fix.
 

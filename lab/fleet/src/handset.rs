@@ -1,7 +1,7 @@
 //! A simulated phone between its check-ins, and an upload once it has been sealed.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, Mutex},
 };
 
@@ -32,9 +32,9 @@ pub struct Handset {
     pub storage: MemoryStorage,
     /// The warnings of its last upload, which a later one may carry, and those that it has recorded since.
     pub unsealed: Vec<Vec<u64>>,
-    /// The places of the dated warnings in its last upload.
-    pub last_places: BTreeSet<(bool, i64)>,
-    /// The serial number of that upload, and how many of those warnings are from before it was sealed.
+    /// For the place of each dated warning that it has sealed, the serial number of the last upload that held it.
+    pub sealed_in: BTreeMap<(bool, i64), u64>,
+    /// The serial number of its last upload, and how many of those warnings are from before it was sealed.
     pub last_sealed: Option<(u64, usize)>,
     /// Where each check-in's events went.
     pub days: Days,

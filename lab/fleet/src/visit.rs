@@ -328,10 +328,9 @@ impl<'a> Visit<'a> {
         let mut earlier = self.handset.days.seal(slot, sent.serial);
         let before = self.handset.last_sealed.replace((sent.serial, self.handset.unsealed.len()));
         // Dated warnings may wait for a later upload, so only their places tell which were sealed before.
-        let places = whole_days::sealed_places(&self.phone);
-        let repeats = !places.is_disjoint(&self.handset.last_places);
-        self.handset.last_places = places;
-        let is_carried = |warnings| if by_day.is_some() { repeats } else { warnings > erased };
+        let places = whole_days::sealed_places(&self.phone).into_iter();
+        earlier.extend(places.filter_map(|place| self.handset.sealed_in.insert(place, sent.serial)));
+        let is_carried = |warnings| by_day.is_none() && warnings > erased;
         earlier.extend(before.filter(|(_, warnings)| is_carried(*warnings)).map(|(serial, _)| serial));
         recorder.record(Event::Sealed(Sealed {
             serial: sent.serial,
