@@ -1,16 +1,16 @@
 # R8l: an idle copy can still cost the open hours
 
-One of its three cases is open: the first in the table. It is what the fix of [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md) left, and version 0.1 has it too.
+The first case in the table is fixed in part, as the last section tells. The bug is what the fix of [R8k](bug-r8k-an-idle-copy-of-one-disk-wins.md) left, and version 0.1 has it too.
 
 **How it shows.** A copy of a group is started from a backup, and takes no upload. The group later reports its open hours lost, although at most one of its machines is bad and a good disk holds every upload that was acknowledged.
 That is against P1. No release is short.
 
-| Case | Cause | Why it is not fixed |
+| Case | Cause | Why it was not fixed at first |
 |---|---|---|
 | The backup holds an upload that the group never committed, and the copy's disk replaces one of the group's | The copy commits that upload, so its disk has a vital entry that the others lack | The disks are the same as if the copy had acknowledged that upload. Only the witnesses could tell, and a cold start does not ask them |
 | The copy reaches the group's witnesses, and takes over its register | Its first watermark has replaced the group's | That watermark must stand for whatever receipts the copy inherited or gave |
 
-**Tests.** `known_issue_r8l_*` in `replica` has `decide` judge the reports of three real stores, and is expected to fail. Nodes have neither: see [JN2](bug-jn2-a-running-copy-logged-losses.md).
+**Tests.** `r8l_*` in `replica` have `decide` judge the reports of three real stores. Nodes have neither: see [JN2](bug-jn2-a-running-copy-logged-losses.md).
 
 ## The case that is fixed
 The copy's disk replaced one of the group's, and hung during the next cold start. A disk that hangs cannot be set aside, so `decide` passed no log over, and beside a good disk that was behind, the copy won.
@@ -34,4 +34,14 @@ Binding the register to the machines' identities was the other proposal. A trial
 
 **Cost.** After a cold start, the first receipt comes no sooner than 2.5 s after the last generation's last write.
 
-**The first case stays.** The witnesses could say that the copy's upload got no receipt. But a copy with its own witnesses may have given one, and the tests of A22 demand that its disk be believed then. The two disks are alike.
+## The upload that was never committed
+This page used to say that such a disk is like one whose copy gave a receipt. That was wrong. A copy gives a receipt for an upload that it inherited only when the phone retries, and the retry is another vital entry, in the copy's own generation.
+The tests of A22 have such entries.
+
+**Fix.** A disk's last vital entry is no evidence if the kept log got further in that same generation, and lacks it. By Raft's own rule, that log has all that the disk helped to commit.
+A first version asked that the kept log's last commit be in that generation, and so failed after any later cold start.
+
+**Tests.** `r8l_an_idle_copy_does_not_win_by_an_upload_that_was_never_committed`, which was the expected failure, and `r8l_nor_does_it_win_*`. **Cost.** None.
+
+**What is left.** No later leader may have replaced that upload, because the group's next cold start did without the machine that had it. The disks are then just as if the upload had been acknowledged on two, and the other of those had been put back.
+So the disk is believed. `known_issue_r8l_*` shows that.

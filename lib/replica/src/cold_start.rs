@@ -284,9 +284,15 @@ impl Report {
         self.before_alarm.or(self.last_vital)
     }
 
-    /// Whether `history` is known to have all its vital entries, alarms aside.
+    /// Whether `history` is known to have all its vital entries that can have been acknowledged, alarms aside.
+    ///
+    /// Within a generation, the log that got further has all that this disk helped to commit. A copy of the group that inherits
+    /// another entry commits it after all, but gives a receipt only for a later vital one.
     fn adds_nothing_to(&self, history: &Lineage) -> bool {
-        self.last_evidence().is_some_and(|at| history.holds(at))
+        let end_of =
+            |at: Position| self.history().ends().filter(|end| end.generation == at.generation).last();
+        self.last_evidence()
+            .is_some_and(|at| history.holds(at) || end_of(at).is_some_and(|end| history.reaches(end)))
     }
 
     fn has_an_alarm_outside(&self, history: &Lineage) -> bool {

@@ -386,10 +386,32 @@ async fn an_idle_copy_of_one_disk_does_not_win_beside_a_disk_that_is_behind() {
 
 /// The backup is of a leader that was cut off, and no other disk ever had its last upload.
 #[tokio::test]
-#[should_panic(expected = "the copy won")]
-async fn known_issue_r8l_an_idle_copy_does_not_win_by_an_upload_that_was_never_committed() {
+async fn r8l_an_idle_copy_does_not_win_by_an_upload_that_was_never_committed() {
     let outcome = start_beside_an_idle_copy(|backup| backup.with(1, 1, upload())).await;
     assert_eq!(outcome, (0, None), "the copy won");
+}
+
+#[tokio::test]
+async fn r8l_nor_does_it_win_once_the_group_has_had_another_cold_start() {
+    assert_eq!(start_two_generations_on(|disk| disk.with(1, 2, upload())).await, (0, None), "the copy won");
+}
+
+/// No later leader replaced that upload, since the group's next cold start did without the machine that had it.
+#[tokio::test]
+#[should_panic(expected = "the copy won")]
+async fn known_issue_r8l_an_idle_copy_does_not_win_by_an_upload_that_a_cold_start_left_behind() {
+    assert_eq!(start_two_generations_on(|disk| disk).await, (0, None), "the copy won");
+}
+
+/// Machine 0 has done this much `since` a backup that has one more upload, and has then had a cold start. Machine 1 has the copy's disk.
+async fn start_two_generations_on(since: fn(Disk) -> Disk) -> (MachineId, Option<Loss>) {
+    let start = || Action::ColdStart { loss: Some(Loss::Anything) };
+    let behind = Disk::default().with(1, 1, start()).with(1, 1, upload());
+    let good = since(behind.clone()).with(2, 1, Action::ColdStart { loss: None }).with(2, 1, upload());
+    let copy = behind.clone().with(1, 1, upload()).with(3, 1, start());
+    let reports = [(0, good.report().await), (1, copy.report().await), (2, behind.report().await)];
+    let Decision::Start(plan) = decide(3, &reports.into()) else { panic!("no cold start") };
+    (plan.winner, plan.loss)
 }
 
 #[tokio::test]
