@@ -15,6 +15,9 @@ To import at once and merge copies later was the other way. The document keeps n
 
 **Cost.** Every import takes two seconds longer. A deployment that never changed its directory has no copies, so on empty disks it needs the command.
 
-**What it does not cover.** If the ledger's disks are lost, the only front that runs has an old disk, and a front with a newer one is down, then tokens and columns of the time between are dropped.
-`known_issue_rs3_` shows that. A later plan was to wait for the operator's word whenever the deployment has several fronts, going by the directory's `powers`. But 0.1 listed a node there only once its powers had changed,
-and nothing else tells the ledger how many fronts there are. To wait for his word always would close the gap, and would make every such import manual. That was not built.
+## The rest: a lone front's old copy
+If the only front that ran had an old disk, and one with a newer disk was down, the tokens and columns of the time between were dropped. Nothing tells the ledger how many fronts there are: 0.1 listed a node under `powers` only once those had changed.
+
+**Fix.** The operator's topology does know. So an import that has only fronts' copies waits for `tally refill-ledger`, which refuses until every front answers.
+
+**Test.** `released::directory::rs3_*`, which was the expected failure. **Cost.** One command, in an upgrade from 0.1 that has lost all the ledger's disks.

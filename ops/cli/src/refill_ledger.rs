@@ -36,6 +36,23 @@ pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     let (nodes, operator, policy) =
         (deployment.topology()?.nodes(), Operator::new(&deployment)?, deployment.trust()?.ledger);
     let statuses = operator.statuses(nodes.iter().filter(|node| node.role == Role::Ledger)).await;
+    let mut notes = statuses
+        .iter()
+        .flatten()
+        .flat_map(|it| it.note.as_deref().into_iter().chain(it.stalled.as_deref()).chain(it.waiting_for()));
+    if notes.any(|note| note.contains(ledger::AWAITS_EVERY_FRONT)) {
+        for front in nodes.iter().filter(|node| node.role == Role::Front) {
+            operator.status(front).await.with_context(|| {
+                format!(
+                    "{} may have the newest settings: start it, or do without it with --settings-lost",
+                    front.name
+                )
+            })?;
+        }
+        deployment.ledger()?.give_up_directory().await.context("see `tally status`")?;
+        say!("Every front runs, so the ledger goes on with the newest settings that they have.");
+        return Ok(());
+    }
     let published = statuses.iter().flatten().map(|status| status.log_size.unwrap_or(0)).min().unwrap_or(0);
 
     let aggregators =

@@ -55,6 +55,7 @@ mod turns;
 
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};
+pub use import::directory::AWAITS_EVERY_FRONT;
 pub use node::run;
 pub use plan::{Lineup, retired_on_offer, settled_lineup, slots_ahead};
 pub use probing::{PROBES_CA_FILE, PROBES_FILE};

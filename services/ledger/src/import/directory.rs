@@ -1,7 +1,7 @@
 //! Finding the old ledger's directory: the groups, weights, API tokens and schema that it kept beside its log.
 //!
 //! An old folder has it, if that folder reaches the end of the log. Otherwise fronts have copies, which they give to any
-//! proposer. With neither, the import waits until the operator says that they are lost.
+//! proposer. Nothing here says how many fronts there are, so the import then waits for the operator's word.
 
 use std::{sync::Arc, time::Duration};
 
@@ -29,6 +29,10 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const WAITING: &str = "no replica's disk has the latest groups, API tokens and schema of release 0.1, so it waits for a front's \
                        copy: start every front on its own disk. If none has one, `tally refill-ledger --settings-lost` goes on \
                        without them";
+/// What the ledger waits for once it has a copy of the settings of release 0.1 that may not be the newest.
+pub const AWAITS_EVERY_FRONT: &str = "no replica's disk has the latest groups, API tokens and schema of release 0.1, and a front \
+                                      that is down may have a newer copy than those that run: start every front on its own disk, \
+                                      and run `tally refill-ledger`";
 
 /// What a proposer has been given since it started.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -51,7 +55,7 @@ pub(crate) fn fronts_routes() -> Router<Arc<Node>> {
 }
 
 pub(crate) async fn give_up(node: Shared) -> Result<(), Problem> {
-    let is_waiting = node.standing().obstacle == Some(Obstacle::Waiting(WAITING.to_owned()));
+    let is_waiting = matches!(node.standing().obstacle, Some(Obstacle::Waiting(why)) if [WAITING, AWAITS_EVERY_FRONT].contains(&&*why));
     node.imported.given.send_modify(|given| given.is_all |= is_waiting);
     let not_waiting =
         || Problem::unavailable("not_waiting", "it is not waiting for the settings of release 0.1");
@@ -65,8 +69,8 @@ pub(crate) async fn find(node: &Node, draft: &State, folder: Remains) -> Directo
         return folder.directory;
     }
     let (is_whole, mut directory) = (folder.size >= draft.tree.size(), folder.directory);
-    while !is_whole && !gather(node, draft, &mut directory).await {
-        node.explain(Obstacle::Waiting(WAITING.to_owned()));
+    while !is_whole && let Some(lack) = gather(node, draft, &mut directory).await {
+        node.explain(Obstacle::Waiting(lack.to_owned()));
         sleep(ASK_AGAIN_AFTER).await;
     }
     // Even a whole folder may be a few minutes old, since a change to the directory logged nothing.
@@ -75,15 +79,17 @@ pub(crate) async fn find(node: &Node, draft: &State, folder: Remains) -> Directo
     directory
 }
 
-/// Merges all that the proposers have been given into `directory`, and says whether that will do.
-async fn gather(node: &Node, draft: &State, directory: &mut Directory) -> bool {
+/// Merges all that the proposers have been given into `directory`, and says what is still lacking.
+async fn gather(node: &Node, draft: &State, directory: &mut Directory) -> Option<&'static str> {
     let answers = join_all(node.peers.iter().map(|peer| peer.ask::<Given>(PATH, &(), TIMEOUT))).await;
     let (mut has_copy, mut is_all) = (false, false);
     for given in answers.into_iter().flatten().chain([node.imported.given.borrow().clone()]) {
         (has_copy, is_all) = (has_copy || given.copies.is_some(), is_all || given.is_all);
         directory.amend(given.copies.unwrap_or_default());
     }
-    is_all || has_copy && has_every_group(node, draft, directory)
+    (!is_all).then(|| {
+        if has_copy && has_every_group(node, draft, directory) { AWAITS_EVERY_FRONT } else { WAITING }
+    })
 }
 
 /// A copy that lacks a group whose keys are in the log is an old one.

@@ -22,6 +22,12 @@ fn lose_the_ledgers_disks(old: &Fixture) -> Cluster {
     cluster
 }
 
+fn start_the_fronts_and_go_on(old: &Fixture, cluster: &Cluster) {
+    cluster.with_role(Role::Front).for_each(|front| front.start().unwrap());
+    until_status_blames(&old.site, &[ledger::AWAITS_EVERY_FRONT]);
+    eventually(|| old.site.run("refill-ledger"));
+}
+
 fn weights(config: &Configuration) -> Vec<u8> {
     config.document.groups.values().map(|it| it.weight.get()).collect()
 }
@@ -30,7 +36,7 @@ fn weights(config: &Configuration) -> Vec<u8> {
 fn a_ledger_that_is_upgraded_on_empty_disks_takes_its_settings_from_a_front() {
     with_fixture(|old| {
         let cluster = lose_the_ledgers_disks(old);
-        cluster.process("front-1").unwrap().start().unwrap();
+        start_the_fronts_and_go_on(old, &cluster);
         let config: Configuration = serde_json::from_value(old.json("config show")).unwrap();
         assert_eq!(weights(&config), [20, 7, 50]);
         let schema = eventually(|| old.site.run(&format!("schema show --token {}", old.token("kept"))));
@@ -50,7 +56,7 @@ fn without_any_copy_of_its_settings_it_waits_for_the_operators_word() {
 }
 
 #[test]
-fn known_issue_rs3_a_fronts_newer_copy_is_ignored_once_an_old_one_was_imported() {
+fn rs3_a_fronts_old_copy_is_not_imported_while_a_newer_one_may_come() {
     with_fixture(|old| {
         let deployment = old.site.deployment();
         let path = deployment.machine("front-1").path().join("data/front");
@@ -73,14 +79,11 @@ fn known_issue_rs3_a_fronts_newer_copy_is_ignored_once_an_old_one_was_imported()
         let cluster = lose_the_ledgers_disks(old);
         let front = cluster.process("front-1").unwrap();
         front.start().unwrap();
-        old.json("config show");
+        until_status_blames(&old.site, &[ledger::AWAITS_EVERY_FRONT]);
         front.kill();
+        old.site.fails("refill-ledger", "front-1 may have the newest");
         folder().store("directory", &newer).unwrap();
-        front.start().unwrap();
-        // This test runs itself again, so it asserts the wrong outcome in place of `should_panic`.
-        eventually(|| match old.site.run(&format!("schema show --token {}", old.token("kept"))) {
-            Err(said) if said.contains("does not know that token") => Ok(()),
-            said => Err(format!("{said:?}")),
-        });
+        start_the_fronts_and_go_on(old, &cluster);
+        eventually(|| old.site.run(&format!("schema show --token {}", old.token("kept"))));
     });
 }
