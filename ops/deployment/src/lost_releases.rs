@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use front::api::{self, ReleaseStanding};
-use ledger_client::given_up;
+use ledger_client::{Ledger, given_up};
 use protocol::ReleaseEntry;
 
 use crate::{
-    Operator, Role, Survey,
+    Operator, Role, Service, Survey,
     survey::{follow_to_the_end, persist},
 };
 
@@ -46,8 +46,18 @@ impl Survey {
         Ok(lost)
     }
 
+    /// Each replica is asked, since one speaks only for the fellows that it reaches.
     async fn unstored(&self) -> Result<BTreeSet<protocol::Hash>> {
-        Ok(persist(|| self.ledger.unstored_releases()).await?.into_iter().collect())
+        let (token, mut lacked_by_all) = (self.deployment.operator_token()?, None::<BTreeSet<_>>);
+        for node in self.deployment.topology()?.nodes().iter().filter(|node| node.role == Role::Ledger) {
+            let replica = Ledger::new(vec![node.address(Service::Main)], &token);
+            let lacked = persist(|| replica.unstored_releases_as_of(self.catalog.position().size())).await;
+            let lacked =
+                lacked.with_context(|| format!("cannot ask {}, which may have the numbers", node.name))?;
+            let lacked = BTreeSet::from_iter(lacked);
+            lacked_by_all = Some(lacked_by_all.map_or(lacked.clone(), |earlier| &earlier & &lacked));
+        }
+        Ok(lacked_by_all.unwrap_or_default())
     }
 
     async fn its_group_lacks(&self, entry: &ReleaseEntry) -> Result<bool> {

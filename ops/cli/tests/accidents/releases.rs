@@ -70,6 +70,38 @@ async fn k23_a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_release_is_not_given_up_while_the_only_replica_that_has_its_numbers_is_cut_off() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    back_up(&stage, Role::Aggregator, "hour 1").await;
+    stage.go_to(3).await;
+    let numbers = stage.release(stage.hourly, hours(1, 1)).await;
+    let (ledgers, fronts) = (stage.all(Role::Ledger), stage.all(Role::Front));
+    let (holder, others) = ledgers.split_last().unwrap();
+    let peers_port = |it: &&deployment::Process| it.node().address(deployment::Service::Peers);
+    // It is ready only once it has copied the others' blobs.
+    holder.restart().unwrap();
+    stage.recover().await;
+
+    cut_power([&stage.all(Role::Aggregator)[..], &ledgers, &fronts].concat());
+    others.iter().chain(&fronts).for_each(|it| std::fs::remove_dir_all(it.data_folder()).unwrap());
+    restore(&stage, Role::Aggregator, "hour 1");
+    stage.block(others, [peers_port(holder)]);
+    stage.block(&[holder], others.iter().map(peers_port));
+    stage.cluster.present().filter(|it| it.node() != holder.node()).for_each(|it| it.start().unwrap());
+    stage.go_to(4).await;
+    holder.start().unwrap();
+    let said = eventually("an answer about the holder", async || match stage.tally("release give-up") {
+        Err(why) if !why.contains(&format!("cannot ask {}", holder.node().name)) => Err(why),
+        Ok(said) if said.contains("lost: 0") => Err(said),
+        said => Ok(said),
+    });
+    said.await.expect_err("it did without the holder");
+    stage.block(&ledgers, []);
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, numbers);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rs51_no_entry_gives_up_a_release_whose_numbers_are_there() {
     let stage = Stage::start().await;
     stage.save_some().await;
