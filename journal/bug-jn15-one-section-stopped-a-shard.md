@@ -17,4 +17,9 @@ No day's count needs another day's checkpoint, so each day now has its own line 
 
 **What is left.** The rest of that day waits for a person, as `known_issue_jn15_` shows, and stores keep all later batches meanwhile. Its later hours cannot be counted first, since a token counts where it is first met.
 To skip the section would make a release short, and to give up by a timer would lose saved uploads to a bug that could be mended.
-By reading, a section that crashes or hangs the enclave can no longer be given up, since the node ends before it can say so.
+A section that ends the enclave [can be given up too](bug-gu1-two-gaps-in-giving-up.md).
+
+## A second reading
+"Cannot be counted first" is too strong. Only a cheat's token is in two hours, and either of its uploads may be the one that counts. A state can also close its slots in any order.
+The obstacle is the release. An enclave sums only the checkpoint that the range's **last** close names, and that one would lack an hour which was counted after it. So with today's builds, to pass over a slot would lose every longer release that holds it, even where more memory would have counted it.
+A fix needs enclaves that go by the close that was logged last, and an agenda and a retention that do too. That was not built.

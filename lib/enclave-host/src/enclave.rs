@@ -130,7 +130,8 @@ impl Enclave {
         _ = lock(&self.0.socket).shutdown(std::net::Shutdown::Both);
     }
 
-    pub(crate) fn has_ended(&self) -> bool {
+    /// Whether its process is known to have ended.
+    pub fn has_ended(&self) -> bool {
         lock(&self.0.lanes).has_ended
     }
 
@@ -197,7 +198,9 @@ impl Call {
 
     fn send(&self, message: &[u8]) -> io::Result<()> {
         let lane = self.lane.as_ref().ok_or_else(out_of_turn)?;
-        write_frame(&*lock(&self.enclave.0.socket), lane.number, message).map_err(|_| ended())
+        let written = write_frame(&*lock(&self.enclave.0.socket), lane.number, message);
+        // The thread that reads may not have noticed yet.
+        written.inspect_err(|_| lock(&self.enclave.0.lanes).has_ended = true).map_err(|_| ended())
     }
 }
 

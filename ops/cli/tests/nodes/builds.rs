@@ -61,7 +61,7 @@ async fn op5_nodes_are_refused_a_build_that_they_cannot_run_before_anything_chan
 }
 
 /// The process ids of all the nodes' enclaves.
-fn enclaves(stage: &Stage) -> BTreeSet<i32> {
+pub fn enclaves(stage: &Stage) -> BTreeSet<i32> {
     let threads =
         nodes(stage).map(|node| fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap());
     let threads = threads.into_iter().flatten().flatten();

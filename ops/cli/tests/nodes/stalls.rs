@@ -3,6 +3,7 @@
 use anyhow::{Context, ensure};
 use deployment::Role;
 use protocol::Header;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use segment::{Ballot, Batch, Digest, NodeId, Open, ProcessId, Purpose, Record, Section, SegmentId};
 
 use crate::{
@@ -13,9 +14,13 @@ use crate::{
 
 /// Does what a faulty host might: it logs a whole segment, whose one section is not what an enclave sealed.
 async fn save_nonsense(stage: &Stage, header: Header) {
+    save_section(stage, header, "nonsense".into()).await;
+}
+
+async fn save_section(stage: &Stage, header: Header, sealed: transport::Bytes) {
     let (segment, writer) = (SegmentId { first_slot: header.slot, nonce: [7; 16] }, ProcessId(7));
     let first = Batch::first(segment, Ballot::first(writer));
-    let section = Section { header, digests: vec![Digest([0; 16])], sealed: "nonsense".into() };
+    let section = Section { header, digests: vec![Digest([0; 16])], sealed };
     let second = Batch::new(segment, Ballot::first(writer), Some(first.tip()), vec![section]).unwrap();
     let (deployment, mut stores) = (stage.cluster.deployment(), Vec::<NodeId>::new());
     for (id, store) in stage.all(Role::Aggregator).iter().map(|node| store_of(stage, node)) {
@@ -54,6 +59,33 @@ async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_giv
     assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
     assert_eq!(stage.deliver(&saved[1]).await, phone::Verdict::Closed);
     stage.assert_whole(1).await;
+    stage.assert_whole(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_that_ends_every_enclave_can_be_given_up_and_ends_no_node() {
+    let stage = Stage::on_nodes().await;
+    save_section(&stage, stage.save_some().await[0].header, vec![0; 30 << 20].into()).await;
+    stage.recover().await;
+    // Each has too little memory left for that section.
+    let first = crate::builds::enclaves(&stage);
+    for id in &first {
+        let status = std::fs::read_to_string(format!("/proc/{id}/status")).unwrap();
+        let used = status.split_whitespace().skip_while(|word| *word != "VmData:").nth(1).unwrap();
+        let limit = Some((used.parse::<u64>().unwrap() << 10) + (24 << 20));
+        prlimit(Pid::from_raw(*id), Resource::Data, Rlimit { current: limit, maximum: limit }).unwrap();
+    }
+    stage.set_clock(3);
+    eventually("giving up", async || {
+        stage.cluster.check_alive().unwrap();
+        stage.tally(&format!("group give-up 0 {}", slot(1).0))
+    })
+    .await;
+    assert!(crate::builds::enclaves(&stage).is_disjoint(&first));
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+    stage.go_to(3).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
     stage.assert_whole(3).await;
 }
 

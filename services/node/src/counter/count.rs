@@ -38,6 +38,7 @@ pub(super) struct Uncountable {
 
 /// A count that has met an upload. A slot with none costs neither the enclave nor the stores anything.
 struct Tally<'a> {
+    turn: &'a Turn,
     state: ShardState,
     checkpoint: NewCheckpoint<'a>,
     waiting: Vec<Section>,
@@ -145,6 +146,7 @@ impl<'a> Tally<'a> {
             None => ShardState::empty(&build.enclave).await?,
         };
         Ok(Self {
+            turn,
             state,
             checkpoint: NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref()),
             waiting: Vec::new(),
@@ -173,7 +175,8 @@ impl<'a> Tally<'a> {
         let waiting = std::mem::take(&mut self.waiting);
         for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
             let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
-            let uses = self.state.count(sealed).await.map_err(|why| self.uncountable(why))?;
+            let counting = self.turn.while_counting(&self.state.enclave, self.state.count(sealed));
+            let uses = counting.await.map_err(|why| self.uncountable(why))?;
             let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
             // Each digest stands for a receipt that may have left.
             if uses.first + uses.repeats != listed as u64 {

@@ -61,6 +61,11 @@ impl Counter {
         self.turns.uncountable()
     }
 
+    /// Whether a count may be why an enclave has ended. The node must then run on, to say which slot that is.
+    pub fn has_ended_an_enclave(&self) -> bool {
+        self.turns.has_ended_an_enclave()
+    }
+
     /// The latest slot that every shard has closed.
     pub fn last_counted(&self) -> Slot {
         Slot(self.agenda().all_counted_below().0.saturating_sub(1))

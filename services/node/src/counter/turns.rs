@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use enclave_host::Enclave;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot, decode};
 use tokio::{
@@ -57,6 +58,8 @@ pub(super) struct Turn {
     task: Task,
     progress: Mutex<Progress>,
     has_warned: AtomicBool,
+    /// The enclave that is counting its sections, or that ended while it was.
+    counting_in: Mutex<Option<Enclave>>,
 }
 
 enum Progress {
@@ -77,6 +80,7 @@ impl Turns {
                     task,
                     progress: Progress::Waiting.into(),
                     has_warned: false.into(),
+                    counting_in: Mutex::default(),
                 });
                 Running { handle: tokio::spawn(turn.clone().take()), turn }
             });
@@ -100,6 +104,11 @@ impl Turns {
             }
         }
         all
+    }
+
+    /// Whether an enclave has ended in the middle of a count that has not been tried again since.
+    pub fn has_ended_an_enclave(&self) -> bool {
+        lock(&self.0).values().any(|it| it.turn.has_ended_an_enclave())
     }
 
     /// A sentence for each task that has been failing for `long`.
@@ -162,13 +171,30 @@ impl Turn {
     /// Notes a failure, so that the next in rank begins, and waits before the next try.
     pub async fn pause_after(&self, why: Setback) {
         let failing_for = self.failing_for();
-        let pause = (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        // Another try may end the next enclave too, which must give receipts meanwhile.
+        let pause = match self.has_ended_an_enclave() {
+            true => self.node.silence() * SILENCES_AT_WORK,
+            false => (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
+        };
         match failing_for >= QUIET_FOR && !self.has_warned.swap(true, Relaxed) {
             true => tracing::warn!("{}", self.complaint(&why)),
             false => tracing::debug!("{}", self.complaint(&why)),
         }
         *lock(&self.progress) = Progress::Failing { since: Instant::now() - failing_for, why };
         sleep(pause).await;
+        lock(&self.counting_in).take();
+    }
+
+    /// Notes that `enclave` has this task's sections until `counting` ends, so that they can be blamed if it ends first.
+    pub async fn while_counting<T>(&self, enclave: &Enclave, counting: impl Future<Output = T>) -> T {
+        *lock(&self.counting_in) = Some(enclave.clone());
+        let outcome = counting.await;
+        lock(&self.counting_in).take_if(|enclave| !enclave.has_ended());
+        outcome
+    }
+
+    fn has_ended_an_enclave(&self) -> bool {
+        lock(&self.counting_in).as_ref().is_some_and(Enclave::has_ended)
     }
 
     /// Notes that what had failed has now worked.

@@ -137,8 +137,8 @@ fn withdraw(node: &Node, build: &Arc<Build>) -> bool {
     node.keys.builds.send_if_modified(|builds| builds.extract_if(.., |it| Arc::ptr_eq(it, build)).count() > 0)
 }
 
-/// Runs until the enclave ends. If it held no keys, or another build runs, it alone is started again. So a bad build cannot
-/// bring down another's nodes.
+/// Runs until the enclave ends. If it held no keys, was counting, or another build runs, it alone is started again. So neither a
+/// bad build nor a bad slot can bring down the nodes.
 async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
     let ended = tokio::select! {
         ended = build.enclave.ended() => ended,
@@ -146,7 +146,10 @@ async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
     };
     // A peer may have given it a key just as it was stopped on purpose.
     if withdraw(&node, &build) && !build.is_empty() {
-        if node.keys.running().is_empty() || !node.keys.needed.borrow().contains(&build.measurement) {
+        let was_counting = node.counter.has_ended_an_enclave();
+        if node.keys.running().is_empty() && !was_counting
+            || !node.keys.needed.borrow().contains(&build.measurement)
+        {
             return Some(ended);
         }
         tracing::warn!(
@@ -154,6 +157,9 @@ async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
             build.measurement.short()
         );
         node.counter.forget_states();
+        if was_counting {
+            return None;
+        }
     }
     sleep(node.silence() / 6).await;
     None
