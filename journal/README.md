@@ -781,6 +781,10 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RC51: the audit called a lagging front a rollback](bug-rc51-a-lagging-front-is-called-a-rollback.md)
 - [RS54: a damaged file of revocations kept a replica down](bug-rs54-a-damaged-file-of-revocations.md)
 - [ND52: an upload for a later hour widens a loss of disks](bug-nd52-an-upload-for-a-later-hour.md)
+- [OP71: whole hours were marked `unverified`](bug-op71-whole-hours-marked-unverified.md)
+- [D26: on nodes, two uploads with one token are both told `saved`](bug-d26-two-uploads-with-one-token.md)
+- [GU1, GU2: two gaps in giving up](bug-gu1-two-gaps-in-giving-up.md)
+- [JN14, JN34, JO12: stalls on starved cores](bug-jn14-jn34-jo12-stalls-on-starved-cores.md)
 - [FL10: three kinds of test that assumed too much](bug-fl10-three-tests-that-assumed-too-much.md)
 - [FL11: the fleet guessed which events an upload carried](bug-fl11-the-fleet-guessed-what-was-carried.md)
 - [FL12: the tour of `outside` stuck on a busy machine](bug-fl12-the-tour-stuck-on-a-busy-machine.md)

@@ -52,3 +52,7 @@ A snapshot that includes the keepers' memory, or a replay of old writes, still l
 **Tests.** `k22c_*` and `kd2_*` in `accidents`, and `jn10_*` in `nodes`. The first two were the expected failures, and now demand the mark. `known_issue_k22c_a_restore_of_a_group_with_all_its_keepers_is_reported_as_a_loss` shows what stays.
 
 **Cost.** After a power cut that takes the aggregators and three keepers, hours that are whole are marked too, and their counts say "at least". If too few vouch and a keeper is silent, a cold start waits two seconds for it.
+
+## A third reading
+It looked for evidence that the argument leaves out, and found one kind: phones hold receipts. But a receipt is known only to its phone, which could as well forge one, and which has erased the events. To believe phones would let any one of them lose an hour for all.
+The ledger's later entries show only that time passed, as it does in a power cut. So the argument stands.

@@ -8,3 +8,7 @@ This bug is open. Found by the attack A30.
 Taking neither would lose the rest of the day for every honest phone, to stop one more upload from each cheating account. Keeping the spent tokens elsewhere would only name more disks whose loss does the same, and the issuer's register, which has eight copies, is such a case. Neither was built.
 
 **Test.** `known_issue_k8_*`, in `attacks`.
+
+**A second reading.** The only store that is promised to outlive a group's disks is the log. It could hold each closed hour's tokens, but at the required load that is 260 million a day, for ever, at every phone's auditor and in every role's memory.
+A hash of them would not do, since the new group must tell of each token whether it is among them. A filter would refuse some honest tokens, which D26 forbids.
+So there are three ways: that log, no uploads for the rest of the day, which breaks D9, or this bug, which D26 states as its limit. No release counts a token twice, and no phone's budget is exceeded.

@@ -10,3 +10,8 @@ It was known from [the design](counting-afterwards.md), and is open. `known_issu
 To seal would make a release short in silence, though most stores are good. A timer would only do so later. A Raft group's cold start waits for every member for the same reason.
 
 If all four keepers answer, a wrong seal would take three old keepers and an old store, as in one restore of everything but B. That is no rarer an accident, so the wait stays.
+
+## A second reading
+The argument needs a batch that only A and B have. Could a writer avoid that? If each batch were on all three stores, any two would do for a seal, and the silent node would not matter.
+But receipts must go on with C down, and with the ledger down too. The writer must then acknowledge on A and B, and has only those two and the keepers to tell that it does so. After the restore, only B remembers.
+So the sealer cannot know that every batch reached all three. To seal and mark the hour `unverified` would drop uploads that the promise covers, since only one store has forgotten. One of three must give way: receipts without a node and the ledger, that promise, or releases without B. The last costs only time.

@@ -14,6 +14,13 @@ Simply to allow eleven seconds would have made a frozen replica cost that much. 
 
 **Cost.** A slow request is made at every replica. A keeper that is refilled takes sixteen times as many round trips.
 
-**What it does not cover.** A call to a keeper still has two seconds, so a longer round trip stops the ledger.
-`known_issue_lg2_` in the ledger's `cluster` shows that. A longer limit was not tried: it would delay the news of every silent keeper.
+## Round trips of over two seconds
+A call to a keeper still had two seconds, so a longer round trip stopped the ledger. A longer limit for all would delay the news of every silent keeper, and doubling it after each failure would delay the return of one whose packets were dropped.
+
+**Fix.** A call is given three times the time of the last that was answered, if that is more. After a timeout, one `Hello` at a time may take 20 s, which measures a far keeper. A silent one answers none, and keeps its two seconds.
+
+That alone left the test failing. The holder also trusted a confirmation for three seconds, which is less than such a commit and the pause before it, and now adds what the last commit took. And the operator's appends follow a round at the keepers, but were given only three seconds.
+
+**Test.** `lg2_*` in the ledger's `cluster`, which was the expected failure. **Cost.** One more connection to a silent keeper. A witness still has five seconds to cosign, and the operator's round five, so round trips of about that long still stop them.
+
 Beside it, `kd26_` shows that the ledger connects and logs with all its witnesses 700 ms away. KD26's check-ins were not played again.

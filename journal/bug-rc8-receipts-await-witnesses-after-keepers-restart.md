@@ -1,6 +1,6 @@
 # RC8: on nodes, receipts do await witnesses, once two keepers have restarted
 
-Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried. `known_issue_rc8` shows it.
+Found by an independent test of `0a02a54c`.
 
 **Kind:** outage, and a false statement. **Takes:** two witnesses down, and meanwhile restarts of two keepers, one at a time. Nodes only.
 
@@ -15,7 +15,7 @@ Found by an independent test of `0a02a54c`. **It is open**, and no fix was tried
 An independent test of `63cddcec` then showed the case of D21, with the default placement (RC53).
 
 ## Options
-These were weighed on paper, and none was built.
+These were weighed on paper at first, and none was built.
 
 | Option | Verdict |
 |---|---|
@@ -24,3 +24,29 @@ These were weighed on paper, and none was built.
 | The same, with sealers that list the stores sooner, or fence twice | It looks safe, but not beside sealers of an earlier release. And a third restart stops receipts again |
 
 Once all four have restarted, a writer cannot tell whole disks from ones that lack a fence. Only the ledger, or a fence at the stores, could say.
+
+That last guess was wrong for keepers that restart in turn. The writer lives through each restart, and so do some of the keepers that it trusts.
+
+## The fix
+When a new process answers in a named seat, the writer reads the register anew (`ReadAnew`) from two processes that count. Then the new one counts too, and can clear the next. The code is `register::Succession`.
+
+- Any quorum that had the old process also has one of those two. If that one has answered a sealer or a later writer already, the writer sees the ballot, and stops. A writer that is taking over also inherits the votes.
+- If it has not, its stamp has now changed, as it does when a keeper joins. So no sealer can count its later answer with the old process's. That is what the second option above lacked. Sealers have always checked stamps, so those of earlier releases are safe too.
+
+| Also weighed | Why not |
+|---|---|
+| The writer sends `Join` itself | It would see other owners' registers, and a broken host could keep the ledger's quorums from ever agreeing |
+| It only watches the counts of joins rise | A rise may be a late join of the old process, and a new one need not reach both |
+| Keepers pass a lineage to each other | Sealers could use it too. But it changes the summary's format, and each keeper's catching up |
+
+The ledger [dates a lost seal](bug-rc11-a-fast-clock-dates-a-lost-seal.md) by a later segment that names other processes. So a writer that needs cleared keepers takes only slots that have begun by its own log, and stops when that log shows such a segment.
+
+**Tests.** `receipts::rc8_*` in `nodes` failed before. Four `stories::rc8_*` in `model-check` give the shortest orders of steps for the two rules, and its random schedules run this code. The exhaustive searches leave clearing out: with it, one had not ended after nine minutes and 3 GB.
+
+**Cost.** One more round trip to two keepers, for each writer and each restart. Keepers of earlier releases clear nobody.
+
+**Where receipts still wait for the ledger.** Three keepers restart together; or a node restarts after three have, though its mates then go on; or a keeper returns that the segment never named, and another stops.
+In the first two, no running process can show that the disks lack no fence. Two copies of one keeper that run at once count as a bad keeper, as they do for every other register.
+
+Nodes that restart 0.3 s apart beside a dead one, with the ledger down, also wait. That is the rule that [a peer must be running](../docs/segments.md#from-an-upload-to-its-receipt), since only a running enclave can give another the time.
+`receipts::two_nodes_restart_*` shows that they go on if each gives receipts again before the other stops.

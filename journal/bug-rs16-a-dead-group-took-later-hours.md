@@ -15,15 +15,20 @@ To infer the time from the replacing offer's first slot would still lose the nex
 
 The first fix missed deployments with tokens, as an independent test of it found (RS40). There the keys leave the offers only when `--now` takes effect, after the drain. The closes are now tried then too, and `mishaps::rs40_*` shows that.
 
-**What is left.** A group that loses its disks after its drain still takes the hours until it is started, or drained again. So does one whose build is retired. `known_issue_rs16_` in `nodes` shows it.
-
 ## A third fix, which was taken back
 The ledger's leader logged those closes for every drained or retired group, as soon as a witnessed offer had replaced its key. That passed the test above.
 
 It assumed that no upload is for a slot that has not begun. That holds for Tally's phones, but groups accept any slot of an offer. An independent test (ND51) sealed one upload for a later hour, and drained the healthy group. The group answered `unused` with `lost`, and that hour and its day were lost for all groups.
 So any client could turn an ordinary drain into a loss, which is worse than the bug. By reading, the command's closes have the same flaw, but only for a group that is down.
 
-The fix can return once both cores refuse uploads for slots that have not begun. That needs care, since a group that is cut off from the ledger has an old time, and must go on saving.
+## The fourth fix
+[Both cores now put off such uploads](bug-nd52-an-upload-for-a-later-hour.md). The ledger's duty did not return, though. A group may still run an earlier host, or hold an upload that one took, and the ledger cannot see that.
+The command can ask. Its fault was only that it closed nothing for a group that ran. Now `drain`, `--now`, `upgrade` and `build retire` always log the closes, from the first slot that is over ten minutes away and later than any that a replica reports as used.
+They log none for a running group with a host that is too old to report that.
+
+**Tests.** `draining::rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour`, which failed before, and `draining::nd51_*`. A retired build has no test of its own.
+
+**Cost.** One entry for each key, in every drain. A command that is interrupted must be given again, as before.
 
 ## OP14: the only group that worked could be drained
 The guard went by the log, where a dead group's keys stay on offer. It now asks the machines, for up to 30 s, and refuses to drain a running group if all that would be left are down. The test is `draining::op14_*`.

@@ -7,7 +7,7 @@ Here each is held against the requirements, B1 to B16 of [the list](../promises/
 The requirements name crashes, retries, partitions, a lost minority, and stale or forked views. We read the promises of counting as holding against those, and the promises of privacy as holding against the operator too.
 
 ## Limits that break a requirement as it is worded
-None of these is fixed.
+None of these is fixed. `known_issue_jo7_` in the witness's `network` shows the first, and `known_issue_jo8_` in `nodes` the last.
 
 | Ids | Limit | What it breaks |
 |---|---|---|

@@ -58,7 +58,7 @@ signed. So no single report may be insisted on, and nobody may be able to strike
   that reading. It protects a checkpoint from the moment that three witnesses hold it together. An operator who
   collects one cosignature, wipes that witness, lets it catch up with peers that never saw the checkpoint, and
   does the same to two more, has a quorum that nobody remembers, and can then fork it. The test
-  `a_checkpoint_that_its_cosigners_never_held_at_the_same_time_can_be_forked` does so. That takes more than the
+  `known_issue_jo7_*` does so. That takes more than the
   one lying or forgetting witness that P4 allows. To close it, a witness would have to lodge each checkpoint
   with its peers before cosigning, and track their restarts: a consensus protocol among the witnesses, on every
   append. We did not build that. The real defence is that witnesses are run by different parties.

@@ -23,6 +23,8 @@ pub const REMINDER_PATH: &str = "/v1/reminder";
 pub const COMMITTED_HEADER: &str = "tally-committed";
 /// Names the group that a front means to call. Another group refuses the request, as does any group if this is missing.
 pub const GROUP_HEADER: &str = "tally-group";
+/// On a front's batch: a slot that has begun, and in which the group was on offer. The group may be cut off from the ledger.
+pub const BEGUN_HEADER: &str = "tally-begun";
 /// `GET` this, a slash and an index: the next entries of the group's copy of the log, as a list.
 pub const LOG_PATH: &str = "/v1/log";
 /// `GET` the group's [`Unpublished`] releases.

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{
     Slots, Verdict, decode, encode,
-    service::{Batch, GROUP_HEADER, Outcome, UPLOADS_PATH},
+    service::{BEGUN_HEADER, Batch, GROUP_HEADER, Outcome, UPLOADS_PATH},
 };
 use tokio::time::sleep;
 use transport::{Client, Method, Party, Replicas};
@@ -85,7 +85,9 @@ impl Filling<'_> {
         let senders = cores.iter().zip(0..batches).map(|(core, first)| {
             addresses.rotate_left(1);
             let group = Replicas::new(
-                Client::holding(token.shown_to(Party::Aggregator)).with_header(GROUP_HEADER, 0),
+                Client::holding(token.shown_to(Party::Aggregator))
+                    .with_header(GROUP_HEADER, 0)
+                    .with_header(BEGUN_HEADER, slots.end.0),
                 addresses.clone(),
             );
             let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());

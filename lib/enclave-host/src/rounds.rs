@@ -5,8 +5,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::Body;
-use protocol::service::{Batch, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, Outcome, decode_batch};
+use axum::{body::Body, http::HeaderMap};
+use ledger_client::unverified::last_slot_in_use;
+use protocol::{
+    Slot, Upload,
+    service::{BEGUN_HEADER, Batch, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, Outcome, decode_batch},
+};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::{Instant, timeout_at},
@@ -72,8 +76,23 @@ impl<E: Clone + Send + 'static> Rounds<E> {
         Self { queue, busy, room: Arc::new(Semaphore::new(MAX_WEIGHT)) }
     }
 
+    /// Takes the uploads whose slots have begun, by our witnessed `time` or by the front's `headers`. So a loss of disks can reach no
+    /// later slot. The others are to be sent again, since a phone's view may be ahead of both.
+    ///
     /// After an error, the batch may still have been counted; sending it again does no harm.
-    pub async fn take(&self, batch: Batch) -> Answer<E> {
+    pub async fn take_begun(&self, batch: Batch, time: u64, headers: &HeaderMap) -> Answer<E> {
+        let told = headers.get(BEGUN_HEADER).and_then(|text| text.to_str().ok()?.parse().ok());
+        let last = last_slot_in_use(time).max(Slot(told.unwrap_or(0)));
+        let are_early =
+            Vec::from_iter(batch.iter().map(|it| Upload::parse(it).is_ok_and(|it| it.header.slot > last)));
+        let begun = batch.into_iter().zip(&are_early).filter_map(|(it, is_early)| (!is_early).then_some(it));
+        let (taken, committed) = self.take(begun.collect()).await?;
+        let mut taken = taken.into_iter();
+        let outcome = |is_early: bool| if is_early { Some(Outcome::Unknown) } else { taken.next() };
+        Ok((are_early.into_iter().map_while(outcome).collect(), committed))
+    }
+
+    async fn take(&self, batch: Batch) -> Answer<E> {
         let (uploads, bytes) = (batch.len(), batch.iter().map(|upload| upload.len()).sum());
         let weight = u32::try_from(bytes + (1 + uploads) * BASE_WEIGHT).unwrap_or(u32::MAX);
         let _room = self.room.clone().try_acquire_many_owned(weight).map_err(|_| self.busy.clone())?;

@@ -74,7 +74,13 @@ const BLOB_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The ledger's replicas.
 #[derive(Clone)]
-pub struct Ledger(Replicas);
+pub struct Ledger(Replicas, Caller);
+
+#[derive(Clone, Copy)]
+enum Caller {
+    Server,
+    Operator,
+}
 
 /// Who may read a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -117,12 +123,20 @@ pub enum LedgerError {
 impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
     pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
-        Self(Replicas::new(
-            Client::holding(token.shown_to(Party::Ledger))
-                .allowing_for_narrow_lines()
-                .with_response_limit(MAX_BLOB_BYTES),
-            addresses,
-        ))
+        Self(
+            Replicas::new(
+                Client::holding(token.shown_to(Party::Ledger))
+                    .allowing_for_narrow_lines()
+                    .with_response_limit(MAX_BLOB_BYTES),
+                addresses,
+            ),
+            Caller::Server,
+        )
+    }
+
+    /// For the operator's token. His appends follow a round at the keepers, so they are given longer.
+    pub fn for_operator(self) -> Self {
+        Self(self.0, Caller::Operator)
     }
 
     /// Where it is.
@@ -285,7 +299,12 @@ impl Ledger {
     }
 
     async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {
-        Ok(self.0.call(Method::POST, path, body.into(), APPEND_WAIT + MARGIN).await?.ok()?.body)
+        match self.1 {
+            Caller::Server => {
+                Ok(self.0.call(Method::POST, path, body.into(), APPEND_WAIT + MARGIN).await?.ok()?.body)
+            }
+            Caller::Operator => self.confirmed(Method::POST, path, body).await,
+        }
     }
 }
 

@@ -13,7 +13,12 @@ use protocol::{Catalog, CheckedKey, Entry, Hash, Slot, Slots};
 use crate::{Ledger, LedgerError};
 
 /// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
-pub const TIME_SLACK_SECONDS: u64 = 600;
+const TIME_SLACK_SECONDS: u64 = 600;
+
+/// No phone has sealed an upload for a later slot, and no aggregator takes one, while no time later than `time` has been published.
+pub fn last_slot_in_use(time: u64) -> Slot {
+    Slot::at(time.saturating_add(TIME_SLACK_SECONDS))
+}
 
 /// Whether the log calls any of `slots` unverified.
 pub fn is_any_of(catalog: &Catalog, slots: Slots) -> bool {
@@ -22,7 +27,7 @@ pub fn is_any_of(catalog: &Catalog, slots: Slots) -> bool {
 
 /// The slots that have begun and are still open, for the keys and slots that are `in_doubt`, less those that are logged already.
 pub fn to_log(catalog: &Catalog, in_doubt: impl Fn(&CheckedKey, Slot) -> bool) -> BTreeSet<Slot> {
-    let last = Slot::at(catalog.position().time().saturating_add(TIME_SLACK_SECONDS));
+    let last = last_slot_in_use(catalog.position().time());
     let all = catalog.keys().flat_map(|key| key.slots.iter().map(move |slot| (key, slot)));
     all.filter(|(key, slot)| *slot <= last && in_doubt(key, *slot))
         .filter(|(key, slot)| catalog.closing(&key.public, *slot).is_none() && !is_logged(catalog, *slot))

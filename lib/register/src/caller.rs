@@ -2,7 +2,7 @@
 
 use crate::{
     Answer, Ballot, Call, End, Horizon, Keys, Leader, List, MAX_SEATS, Name, Outcome, ProcessId, Read,
-    Request, Seats, Stamp, TakeOver,
+    Request, Seats, Stamp, State, TakeOver,
     call::{Known, Line},
 };
 
@@ -18,6 +18,8 @@ pub struct Caller {
     /// The only processes that count, less those that were seen to have ended.
     named: Option<[Option<ProcessId>; MAX_SEATS]>,
     has_named_ended: bool,
+    /// What was read for the processes that were [named later](Self::rename). Every answer is taken to show at least this.
+    inherited: State,
     stamps: [Option<Stamp>; MAX_SEATS],
     generation: u64,
 }
@@ -55,6 +57,7 @@ impl Caller {
             refusal: None,
             named: None,
             has_named_ended: false,
+            inherited: State::default(),
             stamps: Default::default(),
             generation: 0,
         }
@@ -110,6 +113,15 @@ impl Caller {
         next
     }
 
+    /// From now on counts `process` in place of the one that was named for `seat`, as if it had copied `read`. That must hold
+    /// the checked answers to a [`Request::ReadAnew`], made after `process` was heard of, from a named process of every quorum.
+    pub(crate) fn rename(&mut self, seat: usize, process: ProcessId, read: State) {
+        self.named.iter_mut().for_each(|named| named[seat] = Some(process));
+        self.inherited = self.inherited.merged(read);
+        self.refusal.take_if(|refusal| *refusal == Refusal::NamedEnded);
+        self.count_named();
+    }
+
     pub(crate) fn has_named_ended(&self) -> bool {
         self.has_named_ended
     }
@@ -143,6 +155,11 @@ impl Caller {
             Request::Promise(_, ballot) => Some(ballot.value),
             Request::Vote(_, vote, _) => Some(vote.value.ballot),
             _ => None,
+        };
+        let outcome = match outcome {
+            _ if ours.is_some() && self.inherited.ballot() > ours => Outcome::Outbid(self.inherited),
+            Outcome::Holds(state) => Outcome::Holds(state.merged(self.inherited)),
+            outcome => outcome,
         };
         let refusal = match &outcome {
             Outcome::Outbid(state) | Outcome::Holds(state) if ours.is_some() && state.ballot() > ours => {

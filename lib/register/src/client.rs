@@ -1,10 +1,16 @@
 //! Calling keepers over HTTP, and driving a [`Machine`] by those calls.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use axum::http;
 use futures_util::future::join_all;
-use tokio::sync::mpsc;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::Instant,
+};
 use transport::{Bytes, CallError, Client, PlainText, Problem};
 
 use crate::{
@@ -51,6 +57,10 @@ struct Link {
     key: LinkKey,
     host: String,
     path: String,
+    /// How long the last short call took that was answered. A far keeper is given three times that, which allows for a new connection, and a silent one no more than before.
+    round_trip: Mutex<Duration>,
+    /// For one call at a time that finds that out, after another was given up.
+    measuring: Arc<Semaphore>,
 }
 
 /// A list of seats is unusable.
@@ -108,7 +118,14 @@ impl Keepers {
             let path = [prefix.trim_end_matches('/'), PATH].concat();
             let client = Client::to(key.bytes(), plain_text).with_response_limit(answer_limit);
             let key = LinkKey::to_keeper(seed, *key).ok_or(BadSeats)?;
-            Ok(Link { client: client.with_token(key.token()), key, host: host.to_owned(), path })
+            Ok(Link {
+                client: client.with_token(key.token()),
+                key,
+                host: host.to_owned(),
+                path,
+                round_trip: Mutex::default(),
+                measuring: Semaphore::new(1).into(),
+            })
         };
         Ok(Self { seats: count, keys, links: seats.iter().map(link).collect::<Result<_, _>>()? })
     }
@@ -143,10 +160,26 @@ impl Keepers {
 
     /// Makes one call, once.
     pub async fn call(&self, seat: usize, request: &Request) -> Result<Answer, NoAnswer> {
-        let (Link { client, key, host, path }, body) = (&self.links[seat], Bytes::from(request.encode()));
+        let link = &self.links[seat];
+        let timeout = TIMEOUT.max(3 * *link.round_trip());
+        let answer = self.exchange(seat, request, timeout).await;
+        if matches!(answer, Err(NoAnswer::Call(CallError::TimedOut { .. })))
+            && let Ok(turn) = link.measuring.clone().try_acquire_owned()
+        {
+            let keepers = self.clone();
+            tokio::spawn(async move {
+                (keepers.exchange(seat, &Request::Hello, TIMEOUT_FOR_PAGES).await, turn).0
+            });
+        }
+        answer
+    }
+
+    async fn exchange(&self, seat: usize, request: &Request, timeout: Duration) -> Result<Answer, NoAnswer> {
+        let (link @ Link { client, key, host, path, .. }, body) =
+            (&self.links[seat], Bytes::from(request.encode()));
         let is_long =
             body.len() > SHORT_REQUEST_BYTES || matches!(request, Request::Fetch(..) | Request::Join(_));
-        let timeout = if is_long { TIMEOUT_FOR_PAGES } else { TIMEOUT };
+        let timeout = if is_long { TIMEOUT_FOR_PAGES } else { timeout.min(TIMEOUT_FOR_PAGES) };
         let is_join = matches!(request, Request::Join(_));
         if is_join && host == VACANT {
             let summary = Summary { status: Status::Empty, horizons: Vec::new(), registers: Vec::new() };
@@ -155,7 +188,11 @@ impl Keepers {
         let mac = key.sign_request(&body);
         let request = http::Request::post(path).header(MAC_HEADER, mac.header()).body(body);
         let request = request.map_err(|error| CallError::Invalid(format!("{error} in {path:?}")))?;
+        let asked = Instant::now();
         let answer = client.send(host, request, timeout).await?.ok()?;
+        if !is_long {
+            *link.round_trip() = asked.elapsed();
+        }
         match key.check_answer(&mac, &answer.headers, &answer.body) {
             true if !is_join && answer.body.len() > MAX_MESSAGE_BYTES => Err(DecodeError::Malformed.into()),
             true => Ok(Answer::decode(&answer.body)?),
@@ -176,6 +213,12 @@ impl Keepers {
     /// Makes one attempt to take over, under a new ballot. If it is outbid, back off before the next.
     pub fn take_over(&self, caller: Caller) -> Driver<TakeOver> {
         self.drive(caller.take_over(ProcessId::generate()))
+    }
+}
+
+impl Link {
+    fn round_trip(&self) -> std::sync::MutexGuard<'_, Duration> {
+        self.round_trip.lock().expect("no holder panics")
     }
 }
 

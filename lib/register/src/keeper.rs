@@ -2,6 +2,8 @@
 
 mod join;
 
+use std::collections::BTreeMap;
+
 use crate::{
     Answer, Ballot, Change, Horizon, Keys, Name, Outcome, Page, ProcessId, Request, Seats, Signed, Span,
     Stamp, Status, Stored, Summary, Vote,
@@ -16,6 +18,8 @@ pub struct Keeper {
     seat: usize,
     keys: Keys,
     stamp: Stamp,
+    /// How often each register has been read anew. That adds to the stamp's joins, in answers about it.
+    reads_anew: BTreeMap<Name, u64>,
     stored: Stored,
     unwritten: Vec<Change>,
     /// Until it has caught up.
@@ -27,13 +31,25 @@ impl Keeper {
     pub fn start(seats: Seats, seat: usize, keys: Keys, process: ProcessId, stored: Stored) -> Self {
         assert!(seat < seats.count(), "there is no seat {seat}");
         let stamp = Stamp { process, ..Stamp::default() };
-        Self { seats, seat, keys, stamp, stored, unwritten: Vec::new(), joining: Some(Box::default()) }
+        Self {
+            seats,
+            seat,
+            keys,
+            stamp,
+            reads_anew: BTreeMap::new(),
+            stored,
+            unwritten: Vec::new(),
+            joining: Some(Box::default()),
+        }
     }
 
     /// Carries out a request. The sender must be the register's owner, or for `Join` and `Fetch` a peer.
     pub fn handle(&mut self, request: Request) -> Answer {
+        let register = request.register();
         let outcome = self.outcome(request).unwrap_or_else(|refusal| *refusal);
-        Answer { stamp: self.stamp, outcome }
+        let reads = register.and_then(|name| self.reads_anew.get(&name)).unwrap_or(&0);
+        let stamp = Stamp { joins: self.stamp.joins.map(|joins| joins + reads), ..self.stamp };
+        Answer { stamp, outcome }
     }
 
     /// What has changed since the last call, in order.
@@ -60,6 +76,10 @@ impl Keeper {
             Request::Hello if self.has_caught_up_on(None) => Ok(Outcome::Done),
             Request::Hello => Ok(Outcome::Starting),
             Request::Read(name) => self.admit(name, None).map(|()| Outcome::Holds(self.stored.state(name))),
+            Request::ReadAnew(name) => self.admit(name, None).map(|()| {
+                *self.reads_anew.entry(name).or_default() += 1;
+                Outcome::Holds(self.stored.state(name))
+            }),
             Request::Promise(name, ballot) => {
                 self.admit(name, Some(ballot.value)).map(|()| self.promise(name, ballot))
             }
@@ -158,6 +178,7 @@ impl Keeper {
             if !self.keys.check_horizon(&horizon) {
                 return false;
             }
+            self.reads_anew.retain(|name, _| !horizon.value.covers(*name));
             self.record(Change::Finish(horizon));
         }
         true

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::{
     Answer, Ballot, Call, Caller, End, List, MAX_ENTRY_BYTES, MAX_SEATS, Machine, Name, Outcome, Refusal,
-    Request, Signed, Span, Vote, caller::Receipt,
+    Request, Signed, Span, Successor, Vote, caller::Receipt,
 };
 
 /// How many of a segment's votes may be on their way to one keeper. Votes with entries go one at a time, and gather meanwhile.
@@ -87,6 +87,11 @@ impl Leader {
     /// Whether any named process was seen to have ended.
     pub fn has_named_ended(&self) -> bool {
         self.caller.has_named_ended()
+    }
+
+    /// Counts another process in `seat`, which a [`Succession`](crate::Succession) has cleared.
+    pub fn rename(&mut self, Successor { seat, process, read }: Successor) {
+        self.caller.rename(seat, process, read);
     }
 
     /// Has keepers vote for [`end`](Self::end) as it is, or for a longer end of a segment, which must extend it.

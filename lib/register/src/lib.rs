@@ -38,6 +38,7 @@ mod names;
 mod read;
 mod server;
 mod stored;
+mod succession;
 mod survey;
 mod take_over;
 mod wire;
@@ -55,6 +56,7 @@ pub use names::{Ballot, End, Horizon, MAX_SEATS, Name, Owner, ProcessId, Seats, 
 pub use read::Read;
 pub use server::{Server, Setup};
 pub use stored::{Change, Stored};
+pub use succession::{Succession, Successor};
 pub use survey::Found;
 pub use take_over::TakeOver;
 pub use wire::{DecodeError, MAX_ENTRY_BYTES, MAX_REGISTERS, Message};

@@ -102,13 +102,7 @@ impl Sender {
             (Self::Peer(own), Request::Join(seat)) => own == usize::from(*seat),
             (Self::Peer(_), _) | (Self::Owner(_), Request::Join(_)) => false,
             (Self::Owner(owner), Request::Finish(horizon)) => owner == horizon.value.owner(),
-            (
-                Self::Owner(owner),
-                Request::Read(name)
-                | Request::Promise(name, _)
-                | Request::Vote(name, ..)
-                | Request::Fetch(name, _),
-            ) => owner == name.owner(),
+            (Self::Owner(owner), _) => request.register().is_some_and(|name| owner == name.owner()),
         }
     }
 }

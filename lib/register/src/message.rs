@@ -24,6 +24,8 @@ pub enum Request {
     Join(u8),
     /// Answered [`Outcome::Done`].
     Finish(Signed<Horizon>),
+    /// A `Read` on behalf of keepers that have restarted. For that one register it changes the stamp, as a `Join` by each would.
+    ReadAnew(Name),
 }
 
 /// A keeper's answer. All that it reports or confirms is on the keeper's disk.
@@ -121,10 +123,32 @@ pub enum Status {
     Ready,
 }
 
+impl Request {
+    /// The register that it is about, if it is about one.
+    pub(crate) fn register(&self) -> Option<Name> {
+        match self {
+            Self::Hello | Self::Join(_) | Self::Finish(_) => None,
+            Self::Read(name)
+            | Self::Promise(name, _)
+            | Self::Vote(name, ..)
+            | Self::Fetch(name, _)
+            | Self::ReadAnew(name) => Some(*name),
+        }
+    }
+}
+
 impl State {
     /// Lower ballots than this are refused.
     pub fn ballot(&self) -> Option<Ballot> {
         self.promise.map(|it| it.value).max(self.voted().map(|it| it.ballot))
+    }
+
+    /// The higher promise and the higher vote of the two.
+    pub fn merged(self, other: Self) -> Self {
+        Self {
+            promise: self.promise.into_iter().chain(other.promise).max_by_key(|it| it.value),
+            vote: self.vote.into_iter().chain(other.vote).max_by_key(|it| it.value),
+        }
     }
 
     /// The vote without its signature.

@@ -2,7 +2,7 @@
 
 use crate::{
     Answer, Ballot, Call, Caller, Found, Leader, MAX_SEATS, Machine, Outcome, ProcessId, Refusal, Request,
-    survey::Survey,
+    Successor, survey::Survey,
 };
 
 /// Gets a quorum's promises, and an end that extends all that lower ballots have committed, or ever will.
@@ -55,6 +55,11 @@ impl TakeOver {
     /// Either of those two, once there is one.
     pub fn outcome(&self) -> Option<Result<Found, Refusal>> {
         self.won().cloned().map(Ok).or(self.refusal().map(Err))
+    }
+
+    /// Counts another process in `seat`, which a [`Succession`](crate::Succession) has cleared.
+    pub fn rename(&mut self, Successor { seat, process, read }: Successor) {
+        self.caller.rename(seat, process, read);
     }
 
     /// Goes on from the end that was found. It panics unless a ballot was [won](Self::won), and for a fence.

@@ -22,6 +22,7 @@ pub struct Sealer {
     open: Open,
     keys: Keys,
     committed: Option<Vote>,
+    began_at: Option<Vote>,
     stage: Stage,
     /// The best so far. Enough stores have synced all of its chain.
     tip: Option<Vote>,
@@ -58,12 +59,18 @@ impl Sealer {
             keys,
             unheard: Vec::new(),
             committed,
+            began_at: None,
             stage: Stage::Fencing(fence.into()),
             tip: None,
             stores,
             ceiling: Ballot::FENCE,
             is_unverified: false,
         }
+    }
+
+    /// A writer that committed nothing passes where it [began](crate::Appender::began_at), and so vouches for any seal from there on.
+    pub fn having_begun_at(self, began_at: Option<Vote>) -> Self {
+        Self { began_at, ..self }
     }
 
     /// Stops waiting for a store, which may have had the only good copy. **Only a person may decide that.**
@@ -208,6 +215,7 @@ impl Sealer {
         self.tip = self.tip.filter(|tip| Some(*tip) >= self.committed);
         self.is_unverified = self.tip.is_some()
             && self.committed.is_none()
+            && self.began_at.is_none_or(|began_at| self.tip < Some(began_at))
             && self.unheard.len() >= self.open.seats().quorum();
         self.stores.clear();
         self.unheard.clear();

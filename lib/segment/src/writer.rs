@@ -11,7 +11,10 @@ use std::{collections::VecDeque, time::Duration};
 use protocol::Slot;
 use register::{Ballot, Keys, ProcessId, Refusal};
 
-use self::{sealing::Sealing, watch::Watch};
+use self::{
+    sealing::{Knowledge, Sealing},
+    watch::Watch,
+};
 use crate::{
     AppendError, Appender, BatchName, Call, Machine, NodeId, Opener, Placement, Record, Reply, Request,
     Section, Segment, SegmentId, Segments, call::Part,
@@ -91,7 +94,7 @@ impl Writer {
         let mut ours = ledger.unsealed().filter(|segment| segment.open().node == placement.node);
         let newest = ours.next_back().map(|segment| Appender::new(segment, process, keys.clone(), &[]));
         let mut sealing = Sealing::default();
-        ours.for_each(|segment| sealing.owe(segment.id(), None));
+        ours.for_each(|segment| sealing.owe(segment.id(), Knowledge::default()));
         Self {
             watch: Watch::new(placement.seats),
             lanes: Vec::from_iter(newest.map(Lane::new)),
@@ -143,7 +146,13 @@ impl Writer {
     /// Whether it takes batches, and enough of the named stores and processes answered their last probes.
     pub fn has_quorums(&self) -> bool {
         let appender = self.lanes.last().map(|lane| &lane.appender);
-        appender.is_some_and(|it| it.is_ready() && self.watch.has_quorums(it.open()))
+        appender.is_some_and(|it| it.is_ready() && self.watch.has_quorums(it))
+    }
+
+    /// Whether its commits rest on keepers that have restarted since its segment opened. The ledger may then have
+    /// [dated the segment's end](crate::Open::is_outlived_by) already, so it must get no slot that had not begun at the last tick's view.
+    pub fn needs_successors(&self) -> bool {
+        self.lanes.last().is_some_and(|lane| lane.appender.succession().needs_successors())
     }
 
     /// The segment for which it is gathering stores' confirmations of a first batch.
@@ -216,7 +225,7 @@ impl Writer {
                     it.open().node == self.placement.node
                         && self.lanes.iter().all(|lane| lane.segment() != it.id())
                 };
-                earlier.filter(is_left).for_each(|it| self.sealing.owe(it.id(), None));
+                earlier.filter(is_left).for_each(|it| self.sealing.owe(it.id(), Knowledge::default()));
             }
             self.lanes.push(Lane::new(Appender::new(
                 segment,
@@ -233,6 +242,12 @@ impl Writer {
     }
 
     fn end_lanes(&mut self, ledger: &Segments) {
+        for Lane { appender, .. } in &mut self.lanes {
+            let mut later = ledger.iter().rev().take_while(|it| it.id() != appender.open().segment);
+            if later.any(|it| appender.open().is_outlived_by(it.open())) {
+                appender.outlive();
+            }
+        }
         let newest = self.lanes.last().map(Lane::segment).filter(|_| !self.is_resting);
         let has_ended = |lane: &mut Lane| {
             let is_done = lane.waiting.is_empty() || lane.is_stalled(self.now, &self.timing);
@@ -245,7 +260,7 @@ impl Writer {
             // Whoever seals it may know less than we do.
             self.marks.extend(committed.map(|tip| Record::Mark(lane.segment(), tip)));
             if !matches!(lane.appender.refusal(), Some(Refusal::Outbid(ballot)) if ballot != Ballot::FENCE) {
-                self.sealing.owe(lane.segment(), committed);
+                self.sealing.owe(lane.segment(), Knowledge { committed, began_at: lane.appender.began_at() });
             }
         }
     }
@@ -255,6 +270,7 @@ impl Writer {
         let is_due = self.lanes.last().is_none_or(|lane| {
             let pause = if lane.is_stalled(self.now, &self.timing) { patience } else { self.back_off };
             lane.segment().first_slot < floor
+                || lane.appender.succession().needs_successors()
                 || waited >= patience && self.sealing.excuses_a_store_of(lane.appender.open())
                 || waited >= pause
                     && self.watch.would_name_others(lane.appender.open(), self.now, silence / 2)
@@ -310,7 +326,12 @@ impl Machine for Writer {
                 }
             }
             Part::Sealer(segment) => self.sealing.on_reply(segment, call, reply),
-            Part::Watch => self.watch.note(self.now, &call, &reply),
+            Part::Watch => {
+                self.watch.note(self.now, &call, &reply);
+                if let (Request::Ask(seat, _), Some(Reply::Keeper(answer))) = (call.request, reply) {
+                    self.lanes.iter_mut().for_each(|lane| lane.appender.hear(seat, answer.stamp.process));
+                }
+            }
             Part::Marks if reply.is_none() => {
                 self.next_mark = self.next_mark.min(self.now + self.timing.patience)
             }

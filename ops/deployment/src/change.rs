@@ -211,7 +211,7 @@ impl Survey {
         };
         self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await?;
         for group in hurried {
-            self.close_coming_slots_if_down(group).await?;
+            self.close_coming_slots(group).await?;
         }
         Ok(())
     }
@@ -327,6 +327,9 @@ impl Survey {
         })
         .await?;
         self.wait_until_shown().await?;
+        for group in &groups {
+            self.close_coming_slots(group.id).await?;
+        }
         Ok(groups)
     }
 
@@ -455,7 +458,7 @@ impl Survey {
         };
         self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await?;
         for group in drained {
-            self.close_coming_slots_if_down(group).await?;
+            self.close_coming_slots(group).await?;
         }
         Ok(())
     }

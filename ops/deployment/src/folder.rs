@@ -166,7 +166,7 @@ impl Deployment {
 
     pub(crate) fn ledger_with(&self, token: &RoleToken) -> Result<Ledger> {
         let replicas = self.topology()?.nodes().into_iter().filter(|node| node.role == Role::Ledger);
-        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), token))
+        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), token).for_operator())
     }
 
     /// The folder of the machine `name`.

@@ -90,6 +90,8 @@ pub struct NodeStatus {
     /// How many receipts an aggregator with no leader has just given.
     #[serde(default)]
     pub uploads_lately: u64,
+    /// The last open slot in which a replica of a Raft group holds an upload. One of an earlier release does not say.
+    pub last_used_slot: Option<protocol::Slot>,
     /// Each key and slot whose sections such an aggregator's enclave has refused to count.
     #[serde(default)]
     pub uncountable: Vec<(PublicKey, protocol::Slot)>,

@@ -7,7 +7,7 @@ use axum::{
     Router,
     body::Body,
     extract::{self, Path, State},
-    http::{Uri, header::CONTENT_TYPE},
+    http::{HeaderMap, Uri, header::CONTENT_TYPE},
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -77,9 +77,14 @@ async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>
     Ok(encode(&ReminderAnswer { has_quorum: node.replica.has_quorum(), time }))
 }
 
-async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
+async fn uploads(
+    State(node): State<Arc<Node>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
     let batch = enclave_host::read_batch(body).await?;
-    let (outcomes, committed) = node.rounds.take(batch).await.map_err(unavailable)?;
+    let time = node.replica.read(|state| state.catalog().position().time()).map_err(unavailable)?;
+    let (outcomes, committed) = node.rounds.take_begun(batch, time, &headers).await.map_err(unavailable)?;
     let committed = committed.then_some([(COMMITTED_HEADER, "1")]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
     Ok((committed, follows, encode(&outcomes)))
@@ -144,6 +149,7 @@ async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "witnessed_time": position.as_ref().map(|position| position.time()),
         "lacks": node.lacks(),
         "problems": Vec::from_iter(node.chip.problem().into_iter().chain(lack_of_room)),
+        "last_used_slot": node.replica.read(|state| state.last_used_slot()).ok(),
         "open_ids": node.replica.read(|state| state.open_ids()).ok(),
     });
     ([(CONTENT_TYPE, "application/json")], status.to_string())

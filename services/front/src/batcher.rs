@@ -106,6 +106,11 @@ impl Batcher {
         self.0.dispatcher.witnessed_time()
     }
 
+    /// See [`Dispatcher::note_begun`].
+    pub fn note_begun(&self, slot: protocol::Slot) {
+        self.0.dispatcher.note_begun(slot);
+    }
+
     /// What the group makes of `upload`. `None` only if it was never sent, because too many are waiting: a batch that
     /// one replica called unknown may have been counted by another.
     pub async fn deliver(&self, upload: Bytes) -> Option<Outcome> {

@@ -42,7 +42,7 @@ pub async fn answer(phones: &Phones, body: RequestBody) -> Result<Response, Prob
         }
     };
     phones.mirror.read(sort);
-    if let Some(route) = group.and_then(|group| phones.groups.get(group)) {
+    if let Some(route) = group.and_then(|group| phones.route_for_uploads(group)) {
         let Some(answered) = route.batcher.deliver_bundle(batch).await else {
             are_probes
                 .iter()

@@ -16,7 +16,7 @@ mod nodes;
 use std::{
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -24,10 +24,10 @@ use std::{
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use protocol::{
-    decode, encode,
+    Slot, decode, encode,
     service::{
-        Batch, COMMITTED_HEADER, FOLLOWER_HEADER, Outcome, REMINDER, REMINDER_PATH, ReminderAnswer,
-        UPLOADS_PATH,
+        BEGUN_HEADER, Batch, COMMITTED_HEADER, FOLLOWER_HEADER, Outcome, REMINDER, REMINDER_PATH,
+        ReminderAnswer, UPLOADS_PATH,
     },
 };
 use tokio::{
@@ -85,6 +85,8 @@ struct Replica {
     had_quorum: Mutex<Option<Instant>>,
     /// The witnessed time in its last answer to a reminder.
     time: AtomicU64,
+    /// See [`BEGUN_HEADER`].
+    begun: AtomicU32,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +123,7 @@ impl Dispatcher {
                 round_trips: Mutex::default(),
                 had_quorum: Mutex::default(),
                 time: 0.into(),
+                begun: 0.into(),
             })
         };
         Self {
@@ -162,6 +165,11 @@ impl Dispatcher {
     /// The latest witnessed time that any replica has told us of.
     pub fn witnessed_time(&self) -> u64 {
         self.replicas.iter().map(|replica| replica.time.load(Relaxed)).max().unwrap_or(0)
+    }
+
+    /// Has every later batch say that `slot` has begun. See [`BEGUN_HEADER`].
+    pub fn note_begun(&self, Slot(slot): Slot) {
+        self.replicas.iter().for_each(|replica| _ = replica.begun.fetch_max(slot, Relaxed));
     }
 
     /// One outcome for each upload, or `None` if no replica answered in time.
@@ -284,7 +292,8 @@ impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let asked = Instant::now();
         let timed = self.timings().ask(asked);
-        let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_CALL).await;
+        let client = self.client.clone().with_header(BEGUN_HEADER, self.begun.load(Relaxed));
+        let answer = client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_CALL).await;
         let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
         let (follows, committed) = (says(FOLLOWER_HEADER), says(COMMITTED_HEADER));
         let outcomes: Option<Vec<_>> = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());

@@ -164,10 +164,23 @@ impl Phones {
     async fn upload(&self, upload: Bytes) -> Result<Outcome, Problem> {
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
         let group = self.mirror.read(|catalog| group_of(&header, catalog)).flatten();
-        match group.and_then(|group| self.groups.get(group)) {
+        match group.and_then(|group| self.route_for_uploads(group)) {
             Some(route) => route.batcher.deliver(upload).await.ok_or_else(overloaded),
             None => Ok(Outcome::Unknown),
         }
+    }
+
+    /// It tells only a group that is on offer which slot has begun. Another may not have read that its later slots are closed.
+    pub fn route_for_uploads(&self, group: GroupId) -> Option<Arc<crate::groups::Route>> {
+        let route = self.groups.get(group)?;
+        self.mirror.read(|catalog| {
+            let now = protocol::Slot::at(catalog.position().time());
+            if catalog.current_offer(now).is_some_and(|offer| offer.keys().iter().any(|it| it.group == group))
+            {
+                route.batcher.note_begun(now);
+            }
+        });
+        Some(route)
     }
 
     fn spell(outcome: Outcome) -> Result<Response, Problem> {
@@ -175,7 +188,7 @@ impl Phones {
             Outcome::Receipt(receipt) => Ok(Response::new(Bytes::from_owner(receipt))),
             Outcome::Unknown => Err(Problem::unavailable(
                 "unknown_offer",
-                "the upload's offer or key is not known here yet, or its build is retired; until its slot has closed, send the same bytes again",
+                "the upload's offer, key or slot is not known here yet, or its build is retired; until its slot has closed, send the same bytes again",
             )),
             Outcome::Invalid => Err(Problem::bad_request(
                 "unreadable",

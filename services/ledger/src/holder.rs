@@ -27,6 +27,8 @@ use crate::{
 /// How often an idle holder asks whether it still is one. That also refills keepers that have lost their disks.
 pub(crate) const CONFIRM_EVERY: Duration = Duration::from_secs(1);
 const EXPLAIN_EVERY: Duration = Duration::from_millis(500);
+/// A slow commit lengthens the trust in a confirmation by no more than this.
+const MAX_DELAY: Duration = Duration::from_secs(8);
 /// Further commands wait to be queued.
 const MAX_QUEUED: usize = 256;
 
@@ -68,7 +70,9 @@ impl Holder {
         node.queue.send_replace(Some(sender));
         async move {
             loop {
-                node.elect(|election, now| election.confirm(self.log.machine.ballot().number, now));
+                // Far keepers take as long over the next confirmation as over the last.
+                let delay = (2 * node.last_commit_took.borrow().saturating_sub(CONFIRM_EVERY)).min(MAX_DELAY);
+                node.elect(|election, now| election.confirm(self.log.machine.ballot().number, now + delay));
                 node.keeper_problems.send_replace(problems(node, &self.log));
                 let waiting = self.wait(&mut queue).await.into_iter().filter(|it| !it.reply.is_closed());
                 let judge =

@@ -6,14 +6,11 @@
 use std::time::Instant;
 
 use platform::{ClockReading, describe_offset};
-use protocol::Slot;
 use witness_client::Cosignature;
 
 /// How many seconds a unanimous quorum may be ahead of the ledger's clock, besides the tolerance of clocks. The sum is
 /// less than an hour, which is the error of a wrong time zone.
 const MAX_LEAD: u64 = 15 * 60;
-/// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
-const TIME_SLACK_SECONDS: u64 = 600;
 
 /// One witness's cosignature.
 #[derive(Clone)]
@@ -121,11 +118,6 @@ impl Answer {
     fn time(&self) -> u64 {
         self.cosignature.time
     }
-}
-
-/// No phone has sealed an upload for a later slot, while no time later than `time` has been published.
-pub(crate) fn last_slot_in_use(time: u64) -> Slot {
-    Slot::at(time.saturating_add(TIME_SLACK_SECONDS))
 }
 
 /// Each witness by name, and how far its time is from `time`.

@@ -16,7 +16,7 @@ use axum::{
     Router,
     body::Body,
     extract::State,
-    http::Uri,
+    http::{HeaderMap, Uri},
     response::IntoResponse,
     routing::{get, post},
 };
@@ -120,10 +120,15 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route(&format!("{}{{*inquiry}}", digests::PATH), get(inquiry))
 }
 
-async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
+async fn uploads(
+    State(node): State<Arc<Node>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
     let batch = read_batch(body).await?;
     let _serving = node.intake.serving.try_read().map_err(|_| stopping())?;
-    let (outcomes, committed) = node.intake.rounds.take(batch).await?;
+    let time = node.log.borrow().catalog.position().time();
+    let (outcomes, committed) = node.intake.rounds.take_begun(batch, time, &headers).await?;
     Ok((committed.then_some([(COMMITTED_HEADER, "1")]), encode(&outcomes)))
 }
 

@@ -6,6 +6,7 @@ use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use configuration::Configuration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use ledger_client::unverified::last_slot_in_use;
 use protocol::{Entry, Hash, Slot};
 use register::Horizon;
 use segment::{
@@ -141,7 +142,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
         Writer::start(placement, ProcessId::generate(), keys, timing, &log.borrow().segments, Duration::ZERO);
     let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
     let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
-    let (mut is_resting, mut first_batch) = (false, None::<(SegmentId, Put)>);
+    let (mut is_resting, mut last_slot, mut first_batch) = (false, Slot(0), None::<(SegmentId, Put)>);
     let mut waiting = HashMap::<BatchName, (Answer, Instant, Put)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
@@ -151,7 +152,8 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 false
             }
             Some((sections, answer)) = appends.recv() => {
-                match writer.append(sections) {
+                let is_early = writer.needs_successors() && sections.iter().any(|it| it.header.slot > last_slot);
+                match if is_early { Err(AppendError::NotReady) } else { writer.append(sections) } {
                     Ok(name) => _ = waiting.insert(name, (answer, Instant::now(), node.counter.puts.begin())),
                     Err(why) => _ = answer.send(Err(why)),
                 }
@@ -176,6 +178,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 marked_at = log.catalog.position().time();
                 writer.mark_soon();
             }
+            last_slot = last_slot_in_use(log.catalog.position().time());
             is_resting = rests(node, &configuration.borrow(), &log.segments);
             writer.set_resting(is_resting);
             let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);

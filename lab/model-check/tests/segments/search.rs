@@ -1,7 +1,8 @@
 //! Every order of steps for one segment: its writer, a successor, sealers, and disks that forget.
 //!
 //! A step delivers one call and brings its reply back. Any call may wait for ever, and a few may be delivered without a
-//! reply, and then again. A server may restart or forget just before any call. Keepers never catch up.
+//! reply, and then again. A server may restart or forget just before any call. Keepers never catch up, and none is
+//! cleared, since that changes stamps and so multiplies the states. The stories and the schedules cover that.
 //!
 //! Each machine's and server's states are numbered, and the real code runs once for each step from each of them, so that
 //! the search itself only looks up numbers. It searches once states that differ only in the order of the servers, and
@@ -434,6 +435,7 @@ impl Search {
         // vote were never delivered.
         actor.calls.retain(|(_, call)| match (&actor.role, &self.calls.get(*call).request) {
             (Role::Sealed(..), _) | (Role::Sealer(_, true), Request::Keeper(_)) => false,
+            (_, Request::Keeper(call)) if matches!(call.request, register::Request::ReadAnew(_)) => false,
             (Role::Writer(appender, _), Request::Keeper(call)) if appender.is_ready() => {
                 matches!(call.request, register::Request::Vote(..))
             }

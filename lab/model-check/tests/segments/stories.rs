@@ -48,6 +48,62 @@ fn a_keeper_that_has_restarted_does_not_count_for_the_writer() {
 }
 
 #[test]
+fn rc8_keepers_that_restart_two_at_a_time_count_once_the_other_two_have_cleared_them() {
+    let (mut stage, mut writer) = Stage::with_batches(0);
+    for (index, seats) in [(1, [0, 1]), (2, [2, 3]), (3, [1, 2])] {
+        stage.wipe(&seats.map(K));
+        writer.append(1);
+        stage.run(&mut writer, ALL);
+        assert_eq!(length(writer.machine.committed()), Some(index + 1));
+    }
+    stage.wipe(KEEPERS);
+    assert_eq!(stage.seal(ALL), writer.machine.committed());
+}
+
+#[test]
+fn rc8_a_fence_that_two_keepers_have_forgotten_is_shown_by_one_that_clears_them() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
+    stage.wipe(&[K(0), K(1)]);
+    stage.run(&mut writer, &[S(0), S(1), K(0), K(1), K(3)]);
+    // The third keeper answers only the reads, so no vote is refused by it.
+    writer.calls.retain(|call| server_of(&call.request) != K(2) || is_a_read(call));
+    stage.run(&mut writer, ALL);
+    assert_eq!(writer.machine.committed(), None);
+    assert!(matches!(writer.machine.refusal(), Some(Refusal::Outbid(_))));
+}
+
+#[test]
+fn rc8_a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_been_cleared() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[K(0), K(1)]);
+    stage.wipe(&[K(0), K(1)]);
+    stage.run(&mut writer, &[S(0), S(1), K(0), K(1), K(3)]);
+    writer.calls.retain(|call| server_of(&call.request) != K(2) || is_a_read(call));
+    stage.run(&mut writer, ALL);
+    assert_eq!(length(writer.machine.committed()), Some(2));
+    stage.run(&mut sealer, &[K(2)]);
+    stage.run(&mut sealer, ALL);
+    assert_eq!(sealer.seal(), writer.machine.committed());
+}
+
+#[test]
+fn rc8_a_successor_extends_a_vote_that_only_the_keeper_which_cleared_two_others_remembers() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    stage.wipe(&[K(0), K(1)]);
+    let mut successor = stage.writer(2);
+    stage.run(&mut successor, &[K(0), K(1), K(3)]);
+    successor.calls.retain(|call| server_of(&call.request) != K(2) || is_a_read(call));
+    stage.run(&mut successor, KEEPERS);
+    assert_eq!(successor.machine.began_at(), committed);
+}
+
+fn is_a_read(call: &Call) -> bool {
+    matches!(&call.request, Request::Keeper(call) if matches!(call.request, register::Request::ReadAnew(..)))
+}
+
+#[test]
 fn a_fence_needs_three_keepers() {
     let (mut stage, _) = Stage::with_batches(0);
     let mut sealer = stage.sealer();
@@ -216,6 +272,9 @@ fn a_successor_counts_no_promise_of_a_restarted_keeper() {
     stage.wipe(&[K(0), K(1)]);
     let mut successor = stage.writer(2);
     stage.run(&mut successor, &[K(0), K(1), K(3)]);
+    assert!(!successor.machine.is_ready() && successor.machine.began_at().is_none());
+    stage.wipe(&[K(2)]);
+    stage.run(&mut successor, KEEPERS);
     assert_eq!(successor.machine.refusal(), Some(Refusal::NamedEnded));
 }
 

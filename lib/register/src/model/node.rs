@@ -238,7 +238,7 @@ impl Lie {
             (self == Self::Forge).then_some(Signed { value: vote, signature: Signature([[1; 32]; 2]) });
         let state = State { promise: None, vote: forged };
         let outcome = match request {
-            Request::Read(_) | Request::Promise(..) => Outcome::Holds(state),
+            Request::Read(_) | Request::ReadAnew(..) | Request::Promise(..) => Outcome::Holds(state),
             Request::Fetch(..) => {
                 Outcome::Entries(forged, Page { entries: vec!["?".into()], ..Page::default() })
             }

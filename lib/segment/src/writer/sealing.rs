@@ -11,8 +11,8 @@ use crate::{Call, Machine, NodeId, Open, Reply, Sealer, Segment, SegmentId, Segm
 
 #[derive(Default)]
 pub(super) struct Sealing {
-    /// This node's own, which it no longer writes, and what this process committed in each.
-    owed: BTreeMap<SegmentId, Option<Vote>>,
+    /// This node's own, which it no longer writes.
+    owed: BTreeMap<SegmentId, Knowledge>,
     seen_since: BTreeMap<SegmentId, Duration>,
     /// Since when each has been below the floor, or has named an excused store. Its writer should then leave it.
     outdated_since: BTreeMap<SegmentId, Duration>,
@@ -20,10 +20,17 @@ pub(super) struct Sealing {
     excused: BTreeSet<NodeId>,
 }
 
+/// What this process knows of a segment, if it was its writer.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Knowledge {
+    pub committed: Option<Vote>,
+    pub began_at: Option<Vote>,
+}
+
 impl Sealing {
-    pub fn owe(&mut self, segment: SegmentId, committed: Option<Vote>) {
+    pub fn owe(&mut self, segment: SegmentId, knowledge: Knowledge) {
         let known = self.owed.entry(segment).or_default();
-        *known = committed.max(*known);
+        *known = knowledge.max(*known);
     }
 
     /// Forgets the segments that are sealed, and gives those for which a sealer should begin.
@@ -65,7 +72,8 @@ impl Sealing {
     }
 
     pub fn begin(&mut self, segment: &Segment, keys: Keys, stamps: &[Option<Stamp>]) {
-        let mut sealer = Sealer::new(segment, self.owed.get(&segment.id()).copied().flatten(), keys, stamps);
+        let Knowledge { committed, began_at } = self.owed.get(&segment.id()).copied().unwrap_or_default();
+        let mut sealer = Sealer::new(segment, committed, keys, stamps).having_begun_at(began_at);
         self.excused.iter().for_each(|store| sealer.excuse(*store));
         self.sealers.insert(segment.id(), sealer);
     }

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use register::{Ballot, Seats, Stamp};
 
 use crate::{
-    BatchName, Call, NodeId, Open, Placement, Purpose, Reply, Request, SegmentId, Timing, call::Part,
+    Appender, BatchName, Call, NodeId, Open, Placement, Purpose, Reply, Request, SegmentId, Timing,
+    call::Part,
 };
 
 pub(super) struct Watch {
@@ -98,9 +99,11 @@ impl Watch {
     }
 
     /// Those that have not been probed yet answered when the segment opened.
-    pub fn has_quorums(&self, open: &Open) -> bool {
+    pub fn has_quorums(&self, appender: &Appender) -> bool {
+        let open = appender.open();
         let answers = |seat: &usize| {
-            let (named, heard) = (open.keepers[*seat], self.stamps[*seat].map(|it| it.process));
+            let (named, heard) =
+                (appender.succession().running(*seat), self.stamps[*seat].map(|it| it.process));
             named.is_some() && (heard == named || !self.probed.contains(seat))
         };
         let stores = open.stores.iter().filter(|store| !self.ignoring_probes_since.contains_key(store));

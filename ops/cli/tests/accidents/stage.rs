@@ -217,6 +217,21 @@ impl Stage {
         Some(verdict)
     }
 
+    /// Seals an empty record for `hour` to the first key on offer, as a client may though that hour has not begun. Says whether it got
+    /// a receipt. If not, it was told to retry.
+    #[allow(dead_code, reason = "only the tests of nodes use it")]
+    pub async fn takes_an_upload_for(&self, hour: u32) -> bool {
+        let log = eventually("the log", async || self.log().await).await;
+        let offer = log.current_offer(slot(hour)).unwrap();
+        let (key, record) = (&offer.keys()[0], vec![0; offer.plaintext_bytes()]);
+        let header = Header { offer: offer.id(), key: key.public, slot: slot(hour) };
+        let (bytes, _) =
+            protocol::seal(&log.trust().digest(), &header, &key.ml_kem, &record, &[7; 64]).unwrap();
+        let answer = self.https.call(Method::POST, &self.front, "/v1/upload", bytes.into(), PATIENCE);
+        let answer = answer.await.unwrap();
+        answer.status != StatusCode::SERVICE_UNAVAILABLE && answer.ok().map(|_| true).unwrap()
+    }
+
     /// Sends until there is a receipt.
     pub async fn deliver(&self, upload: &Upload) -> Verdict {
         eventually("a receipt", async || self.send(upload).await.context("told to retry")).await

@@ -42,8 +42,7 @@ async fn rs16_a_dead_group_takes_no_hour_that_began_after_its_drain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "value: \"lost\"")]
-async fn known_issue_rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour() {
+async fn rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour() {
     let stage = Stage::shaped(Options::default(), false, two_groups).await;
     until_both_are_offered(&stage).await;
     give(&stage, "group drain 0").await;
@@ -55,6 +54,21 @@ async fn known_issue_rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_
     live_through(&stage, [5]).await;
     stage.recover().await;
     stage.assert_whole(2).await;
+    stage.assert_whole(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nd51_an_upload_for_a_later_hour_is_put_off_and_a_drain_loses_no_hour_by_it() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    until_both_are_offered(&stage).await;
+    stage.look_again(1).await;
+    stage.save_some().await;
+    assert!(!stage.takes_an_upload_for(3).await);
+    give(&stage, "group drain 0").await;
+    stage.go_to(3).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(1).await;
     stage.assert_whole(3).await;
 }
 
@@ -123,6 +137,26 @@ async fn op15_a_deployment_of_nodes_moves_to_a_raft_group() {
     give(&stage, "group drain 0").await;
     stage.look_again(1).await;
     stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "value: \"lost\"")]
+async fn known_issue_jo8_one_groups_host_cannot_log_another_groups_saved_hour_as_lost() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    let key = stage.save_some().await[0].header.key;
+    let group = eventually("the log", async || stage.log().await).await.key(&key).unwrap().0.group;
+    let host = stage.all(Role::Aggregator).into_iter().find(|it| it.node().group != Some(group)).unwrap();
+    let file = crate::triple::folder(&stage, host).path().join(Core::Raft.host_file());
+    let config: aggregator_host::HostConfig = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    let ledger = ledger_client::Ledger::new(config.ledger, &config.token);
+    let close = protocol::Close { key, slots: crate::stage::hours(1, 1), closing: protocol::Closing::Lost };
+    eventually("an answer", async || match ledger.append(&[protocol::Entry::Close(close)]).await {
+        Err(ledger_client::LedgerError::Refused(why)) if why.status.is_client_error() => Ok(()),
+        answer => answer,
+    })
+    .await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }

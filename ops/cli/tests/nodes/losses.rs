@@ -118,6 +118,23 @@ async fn jn17_a_lost_seal_that_waited_for_a_dead_store_takes_no_hour_that_began_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nd52_an_upload_for_a_later_hour_does_not_widen_a_loss_of_batches() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    stage.takes_an_upload_for(10).await;
+    lose_batches(&stage, &nodes(&stage));
+    stage.cluster.start_all().unwrap();
+    stage.go_to(3).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+    stage.go_to(5).await;
+    stage.save_some().await;
+    stage.go_to(7).await;
+    stage.assert_whole(5).await;
+    stage.go_to(10).await;
+    eventually("a receipt", async || stage.takes_an_upload_for(10).await.then_some(()).ok_or("none")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it waits for an operator")]
 async fn known_issue_kd18_a_release_comes_after_a_power_cut_though_one_node_stays_silent() {
     let stage = Stage::on_nodes().await;

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::{
     operator::{insist, run_while, workload},
     stage::{GRACE, Stage, cut_power, eventually, hours, with_nodes},
+    tap::Link,
     triple::until_status_says,
 };
 
@@ -96,6 +97,86 @@ async fn nodes_restart_one_by_one_and_give_receipts_while_the_ledger_is_down() {
     stage.recover().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_cores_take_an_hour_that_began_while_they_were_cut_off_from_the_ledger_and_no_later_one() {
+    for shape in [with_nodes, |raft| raft] {
+        let stage = Stage::shaped(Options::default(), false, shape).await;
+        stage.save_some().await;
+        stage.tap.set(Link::Cut);
+        stage.go_to(2).await;
+        stage.save_some().await;
+        assert!(!stage.takes_an_upload_for(3).await);
+        stage.tap.set(Link::Open);
+        stage.go_to(4).await;
+        stage.assert_whole(2).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_nodes_restart_in_turn_beside_a_dead_one_and_give_receipts_while_the_ledger_is_down() {
+    let stage = Stage::on_nodes().await;
+    stage.recover().await;
+    until_every_segment_names_all(&stage).await;
+    stage.save_some().await;
+    let [dead, living @ ..] = crate::triple::nodes(&stage);
+    cut_power([stage.all(Role::Ledger), vec![dead]].concat());
+    for node in living {
+        node.restart().unwrap();
+        eventually("the node's receipts", async || {
+            ensure!(stage.cluster.status(node).await?.takes_uploads(), "it gives none");
+            Ok(())
+        })
+        .await;
+    }
+    stage.save_some().await;
+}
+
+/// Restarts each of the witnesses, and has uploads saved after each.
+async fn restart_in_turn(stage: &Stage, witnesses: &[&Process]) {
+    for witness in witnesses {
+        witness.restart().unwrap();
+        stage.save_some().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rc8_receipts_go_on_while_the_ledger_is_down_and_every_keeper_restarts_twice() {
+    let stage = Stage::on_nodes().await;
+    stage.recover().await;
+    until_every_segment_names_all(&stage).await;
+    stage.save_some().await;
+    cut_power(stage.all(Role::Ledger));
+    restart_in_turn(&stage, &stage.all(Role::Witness).repeat(2)).await;
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    assert!(!stage.is_unverified(1).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_writer_vouches_for_its_segment_though_every_keeper_has_restarted() {
+    let stage = Stage::on_nodes().await;
+    stage.save_some().await;
+    cut_power(stage.all(Role::Witness));
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    assert!(!stage.is_unverified(1).await);
+}
+
+async fn until_every_segment_names_all(stage: &Stage) {
+    eventually("three segments that name all", async || {
+        let mut segments = segment::Segments::default();
+        stage.log().await?.entries().iter().try_for_each(|entry| segments.push(entry))?;
+        let named = segments
+            .unsealed()
+            .map(|it| (it.open().keepers.iter().flatten().count(), it.open().stores.len()));
+        ensure!(named.eq([(4, 3); 3]), "some do not");
+        Ok(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

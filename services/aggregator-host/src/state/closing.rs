@@ -1,6 +1,6 @@
 //! Closing slots, and finding out from the ledger that some were lost.
 
-use ledger_client::unverified::TIME_SLACK_SECONDS;
+use ledger_client::unverified::last_slot_in_use;
 use protocol::{Close, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, encode};
 use serde::{Deserialize, Serialize};
 
@@ -152,7 +152,7 @@ impl State {
         let last = match std::mem::replace(&mut self.doubt, Doubt::None) {
             Doubt::None => return,
             Doubt::GenerationsUpTo(number) if self.history.has_reported(number) => return,
-            Doubt::GenerationsUpTo(number) => last_slot_in_use_at(self.history.report(number)),
+            Doubt::GenerationsUpTo(number) => last_slot_in_use(self.history.report(number)),
             Doubt::SlotsUntilNow => {
                 self.history.report(u64::MAX);
                 self.last_slot_in_use()
@@ -174,12 +174,8 @@ impl State {
 
     /// No phone has sealed an upload for a later slot.
     pub(super) fn last_slot_in_use(&self) -> Slot {
-        last_slot_in_use_at(self.catalog.position().time())
+        last_slot_in_use(self.catalog.position().time())
     }
-}
-
-fn last_slot_in_use_at(time: u64) -> Slot {
-    Slot::at(time.saturating_add(TIME_SLACK_SECONDS))
 }
 
 impl HeldKey {

@@ -68,6 +68,11 @@ impl State {
         self.keys.values().flat_map(|key| key.uploads.values()).sum()
     }
 
+    /// No open slot after this has an upload. A host of an earlier release took them for slots that had not begun.
+    pub fn last_used_slot(&self) -> Slot {
+        self.keys.values().flat_map(|key| key.uploads.keys().copied()).fold(Slot(0), Slot::max)
+    }
+
     /// How many uploads the enclave remembers, of the days whose keys have not expired.
     pub fn remembered_ids(&self) -> usize {
         self.inside.as_ref().map_or(0, |inside| inside.summary.remembered_ids)

@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use ledger_client::unverified::last_slot_in_use;
 use protocol::Slot;
 use segment::{NodeId, Record, Round, Seal, SegmentId, Segments};
-
-use crate::timekeeping::last_slot_in_use;
 
 /// What the logged rounds add up to.
 #[derive(Clone, Default)]

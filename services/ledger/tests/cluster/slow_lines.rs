@@ -7,7 +7,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::watch,
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use crate::rig::{Cluster, Process, entries, eventually};
@@ -71,11 +71,11 @@ async fn rc12_a_leader_on_a_slow_line_passes_the_lead_to_a_nearer_proposer() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the ledger has stopped")]
-async fn known_issue_lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_three_seconds() {
+async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_three_seconds() {
     let (cluster, delay) = with_one_proposer().await;
     delay.send_replace(Duration::from_secs(3));
-    timeout(Duration::from_secs(25), cluster.append(&entries([1]))).await.expect("the ledger has stopped");
+    let operator = cluster.ledger().for_operator();
+    eventually("an append", async || operator.append(&entries([1])).await.ok()).await;
 }
 
 #[tokio::test]

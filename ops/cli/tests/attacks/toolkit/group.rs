@@ -8,7 +8,7 @@ use deployment::{Binaries, Loopback, MachineFolder, Node, Process, Role, Service
 use platform::Seed;
 use protocol::{
     Key, Trust, Verdict, decode, encode,
-    service::{GROUP_HEADER, KEYS_PATH, KeyRequest, Outcome, STATUS_PATH, UPLOADS_PATH},
+    service::{BEGUN_HEADER, GROUP_HEADER, KEYS_PATH, KeyRequest, Outcome, STATUS_PATH, UPLOADS_PATH},
 };
 use serde_json::Value;
 use tempfile::TempDir;
@@ -189,7 +189,9 @@ impl Group {
 impl Replica {
     fn new(node: Node, folder: MachineFolder, operator: &RoleToken) -> Self {
         let client = Client::holding(operator.shown_to(Party::Aggregator));
-        let client = client.with_header(GROUP_HEADER, node.group.unwrap().0);
+        // The attacker speaks as a front, and so may say that every slot has begun.
+        let client =
+            client.with_header(GROUP_HEADER, node.group.unwrap().0).with_header(BEGUN_HEADER, u32::MAX);
         let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
         Self { process, folder, operator: operator.clone(), client }
     }
