@@ -308,7 +308,7 @@ fn describe(phase: Phase) -> (&'static str, String) {
         ),
         Phase::Storing => (
             "draining",
-            "stores other groups' uploads or counts; it can be stopped once their releases are out".to_owned(),
+            "stores other groups' uploads or counts; it can be stopped once their releases are out, and a week after the last hour that it stores".to_owned(),
         ),
         Phase::Finished => ("finished", "can be stopped now".to_owned()),
     }

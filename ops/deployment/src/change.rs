@@ -304,7 +304,7 @@ impl Survey {
         );
         ensure!(
             phase == Phase::Finished && !self.stores_others_counts(group).await?,
-            "group {group} is still needed, since it stores other groups' uploads or counts until their releases are out"
+            "group {group} is still needed, since it stores other groups' uploads or counts until their releases are out, and for a week for phones' verdicts"
         );
         Ok(())
     }

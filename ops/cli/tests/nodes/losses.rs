@@ -145,3 +145,40 @@ async fn known_issue_kd18_a_release_comes_after_a_power_cut_though_one_node_stay
     stage.go_to(3).await;
     crate::stalls::assert_it_comes_unaided(&stage, 1, "tally machine lost").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn op73_nodes_stop_asking_for_a_release_that_was_given_up_though_a_longer_one_needs_its_hour() {
+    let stage = Stage::on_nodes().await;
+    stage.publish(&crate::stage::job(2, 12, 12)).await;
+    stage.go_to(2).await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    stage.assert_whole(2).await;
+    let forgetful = [stage.all(Role::Ledger), stage.all(Role::Front)].concat();
+    cut_power([&forgetful[..], &nodes(&stage)].concat());
+    forgetful.iter().for_each(|it| fs::remove_dir_all(it.data_folder()).unwrap());
+    for file in
+        nodes(&stage).iter().flat_map(|it| fs::read_dir(it.data_folder().join("store/files")).unwrap())
+    {
+        let file = file.unwrap();
+        // A name begins with its label's length. These are the labels of drafts and of numbers.
+        if ["02", "03"].iter().any(|label| file.file_name().to_string_lossy()[2..].starts_with(label)) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    stage.recover().await;
+    let until_complaints_are = async |wanted: bool| {
+        eventually("the nodes' word", async || {
+            for node in nodes(&stage) {
+                let problems = stage.cluster.status(node).await?.problems.concat();
+                ensure!(problems.contains("no node has its numbers") == wanted, "one says {problems:?}");
+            }
+            Ok(())
+        })
+        .await;
+    };
+    until_complaints_are(true).await;
+    give(&stage, "release give-up").await;
+    until_complaints_are(false).await;
+    assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
+}

@@ -4,7 +4,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
+use ledger_client::given_up;
+use protocol::{Catalog, Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 use tokio::time::Instant;
 
 use super::{
@@ -83,7 +84,8 @@ pub(super) async fn strand(
 ) -> Result<(), Setback> {
     let (agenda, gone) = (turn.node.counter.agenda(), "no node has its numbers");
     let key = turn.node.log.borrow().catalog.drafter(entry).cloned().ok_or(gone)?;
-    if turn.node.log.borrow().catalog.draft_is_lost(entry) {
+    let is_told = |catalog: &Catalog| catalog.draft_is_lost(entry) || given_up::is_logged(catalog, entry);
+    if is_told(&turn.node.log.borrow().catalog) {
         return Ok(());
     }
     let is_free = |slot: &Slot| agenda.unreleased.iter().all(|slots| !slots.contains(*slot));

@@ -1,0 +1,9 @@
+# OP73: nodes went on asking for a release that was given up
+
+**Found by** an independent test of `ae1dd5fa`.
+
+**How it showed.** After a restore, `tally release give-up` declared 30 releases lost. `tally status` failed for five more days, with "no node has its numbers", until a weekly release was due.
+
+**Cause.** Nodes say that a charged release is gone by logging one of its slots as lost, and wait until no other release needs that slot. They never looked for the operator's entry, which says the same.
+
+**Fix.** That entry ends the task. **Test.** `losses::op73_*` in `nodes`, which failed before. **Cost.** None.
