@@ -15,3 +15,5 @@
 **Test.** `narrow_counts_never_take_the_pace_that_a_long_jobs_wide_counts_need` plays 1,800 lives.
 
 **Cost.** In such a job, a phone that is busy every day sends its narrow counts on fewer days, about one in five. No stored format changed. Apps have the old rule until they are updated.
+
+**The judge** of `tally check` kept the old rule for a while, and would have accused an honest phone in a job of over 28 days. No workload is that long. It now has both halves, with `pv8_narrow_counts_leave_the_others_their_pace_…`.

@@ -47,23 +47,38 @@ pub fn worst_case_without_narrow(job: &Job) -> f64 {
     worst_case(job, [wide, 0, cut])
 }
 
+/// By how much some 28 of those days can pass their share: the last days of a release also pay for the sections before them.
+pub fn unevenness_without_narrow(job: &Job) -> f64 {
+    let [wide, _, cut] = job.caps();
+    let excess = |terms: &Scheduled| {
+        let days = terms.slots.days_touched();
+        f64::from(days * days / 4) * rho_per_upload(job, [wide, 0, cut], terms) / f64::from(days)
+    };
+    by_slot(job, excess).into_values().fold(0.0, f64::max)
+}
+
 fn worst_case(job: &Job, caps: [u64; 3]) -> f64 {
     over_a_life(job, |terms| rho_per_upload(job, caps, terms))
 }
 
-/// The sum over days of what an upload costs in the day's worst slot, in all the releases that cover it.
+/// The sum over days of what an upload costs in the day's worst slot.
 fn over_a_life(job: &Job, cost: impl Fn(&Scheduled) -> f64) -> f64 {
-    let mut by_slot = BTreeMap::<u32, f64>::new();
-    for terms in &job.releases {
-        let cost = cost(terms);
-        (terms.slots.start..terms.slots.end).for_each(|slot| *by_slot.entry(slot).or_default() += cost);
-    }
     let mut by_day = BTreeMap::<u32, f64>::new();
-    for (slot, cost) in by_slot {
+    for (slot, cost) in by_slot(job, cost) {
         let worst = by_day.entry(slot / SLOTS_PER_DAY).or_default();
         *worst = worst.max(cost);
     }
     by_day.values().sum()
+}
+
+/// What an upload costs in each slot, in all the releases that cover it.
+fn by_slot(job: &Job, cost: impl Fn(&Scheduled) -> f64) -> BTreeMap<u32, f64> {
+    let mut by_slot = BTreeMap::new();
+    for terms in &job.releases {
+        let cost = cost(terms);
+        (terms.slots.start..terms.slots.end).for_each(|slot| *by_slot.entry(slot).or_default() += cost);
+    }
+    by_slot
 }
 
 /// In zero-concentrated privacy. A phone's u uploads to one release cost u² times one, and u is at most the days.

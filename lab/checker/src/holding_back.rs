@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    budget::{delta_at, worst_case_without_narrow},
+    budget::{delta_at, unevenness_without_narrow, worst_case_without_narrow},
     evidence::{Evidence, Upload},
     findings::{Check, Findings},
     history::{Job, Limit, SLOTS_PER_DAY, Scheduled},
@@ -109,21 +109,33 @@ fn passes_a_limit(latest: &Section<'_>, sections: &[&Section<'_>], limit: Option
 
 /// The ρ that a sampled job needs for its other columns' worst case, and for the narrow counts of `sections` at their pace.
 fn with_narrow_counts(latest: &Section<'_>, sections: &[&Section<'_>]) -> f64 {
-    let (job, today) = (latest.job, latest.upload.slot / SLOTS_PER_DAY);
     if latest.cells.iter().all(|(_, columns)| columns[NARROW] == 0) {
         return 0.0;
     }
-    let charge = |Section { upload, cells, .. }: &&Section<'_>| -> f64 {
-        let squares: f64 = cells.iter().map(|(_, columns)| (columns[NARROW] as f64).powi(2)).sum();
-        let releases = job.releases.iter().filter(|release| release.slots.contains(upload.slot));
-        releases
+    let squares = |cells: &[Cell]| cells.iter().map(|(_, columns)| (columns[NARROW] as f64).powi(2)).sum();
+    let counts: Vec<_> = sections.iter().map(|it| (it.upload.slot, squares(&it.cells))).collect();
+    worst_case_without_narrow(latest.job)
+        + narrow_need(latest.job, latest.upload.slot / SLOTS_PER_DAY, &counts)
+}
+
+/// The budget that narrow `counts` need for themselves. Each is a slot, and the sum of the squares that were sent in it.
+fn narrow_need(job: &Job, today: u32, counts: &[(u32, f64)]) -> f64 {
+    let covering = |slot| job.releases.iter().filter(move |release| release.slots.contains(slot));
+    let charge = |&(slot, squares): &(u32, f64)| -> f64 {
+        covering(slot)
             .map(|it| f64::from(it.slots.days_touched()) * squares / (2.0 * it.variances[NARROW] as f64))
             .sum()
     };
-    let recent = sections.iter().filter(|it| it.upload.slot / SLOTS_PER_DAY + PACE_DAYS > today);
-    let at_that_pace =
-        recent.map(charge).sum::<f64>() * f64::from(job.slots.days_touched()) / f64::from(PACE_DAYS);
-    worst_case_without_narrow(job) + at_that_pace.max(sections.iter().map(charge).sum())
+    let in_all = counts.iter().map(charge).sum();
+    if job.slots.days_touched() <= PACE_DAYS {
+        return in_all;
+    }
+    // A count makes later sections dearer until its releases end, so it is remembered from then.
+    let recent = counts
+        .iter()
+        .filter(|(slot, _)| covering(*slot).any(|it| (it.slots.end - 1) / SLOTS_PER_DAY + PACE_DAYS > today));
+    let paced = recent.map(charge).sum::<f64>() + unevenness_without_narrow(job);
+    f64::max(in_all, paced * f64::from(job.slots.days_touched()) / f64::from(PACE_DAYS))
 }
 
 /// The ρ that a meter charges in all: for each release, the number of sections in it times the sum of their prices.
@@ -141,4 +153,43 @@ fn charged(sections: &[&Section<'_>]) -> f64 {
 fn price(cells: &[Cell], release: &Scheduled) -> f64 {
     let shifts = cells.iter().flat_map(|(_, columns)| columns.iter().copied().zip(&release.variances));
     shifts.map(|(shift, variance)| (shift as f64).powi(2) / (2.0 * *variance as f64)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::Slots;
+
+    /// Sixty days in three releases. A section at its caps costs 3 without its narrow count, and a narrow 2 is charged 20.
+    fn long_job() -> Job {
+        let days = |first: u32, end: u32| Slots { start: first * SLOTS_PER_DAY, end: end * SLOTS_PER_DAY };
+        let release = |first| Scheduled {
+            slots: days(first, first + 20),
+            share: (1, 1),
+            variances: vec![1, 1, 2, 1],
+            gate: 1,
+            threshold: 1,
+        };
+        Job {
+            job: 0,
+            id: String::new(),
+            name: String::new(),
+            dimensions: vec![],
+            max_count: Some(2),
+            narrow_count: Some(2),
+            max_cohorts: 1,
+            k: 1,
+            slots: days(0, 60),
+            budget: None,
+            is_metered: true,
+            releases: [0, 20, 40].map(release).into(),
+        }
+    }
+
+    #[test]
+    fn pv8_narrow_counts_leave_the_others_their_pace_and_are_remembered_from_the_end_of_their_release() {
+        let (job, first_day) = (long_job(), [(0, 4.0)]);
+        let in_28_days = |today| (narrow_need(&job, today, &first_day) * 28.0 / 60.0).round();
+        assert_eq!([0, 46, 47].map(in_28_days), [320.0, 320.0, 300.0]);
+    }
 }
