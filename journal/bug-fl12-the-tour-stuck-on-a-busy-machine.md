@@ -12,6 +12,14 @@ It also meant that no aggregator in `outside` ever got an answer about revocatio
 **Wrong guesses.** We suspected the new cold starts, which consult the witnesses. But the logs show all three groups falling silent within the same second, which only the proxies could cause.
 The first change only moved `outside` after the other tests.
 
+**The product does not stall.** Under the tour's load, we held each of these for a minute and then lifted it. Every promise held.
+
+| For a minute | Meanwhile | Until 150 receipts in a row |
+|---|---|---|
+| Every link delayed by 0.8 s each way, or by 0.25 s | No receipts | 4.9 s and 5.0 s |
+| The same by 0.14 s, on a busy machine | A few | 4.7 s |
+| All servers and the proxies on one core | 845 in a row | 4.5 s |
+
 **The fix.** The proxies know the log's key, and build each certificate once.
 
 | The tour, on eight cores at a load of 55 to 70 | Before | After |

@@ -32,3 +32,14 @@
 | The upgrade from 0.1 excuses failing probes | The old assertion is wrong now. Probes fail while the fronts run 0.1, and since [OP1](bug-op1-probes-failed-unseen.md) `tally status` says so. Any other cause still fails the step, and once the front has restarted it must pass outright |
 
 **Cost.** About five more minutes of tests on four cores.
+
+## Up to `ae1dd5fa`
+Someone who had changed none of them read each change against the test that it replaced. Those that are not named here are as strict.
+
+| Test | Verdict |
+|---|---|
+| `k5_…` no longer played a good disk that never returns | **Restored**, as `k5_a_rollback_of_two_disks_is_reported_if_the_third_is_declared_lost` |
+| `jn9_…` waited six days longer to remove a triple, and demanded nothing meanwhile | **Restored.** It demands the refusal on the last of those days |
+| `unmarked_intervals_…` limits how often old phones are warned | That case is new. The old ones have the same bar and more seeds, and AN22's test has the rest |
+| `agreement.test.js` lets `±` stand for ends that differ by one | Right: a count's ends are rounded outwards, and the further one must be shown exactly |
+| `ph33_…` lets a second run read a view | The old assertion was AP53's cause. It now demands the rest, and one upload a day for a month |
