@@ -50,3 +50,9 @@ Someone who did not write the change read it against `Catalog::standing_once_due
 
 One honest run could now fail. A group logs a slot as lost under a key that the release does not sum, so the release is still charged. A second loss of most disks then strikes its coordinator between that charge and the storing of its numbers.
 That needs two such losses, one of them within that short time. The simulator repeats exactly, so it cannot meet this only now and then. The judges err on the strict side there, and were left so.
+
+## Which group drew it
+We had thought that no judge could ask this, since a history does not name the coordinator. But it follows from the log, and all three judges now work it out. The rule agreed with the aggregators' own logs for all 175 releases that they named in a tour of `outside`.
+If the keys' builds differ, or a history lacks one key's terms, any group with a part in the release still earns the excuse.
+
+**Tests.** `k23b_only_the_loss_of_the_group_that_drew_a_release_lets_it_stay_pending` in the checker, and `a_stuck_release_is_blamed_on_a_group_that_did_not_draw_it` in `outside/`. `promises/check.py` has no doctored record for it.

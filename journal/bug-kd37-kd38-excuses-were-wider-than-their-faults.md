@@ -28,7 +28,7 @@ We also took every loss for an instant, and *rivals* then failed 149 times. A ru
 |---|---|---|
 | KD37 | On nodes, a `saved` upload gives way to another with its token | It needs that token, day and an earlier or equal slot, and the rival counted or lost. That is D26 exactly |
 | KD37 | An honest upload is `refused` once its slot is due | It needs the close on the ledger, and no count. Whether a slot waited out an outage is judged by `no-day-lost` |
-| KD38, K23b | A charged release stays `pending` | It needs a loss after the release was due, and that group's report of one of its slots. No judge asks which group drew it, since a history does not name the coordinator. **No run calls `tally release give-up`**, so a judge that demands a final answer fails such a run, and ours list it |
+| KD38, K23b | A charged release stays `pending` | It needs a loss after the release was due, and that group's report of one of its slots. That group must be [its coordinator](bug-k23b-the-judges-excused-a-stuck-release.md#which-group-drew-it). **No run calls `tally release give-up`**, so a judge that demands a final answer fails such a run, and ours list it |
 | K23b | `lost` beside numbers, once every disk is lost | That run fails as beyond repair |
 | Z2 | Slots that a group acknowledged before it noticed a rollback | They must be logged as lost, and have begun before the ledger showed the group back. Clients cannot see more |
 | Z2 | The measure of recovery does not see a trickle | Unchanged. `receipts-resume` in `check.py` demands receipts in every two seconds, and `play.py` forty in a row |

@@ -1,5 +1,8 @@
 """What a disaster excuses: only what the disks that it took were holding."""
 
+from phone.messages import SLOTS, sha256
+from phone.postcard import U32
+
 
 def due(end):
     """The time at which the slots before `end` have had their hour of grace."""
@@ -30,9 +33,20 @@ def took_release(record, window, by):
     return any(index < entry for group in groups for index in reports(record, group, window.slots, by))
 
 
+def coordinators(record, window):
+    """The groups that may have drawn its numbers. That is one, unless the release spans an upgrade."""
+    job, offers = bytes.fromhex(window.job), (offer.value for offer in record.entries("offer"))
+    ids = {key.hex() for it in offers if job in it.jobs and set(it.slots) & set(window.slots) for key in it.keys}
+    keys = [record.logged[key].value.terms for key in ids if key in record.logged]
+    used = [key for key in keys if any(record.closes[key.public, slot] - {"unused", "lost"} for slot in window.slots)]
+    groups = sorted({key.group for key in used}, key=lambda it: sha256(job + SLOTS.write(window.slots) + U32.write(it)))
+    return groups[:1] if len({frozenset(key.readers) for key in used}) == 1 else groups
+
+
 def took_numbers(record, window, by):
-    """Whether a disaster took its slots, and was first reported after the charge. It may then stay pending."""
-    struck = (d for d in record.disasters if d.group is not None and due(window.slots.stop) <= d.clock and d.began < by)
+    """Whether a disaster took its coordinator's slots, and was first reported after the charge. It may stay pending."""
+    groups = coordinators(record, window)
+    struck = (d for d in record.disasters if d.group in groups and due(window.slots.stop) <= d.clock and d.began < by)
     return any(reports(record, d.group, window.slots, by) for d in struck) and not took_release(record, window, by)
 
 

@@ -8,6 +8,7 @@ from forgery import Forgery
 from test_strains import DOCTORS as STRAINS
 
 from judge import accidents, truth
+from judge.losses import coordinators
 from judge.record import Record, window_of
 from judge.rules import RULES, judge
 from phone.messages import vacated_by
@@ -202,8 +203,10 @@ def test_an_hour_that_lost_disks_held_is_excused_and_listed(tour, good):
 
 
 def strand(f, struck, answer="pending", status=409):
-    """Has no front serve the first hour of the census, which was charged before the disaster. Returns that window."""
+    """Has no front serve the census's first hour, and moves the disaster to its coordinator. Returns that window."""
     window = lose(f, lambda window: (window.slots.stop + 1) * 3600 <= struck.clock)
+    (struck.group,) = coordinators(f.good, window)
+    f.one("fault", action="old", role="aggregator").group = struck.group
     # On a slow machine, it may really have been pending when the disaster began.
     pending = [asked for asked in f.all("asked", answer="pending") if window_of(asked) == window]
     for asked in f.all("asked", status=410, answer="lost") + pending:
@@ -244,6 +247,14 @@ def other_group(f, struck):
 def a_stuck_release_is_blamed_on_a_disaster_of_one_group_and_a_report_of_another(f):
     struck = disaster(f, "aggregator", "group")
     log_as_lost(f, strand(f, struck), other_group(f, struck))
+
+
+@breaks("releases-arrive")
+def a_stuck_release_is_blamed_on_a_group_that_did_not_draw_it(f):
+    struck = disaster(f, "aggregator", "group")
+    window = strand(f, struck)
+    f.one("fault", action="old", role="aggregator").group = other_group(f, struck)
+    log_as_lost(f, window)
 
 
 @breaks("releases-arrive")

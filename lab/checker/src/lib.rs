@@ -9,6 +9,7 @@ mod budget;
 mod carrying;
 mod closing;
 mod comparison;
+mod coordinator;
 mod draws;
 mod evidence;
 mod fates;

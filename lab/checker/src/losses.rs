@@ -6,6 +6,7 @@
 use std::{collections::HashMap, fmt};
 
 use crate::{
+    coordinator,
     evidence::Evidence,
     history::{GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
 };
@@ -70,12 +71,13 @@ impl<'a> Losses<'a> {
         self.all.iter().find(|loss| loss.at_ms <= reported_ms && took_it(loss))
     }
 
-    /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one. Its group must
-    /// have said that it lost those slots, or the release may be merely stuck. No group may have said so before the release's
+    /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one. Its coordinator
+    /// must have said that it lost those slots, or the release may be merely stuck. No group may have said so before the release's
     /// entry, which would then be no charge.
     pub fn of_numbers(&self, job: &Job, slots: Slots, asked_ms: u64) -> Option<&Loss> {
         let entry = self.first_entry(job, slots);
-        let took_it = |loss: &Loss| self.reports(loss, slots).next().is_some();
+        let drew = coordinator::candidates(self.evidence, job, slots);
+        let took_it = |loss: &Loss| drew.contains(&loss.group) && self.reports(loss, slots).next().is_some();
         let mut reports = self.all.iter().flat_map(|loss| self.reports(loss, slots));
         let is_charged = reports.all(|report| report.index > entry);
         self.all.iter().find(|loss| {

@@ -163,6 +163,38 @@ fn a_release_that_is_merely_stuck_is_not_excused_by_a_loss() {
 }
 
 #[test]
+fn k23b_only_the_loss_of_the_group_that_drew_a_release_lets_it_stay_pending() {
+    let beside = |group, build: &'static str| {
+        move |run: &mut Run| {
+            run.fault(990, "wipe-disk", true);
+            find!(run, Fault, |it| it.at_ms == 990).groups_lost = vec![0];
+            let (public, slots) = (String::from("another"), WINDOWS[0]);
+            let its = find!(run, Key, |it| it.key == 0).clone();
+            let readers = vec![build.into()];
+            run.add(Event::Key(Key { key: 1, public: public.clone(), group: Some(group), readers, ..its }));
+            let place = run.0.iter().filter(|event| matches!(event, Event::Entry(_))).count();
+            run.log(Logged::Key { public: public.clone(), group, slots });
+            let (keys, jobs) = (vec![id(place)], vec![id(2 + EXACT as usize)]);
+            run.log(Logged::Offer {
+                slots,
+                builds: vec![],
+                endorsements: vec![],
+                keys,
+                jobs,
+                models: vec![],
+            });
+            run.log(Logged::Close { public, slots, closing: "frozen".into() });
+            report_lost_after_the_charges(run, 0);
+            run.answer(EXACT, 0, &Reply::Pending);
+        }
+    };
+    // For this release, group 0's hash is below group 1's, and above group 128's.
+    excused("was charged and never came", beside(1, "v1"));
+    caught(&["releases-arrive"], beside(128, "v1"));
+    excused("was charged and never came", beside(128, "v2"));
+}
+
+#[test]
 fn no_rollback_excuses_an_acknowledged_upload_that_is_missing_from_a_release() {
     for action in ["restore-old-disk", "wipe-disk"] {
         let is_caught_by = |check, spoil: fn(&mut Run)| {
