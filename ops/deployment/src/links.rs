@@ -25,7 +25,7 @@ struct Tokens {
 
 impl Deployment {
     /// The key of a node that is [sent no token](Role::is_outside). In a folder from a release without TLS, only witnesses
-    /// have one until tokens are rotated.
+    /// have one until tokens are rotated. A relay whose folder had been handed to another party by then never gets one.
     pub fn server_key(&self, node: &Node) -> Result<Option<ServerKey>> {
         let key = if node.role == Role::Witness {
             let policy = self.trust()?.ledger;
@@ -34,7 +34,7 @@ impl Deployment {
             self.server_keys()?.get(&place(node)).map(|key| (&key.0).into())
         };
         ensure!(
-            key.is_some() || self.operator_token()?.plain_text().is_tolerated(),
+            key.is_some() || node.role == Role::Relay || self.operator_token()?.plain_text().is_tolerated(),
             "{SERVER_KEYS} lacks the key of {}",
             node.name
         );
@@ -52,7 +52,7 @@ impl Deployment {
                 Role::Keeper => {
                     keys.extend([server_key_entry(node, &read_toml::<keeper::Config>(&path)?.seed)])
                 }
-                Role::Relay => edit(&path, |mut config: relay::Config| {
+                Role::Relay if path.try_exists()? => edit(&path, |mut config: relay::Config| {
                     keys.extend([server_key_entry(
                         node,
                         config.status_seed.get_or_insert_with(Seed::generate),

@@ -218,9 +218,10 @@ impl Operator {
     /// Whether `node` is a relay whose status port has no TLS, as when another party runs it with no secret of ours. That port is
     /// sent no token, and anyone may read it.
     pub async fn is_keyless_relay(&self, node: &Node) -> bool {
-        let (crate::Role::Relay, Ok(Some(key))) = (node.role, self.deployment.server_key(node)) else {
+        let (crate::Role::Relay, Ok(key)) = (node.role, self.deployment.server_key(node)) else {
             return false;
         };
+        let Some(key) = key else { return !self.token.plain_text().is_tolerated() };
         let (client, address) =
             (Client::to(key, transport::PlainText::Tolerated), node.address(Service::Status));
         let answer = client.call(Method::GET, &address, "/livez", Bytes::new(), COMMAND_TIMEOUT).await;

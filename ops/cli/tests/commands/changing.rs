@@ -248,3 +248,19 @@ fn a_front_and_a_witness_move_to_new_addresses() {
     assert_ne!(moves.permissions().mode() & 0o004, 0, "any user can read a copy of it");
     site.ok("model publish --version 1 @models/1");
 }
+
+#[test]
+#[ignore = "a known issue, which takes half a minute to show"]
+#[should_panic(expected = "the ledger cannot be reached")]
+fn known_issue_op72_a_server_with_a_node_moves_although_the_whole_ledger_was_lost_with_it() {
+    let (site, elsewhere) = (Site::empty(), Loopback::reserve().unwrap());
+    let shape = Shape { core: deployment::Core::Segments, ..Shape::default() };
+    let mut topology = Topology::local(shape, &site.loopback.address());
+    let mut replicas = Vec::from_iter(topology.machines.extract_if(.., |it| it.ledger.is_some())).into_iter();
+    for server in topology.machines.iter_mut().filter(|it| it.aggregator.is_some()) {
+        server.ledger = replicas.next().unwrap().ledger;
+    }
+    fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
+    site.ok("init --topology topology.toml");
+    site.ok(&format!("machine replace aggregator-0-1 --address {}", elsewhere.address()));
+}

@@ -81,3 +81,19 @@ fn from_format_2_with_raft() {
 fn from_format_2_with_nodes() {
     with_archive("deployments-format-2.tar.xz", Some("segments"), assert_a_rotation_ends_plain_text);
 }
+
+#[test]
+fn op75_a_relay_whose_folder_was_handed_away_stops_no_rotation() {
+    with_archive("deployments-format-2.tar.xz", Some("raft"), |Fixture { site }| {
+        let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        eventually(|| site.run("status"));
+        shell(site, "mv tally-local/machines/relay-1 another-party", "");
+        site.ok("role-tokens add");
+        for step in ["add", "switch", "retire"] {
+            eventually(|| site.run(&format!("role-tokens {step}")));
+            let own = cluster.present().filter(|process| process.node().role != Role::Relay);
+            own.for_each(|process| process.restart().unwrap());
+        }
+        assert!(eventually(|| site.run("status")).contains("its status was read in plain HTTP"));
+    });
+}
