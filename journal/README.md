@@ -186,6 +186,7 @@ Where a later decision replaced part of a page, this index says so.
 - [The work that CI refused](the-refused-work.md)
 - [A cold start consults the witnesses](a-cold-start-consults-the-witnesses.md)
 - [What a row lacks](what-a-row-lacks.md)
+- [Phones that do not answer](phones-that-do-not-answer.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
 ## Bugs
@@ -651,6 +652,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [CS21: a late answer changed the page](bug-cs21-a-late-answer-changed-the-page.md)
 - [CS3: a chart joined rates with different denominators](bug-cs3-a-chart-mixed-denominators.md)
 - [CS30, CS31: the console lacked marks that the API had](bug-cs30-new-caveats-were-not-shown.md)
+- [CS4b: a count per 1,000 reached below zero](bug-cs4b-a-rate-reached-below-zero.md)
 - [CS6: the command line took an interval's upper margin for both](bug-cs6-a-comparison-took-the-upper-margin-for-both.md)
 - [CS6: `±` was not the interval that was drawn](bug-cs6-plus-or-minus-was-not-the-interval.md)
 - [CS7, CS8, CS13, CS14, KD20: a job's state, length and cost were wrong or stale](bug-cs7-a-jobs-state-was-wrong-or-stale.md)

@@ -10,12 +10,10 @@
 | Raise each upper end as if each of those phones had rows | Not built. It adds 60,000 to every row of such a fleet |
 | A second measuring job, by region, that every SDK answers | Not built. It would mend regions alone, and takes budget from every phone |
 | Raise it for all those phones, at the row's own share of its region's check-ins | 68% held in drawn fleets, since a row is only a part of its region |
-| **The same, at that share or the whole job's share of the fleet's, whichever is greater, times three** | Chosen. The three is that of [withheld instalments](bug-an6-an13-an19-late-instalments.md). A region that `coverage` withholds has a share of 1 |
+| The same, at that share or the whole job's share of the fleet's, whichever is greater, times three | Chosen at first. The three is that of [withheld instalments](bug-an6-an13-an19-late-instalments.md). A region that `coverage` withholds has a share of 1 |
 
 **The same mistake elsewhere.** Apps that `coverage` shows to have an older schema gave only the caveat `older_apps`, which healthy jobs have too. A few now raise the upper ends likewise. If they are surely over 1%, counts say "at least".
 
-**Tests.** `a_cohorts_interval_holds_though_it_has_all_of_the_few_old_phones`, and `unmarked_intervals_and_lower_bounds_hold_on_any_fleet`, which judges such rows apart.
+**That fix was a guess too.** It failed for old phones that are warned over three times as often as both the fleet and their region, and [behind a `WHERE`](bug-ph50-old-phones-behind-a-where.md). [A rule with no such guess](phones-that-do-not-answer.md) has replaced it, and that page has its cost.
 
-**Cost.** If 0.1% of check-ins answer nothing, each upper end rises by about 0.3% of the job's total. That is 3,600 for the example fleet's warnings, whose small cohorts had 2,700 at epsilon 1.
-
-**Still open,** as `known_issue_an22_…`: old phones that are warned over three times as often as both the fleet and their region. A rate or an average is still that of the phones that answered.
+**Tests.** `a_cohort_holds_though_its_few_old_phones_are_warned_far_more_often_than_the_fleet`, `a_cohort_that_has_all_of_the_few_silent_phones_…` and `a_row_allows_for_the_silent_phones_that_noise_hides`.

@@ -11,3 +11,5 @@
 **Test.** "a lopsided interval is given by its two ends, and so is a difference of two".
 
 **Cost.** Longer cells.
+
+**The rest.** The page still wrote `±` if the sides differed by one, and the command if they differed by a tenth, so the two gave one number different ends. `agreement.test.js` had been loosened to allow it. Both now write `±` only for equal sides, and that test is as strict as it was.

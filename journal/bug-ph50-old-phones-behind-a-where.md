@@ -4,8 +4,6 @@
 
 **Cause.** [The fix of AN22](bug-an22-old-phones-in-one-cohort.md) guesses how many silent phones have rows from the job's share of the whole fleet, which a filter makes tiny. It uses a region's own share only if the job groups by region.
 
-**Fix.** None yet. `silent.rs` would have to learn which regions a job's filter admits. That would still leave filters on other columns of the phone, which `coverage` does not measure.
+**Fix.** The guess is gone. [Any row may have all the silent phones](phones-that-do-not-answer.md), so this one says "at least". That page has the cost.
 
-**Cost,** while it is open: such an upper end can be far too low, though under 1% of the fleet is missing. Group by the region instead.
-
-**Test.** `known_issue_ph50_…`, on a seeded fleet. It first shows that the interval holds if all phones answer.
+**Test.** `a_filtered_count_holds_though_its_region_has_all_of_the_few_old_phones`. The drawn fleets have a job with a filter too.

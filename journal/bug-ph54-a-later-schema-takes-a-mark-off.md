@@ -4,8 +4,10 @@
 
 **Cause.** Since [AN25](bug-an25-older-apps-was-dropped-when-it-mattered.md), `Logged::with` drops the share of apps with the job's schema once the schema has grown. [The fix of AN22](bug-an22-old-phones-in-one-cohort.md) takes an unknown share to mean no old apps.
 
-**Fix.** None yet. Keeping the share is not enough: `coverage` counts apps with *another* schema, newer ones too. Healthy running jobs would then say "at least" as soon as 1% of apps had updated. It needs a counter of older apps alone, or to know whether the schema grew before the release's days.
+**Fix.** What a row lacks [follows from the log and its releases alone](phones-that-do-not-answer.md). Keeping the share was not enough, since `coverage` counts newer apps with the older ones. So a running job also goes by the census from before the first job of a newer schema.
 
-**Cost,** while it is open: only the caveat `older_apps` stays, which healthy jobs have too. Export marked releases before applying a schema.
+**The same mistake elsewhere.** A job for a schema that `coverage` did not measure yet had no share either. So it was unmarked for up to 28 days, just while most apps lacked its columns. It says "at least" now.
 
-**Test.** `lacks::known_issue_ph54_…`, without noise. It first shows that the release is marked.
+**Cost.** A reader checks up to eight more releases of `coverage`.
+
+**Tests.** `lacks::a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown` and `lacks::during_a_rollout_…`.

@@ -14,6 +14,9 @@ The mark is false for a right job of that form, such as one by `DIV(score, 2)`, 
 
 **AN32.** That rule missed a test that came out as a constant, a plain test of one built-in column, and `1_000`, which was read as 1 with an alias. Each leaves a trace too: a constant test or the range of a column that no counter reads, a test with two ends, and a name such as `_000`.
 They are marked now, and so is a right job of such a form, as with `hours_ago BETWEEN 1 AND 3`.
-No rule can find the rest. `COALESCE(SUM(confidence), -1)` and `link_domain = '\x65xample.com'` became the very jobs that `SUM(confidence)` and `'x65xample.com'` rightly do, as `known_issue_an32_…` checks.
+
+We then said that no rule could find the rest, since `COALESCE(SUM(confidence), -1)` and `link_domain = '\x65xample.com'` became the very jobs that `SUM(confidence)` and `'x65xample.com'` rightly do. That shows only that no rule is exact. Both have a form: a sum of values that can be NULL, and a name with the remains of an escape. They are marked too, and so is every right `SUM` of a declared column that `0a02a54c` compiled.
+
+**Still open,** as `known_issue_an32_…`: a dropped `COALESCE` or `IS NULL` on the sum of a test, such as `SUM(confidence > 700)`. That is the very job of a `COUNTIF`, so the only rule marks nearly every logged job. It reads 0, and not the constant, in a cohort where no row has the column.
 
 Creating a logged job again still finds it, since the revision is left out of that comparison. `lib/query/tests/revision.rs` checks both on 21 jobs that `0a02a54c` compiled.

@@ -1,15 +1,19 @@
 # Numbers that no release holds
 
-Some numbers are marked, and are still off. A mark is enough only if the right number cannot be had from the releases. For each of these, two fleets with different true numbers send the very same uploads to every job, so no reader could be right about both.
-The loss behind each mark stays open, with a `known_issue_` test. None of the changes in the last column was built.
+Some numbers are marked, and are still off. A mark is enough only if the right number cannot be had. A reader is sure to have two things: the job's releases and those of `coverage`. If two fleets with different true numbers give the same of both, no reader can be right about both.
+`losses::two_fleets_with_different_truths_give_the_same_releases` plays the first five pairs below, with whole phones and real aggregators, and compares the releases.
 
-| Id | Two fleets that send the same | What would prevent the loss |
-|---|---|---|
-| KD13 | Phones with 3 warnings and phones with 300, under a bound of 3. Or a phone that holds back, and a quiet one | The default options, which measure it. The job's author chose the bound, and a logged job keeps its meaning |
-| K4, [AP8](bug-ap8-wiped-phones-in-a-long-job.md) | A new or wiped installation with any events, and one with none | Answering a job whose budget an earlier installation may have spent, against P2 |
-| [AN16](bug-an16-a-test-of-a-domain-lost-most-phones.md) | The same, for a phone that names no domains | Answering with NULL for each domain. `COUNT(*)` would be whole, but a rate of domains would divide some phones' events by all phones'. A job of its own gives the plain count |
-| [AN2](bug-an2-an11-unlisted-was-missing-or-false.md), KD31, JN28 | Phones with any number of rows of a new value, and phones with none | A cohort for other values in every job. `ROLLUP` has that today, and sums use it. `tally model publish` warns of a version that the schema lacks |
-| [AN25](bug-an25-older-apps-was-dropped-when-it-mattered.md) | Old apps that were given a score of 4, and of 10, where their schema has 5 to 9 | Recording values that the app's schema does not declare |
-| H1, [KD16](bug-h21-rates-read-high-after-an-outage.md) | After a day's outage, a phone with two warnings of yesterday, and one with two of today | `event_date`, or the phone-days of a daily job with the default options. A bounded count does not double with the time, so phone-days would make its rate too low |
+| Id | Two fleets that give the same | Why phones cannot send more to that job | The job that has the right number |
+|---|---|---|---|
+| H1, [KD16](bug-h21-rates-read-high-after-an-outage.md) | After a day's outage, phones with a warning on each day, and phones with two on the second | Its logged question has no date, and its cap is for one upload however long that covers | One by `event_date` |
+| KD13 | Phones with 3 warnings and with 30, under a bound of 3 | Its logged noise hides only that bound. A phone that holds back has spent its epsilon (P2) | One with the default options |
+| [AN16](bug-an16-a-test-of-a-domain-lost-most-phones.md) | Phones that name no domains, with one warning and with two | They have kept no domain. With NULL for it, a rate would divide some phones' events by all phones' | One without the domain |
+| [AN2](bug-an2-an11-unlisted-was-missing-or-false.md), KD31, JN28 | Phones with one row of a new value, and with two | Its cohorts are in the log, and phones check them there | A new one, or a `ROLLUP` for the total |
+| [AN25](bug-an25-older-apps-was-dropped-when-it-mattered.md) | Old apps that were given a score of 4, and of 10, where their schema has 5 to 9 | They did not record what their schema does not declare | None, until they are updated |
+| K4 | A new or wiped installation with any events, and one with none | An earlier installation may have spent the job's budget, and it has less noise than the worst case (P2) | One with the default noise |
+
+Each loss stays open, with a `known_issue_` test.
+
+**What a second reading found.** This page had said that such fleets send the same to *every* job, which the last column refutes. It had listed [AP8](bug-ap8-wiped-phones-in-a-long-job.md) beside K4, but that argument holds only for jobs with less noise, and AP8 is fixed.
 
 A rate for each phone-day also reads high if apps run only when they have a network. A day without one, and without an event, leaves no trace, just as a day on which the phone was off.

@@ -17,3 +17,5 @@ A served report also has its caveats in words, so the page has no list of their 
 - Two models that lack different cohorts are compared by the weighted mean of the differences in the cohorts that both have. The page had weighed the counters and divided afterwards. For a rate the two agree but for their weights. For a percentile it is a mean of differences.
 
 `console_results.rs` compares the chart, the tables and the CSV with `tally release`, for every number of four jobs under every set of filters.
+
+Most of those faults at first had tests only against a made-up API. `console_lives.rs` now plays five days on a real deployment, in which jobs renew, are retired and change their questions, and repeats the steps of each in Chromium.

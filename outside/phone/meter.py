@@ -29,8 +29,12 @@ class Meter:
             return "sent"
         day = slot // 24
         earlier, later = sorted([day, day if own_day is None else own_day])
-        if self.wiped_on is not None and (earlier - self.wiped_on < PERIOD or job.slots.start // 24 <= self.wiped_on):
+        if self.wiped_on is not None and earlier - self.wiped_on < PERIOD:
             return "wiped"
+        if self.wiped_on is not None and job.slots.start // 24 <= self.wiped_on:
+            if "narrow" not in sampling.roles(job) and not affords_the_worst_case(job):
+                return "wiped"
+            is_new = True
         own = [sent for sent in self.sent if sent.job == job_id]
         prices = {slots: self.price(counts, variances) for slots, variances in releases(job, slot).items()}
         charge = self.charge(prices, own)

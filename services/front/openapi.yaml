@@ -772,7 +772,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, older_sdks, silent_phones, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }

@@ -13,10 +13,7 @@ function assertReads(text, { value, low, high }, where) {
   const scale = text.includes("%") ? 100 : 1;
   const shown = text.includes("±") ? [+first, first - rest[0], +first + +rest[0]] : [first, ...rest].map(Number);
   const rounding = 0.5001 / 10 ** (first.split(".")[1]?.length ?? 0);
-  // A count's ends are rounded outwards, so they may differ by one. `±` then gives the further.
-  const margin = Math.max(value - low, high - value);
-  const ends = text.includes("±") && Math.abs(high + low - 2 * value) === 1 ? [value - margin, value + margin] : [low, high];
-  const isRight = [value, ...ends].every((it, at) => Math.abs(scale * it - shown[at]) <= (low === high ? 1e-6 : rounding));
+  const isRight = [value, low, high].every((it, at) => Math.abs(scale * it - shown[at]) <= (low === high ? 1e-6 : rounding));
   assert.ok(isRight, `${where}: ${text} for ${value} (${low} to ${high})`);
 }
 

@@ -18,9 +18,8 @@ browse("a job by event_date is shown by the day of the event, and others for eac
     const text = await page.getByRole("row", { name: new RegExp(`^${new Date(labels[0].name).toUTCString().slice(5, 11).replace(/^0/, "")}`) }).getByRole("cell").innerText();
     const [count] = text.replaceAll("−", "-").split(", or");
     const [value, ...rest] = count.replaceAll(",", "").match(/-?\d+/g).map(Number);
-    // With ±, the sides may differ by one.
-    const [low, high, slack] = count.includes("±") ? [value - rest[0], value + rest[0], 1] : [...rest, 0];
-    assert.ok(value === estimates[1].value && Math.abs(low - estimates[1].low) + Math.abs(high - estimates[1].high) <= slack, text);
+    const ends = count.includes("±") ? [value - rest[0], value + rest[0]] : rest;
+    assert.deepEqual([value, ...ends], [estimates[1].value, estimates[1].low, estimates[1].high], text);
   }
   await inspect(page, "by-day");
 });

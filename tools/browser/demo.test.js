@@ -13,7 +13,7 @@ const grouped = (number) => number.toLocaleString("en").replace("-", "−");
 function inWords({ value, low, high }, mark = "") {
   const [below, above] = [value - low, high - value].map(Math.round);
   const ends = `(${grouped(Math.round(low))}\u00a0to\u00a0${grouped(Math.round(high))})`;
-  return `${grouped(value)}${mark} ${Math.abs(above - below) <= 1 ? `± ${grouped(Math.max(below, above))}` : ends}`;
+  return `${grouped(value)}${mark} ${above === below ? `± ${grouped(above)}` : ends}`;
 }
 const rowOf = (page, name) => page.getByRole("row").filter({ has: page.getByRole("rowheader", { name }) });
 const settled = (page) => page.locator('[aria-busy="false"]').waitFor();

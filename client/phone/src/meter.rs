@@ -92,7 +92,7 @@ struct Recent(Vec<(Day, u64)>);
 
 impl Meter {
     /// What an opt-out leaves of the meter, if the phone last sealed on `last_day`. Since any budget may have been spent
-    /// by then, it sends nothing for 28 days, and never again answers a job that had started.
+    /// by then, it sends nothing for 28 days, and then answers a job that had started as a new installation would.
     pub(crate) fn wiped(&self, last_day: Option<Day>) -> Self {
         Self { wiped_on: last_day.max(self.clock).max(self.wiped_on), ..Self::default() }
     }
@@ -126,9 +126,12 @@ impl Meter {
         }
         let today = tariff.slot.day();
         let (earlier, later) = self.both_days(today);
-        if self.wiped_on.is_some_and(|day| is_recent(day, earlier) || tariff.runs.start.day() <= day) {
-            return Err(HeldBack::Wiped);
-        }
+        let rationed = match self.wiped_on {
+            Some(day) if is_recent(day, earlier) => None,
+            Some(day) if tariff.runs.start.day() <= day => tariff.rationed.once_spent(),
+            _ => Some(tariff.rationed),
+        };
+        let rationed = rationed.ok_or(HeldBack::Wiped)?;
         let earlier_sections = self.account(tariff.job).map_or(&[][..], |it| &it.releases);
         let (charge, releases) = charge(tariff, section, earlier_sections);
         let whole = Debit {
@@ -139,7 +142,7 @@ impl Meter {
             pace: tariff.pace,
             releases,
         };
-        let narrow = match tariff.rationed {
+        let narrow = match rationed {
             Rationed::Narrow { budget, pace } => {
                 let (account, charge) = (narrow_account(tariff.job), tariff.narrow_charge(section));
                 let day = tariff.last_day_of_releases();

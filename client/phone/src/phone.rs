@@ -322,8 +322,8 @@ impl<S: Storage> Phone<S> {
     /// Stops recording and uploading, and wipes all but the checkpoint, its time, the hour of installation, the last day used and
     /// the recovery secrets. Those stay so that opting in again allows neither a second history nor a second upload that day, and
     /// gets the same tokens again.
-    /// The meter is wiped as well, so its uploads are empty until 28 days after its last one, and it never again answers
-    /// a job that had started by then.
+    /// The meter is wiped as well, so its uploads are empty until 28 days after its last one, and it then answers
+    /// a job that had started only as a new installation would.
     ///
     /// This phone stops at once even if a write fails; call again until it succeeds. Models need a
     /// [`refresh`](Self::refresh) before they load again.

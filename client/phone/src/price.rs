@@ -75,13 +75,7 @@ impl Tariff {
     /// The terms for an installation that is newer than the job, on the days after its first. An earlier one may have spent
     /// all that is rationed. `None` if that leaves it nothing to send.
     pub fn for_new_installation(self) -> Option<Self> {
-        match self.rationed {
-            Rationed::Nothing => Some(self),
-            Rationed::Narrow { .. } => {
-                Some(Self { rationed: Rationed::Narrow { budget: 0, pace: 0 }, ..self })
-            }
-            Rationed::Everything => None,
-        }
+        Some(Self { rationed: self.rationed.once_spent()?, ..self })
     }
 
     /// Whether the job has narrow counters, and yet the others alone could pass its budget. Those would then be held back
@@ -107,6 +101,17 @@ impl Tariff {
     pub(crate) fn last_day_of_releases(&self) -> Day {
         let last_days = self.releases.iter().map(|(it, _)| Day(it.start.day().0 + it.days_touched() - 1));
         last_days.fold(self.slot.day(), Day::max)
+    }
+}
+
+impl Rationed {
+    /// What is left if all of it may have been spent. `None` if that is nothing to send.
+    pub(crate) fn once_spent(self) -> Option<Self> {
+        match self {
+            Self::Nothing => Some(self),
+            Self::Narrow { .. } => Some(Self::Narrow { budget: 0, pace: 0 }),
+            Self::Everything => None,
+        }
     }
 }
 

@@ -31,6 +31,9 @@ pub enum Caveat {
     PartialUploads,
     /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
     OlderSdks,
+    /// Some phones checked in and did not answer, or it is not shown that every app has the job's schema. The rows that they
+    /// could add much to lack them.
+    SilentPhones,
     /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
     DomainsOff,
     /// The job is over 28 days old, and it is not known that 99% of phones have kept their meters since it began.
@@ -85,7 +88,6 @@ impl Caveat {
         }
         let (notes, columns) = (Notes::of(job), Self::bounded_columns(job));
         let question = job.question.parse::<Question>().ok();
-        let loses_rows = question.as_ref().is_some_and(|it| loses_rows_of_old_apps(job, it));
         let is_bounded = match &columns[..] {
             [uploads] => *uploads,
             columns => {
@@ -104,7 +106,7 @@ impl Caveat {
             .into_iter()
             .chain(has_partial_uploads.then_some(Self::PartialUploads))
             .chain(can_run_out(job).then_some(Self::MayHoldBack))
-            .chain(loses_rows.then_some(Self::OlderApps))
+            .chain(Self::depends_on_apps(job).then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
             .chain(crate::revision::may_be_miscompiled(job).then_some(Self::MayBeMiscompiled))
             .collect()
@@ -149,6 +151,11 @@ impl Caveat {
         job.question.parse().is_ok_and(|it: Question| {
             it.from != CHECK_INS || it.columns(job).iter().any(|column| column.ends_with("_seen"))
         })
+    }
+
+    /// Whether an app with an older schema would keep rows from `job`.
+    pub fn depends_on_apps(job: &Job) -> bool {
+        job.question.parse().is_ok_and(|it: Question| loses_rows_of_old_apps(job, &it))
     }
 
     /// Whether some schema would add to the caveats of `job`.
@@ -200,10 +207,14 @@ impl Caveat {
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
                                 phones can answer. So its counts are lower bounds."
                 .into(),
+            Self::SilentPhones => "Silent phones: some phones checked in and did not answer, or their apps are not shown to have \
+                                   this job's schema. All of them may belong to one row. Where a row's intervals do not allow \
+                                   for that, its counts are lower bounds, and its other numbers are of the phones that answered."
+                .into(),
             Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
                                  all of it, and nothing measures how many do. So its counts are lower bounds."
                 .into(),
-            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored skips this job for good, and it is not \
+            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored may skip this job for good, and it is not \
                                   known that under 1% have. So its counts are lower bounds. A job that renews itself gets them back."
                 .into(),
             Self::CoveragePending => "Coverage pending: the release that measures what this one is from is not at hand. Until it \
@@ -273,6 +284,7 @@ impl fmt::Display for Caveat {
             Self::Bounded => f.write_str("bounded"),
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
+            Self::SilentPhones => f.write_str("silent_phones"),
             Self::DomainsOff => f.write_str("domains_off"),
             Self::WipedMeters => f.write_str("wiped_meters"),
             Self::CoveragePending => f.write_str("coverage_pending"),

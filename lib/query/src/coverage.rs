@@ -126,11 +126,6 @@ pub fn is_nearly_all(share: Interval) -> bool {
     share.value >= NEARLY_ALL && share.low >= SURELY
 }
 
-/// Whether more phones are left out than that, whatever the noise.
-pub fn is_surely_short(share: Interval) -> bool {
-    share.high + (share.high - share.value) < NEARLY_ALL
-}
-
 /// The sum of some counts of phone-days. Most late days have none, so their noise is kept out of all but the upper end.
 pub fn sum(counts: impl Iterator<Item = Total> + Clone) -> Interval {
     let (sure, all) = (Total::sum(counts.clone().filter(is_sure)).interval(), Total::sum(counts).interval());
@@ -138,10 +133,19 @@ pub fn sum(counts: impl Iterator<Item = Total> + Clone) -> Interval {
 }
 
 /// `count` for each 1,000 of `base`, if the two are independent. `None` if noise hides whether there is any base.
+///
+/// No rate is below zero. A count that is shows no more than a count of zero would.
 pub fn per_thousand(count: Interval, base: Interval) -> Option<Interval> {
-    let value = count.value / base.value;
-    let low = value - (count.value - count.low).hypot(value * (base.high - base.value)) / base.value;
-    let high = value + (count.high - count.value).hypot(value * (base.value - base.low)) / base.low;
+    let (events, below, above) = (count.value.max(0.0), count.value - count.low, count.high - count.value);
+    let value = events / base.value;
+    // As in Fieller's interval, the least rate `r` for which `events − r · base` is within the two margins together.
+    let (excess, more) = (events.powi(2) - below.powi(2), base.high - base.value);
+    let low = match excess > 0.0 {
+        true => excess / (events * base.value + (more * excess.sqrt()).hypot(below * base.value)),
+        false => 0.0,
+    };
+    let high = value + above.hypot(value * (base.value - base.low)) / base.low;
+    let low = if below == 0.0 && more == 0.0 { value } else { low.min(value) };
     (base.low > 0.0).then(|| Interval { value, low, high }.scaled(1000.0))
 }
 
@@ -184,13 +188,20 @@ impl Census {
         share(self.fleet[0].interval(), uploads as f64)
     }
 
-    /// The share of those that are in `region`, which is 0 if it was withheld. `None` if regions are not measured.
-    pub fn share_in(&self, region: &Value) -> Option<f64> {
-        let uploads = self.regions.as_ref()?.get(region).map_or(0.0, |row| row[0].value);
-        Some(uploads / self.fleet[0].value.max(1.0))
+    /// The share of all `uploads` that did not. Noise can make it negative.
+    pub fn share_skipping(&self, uploads: u64) -> Option<Total> {
+        let skipping = Total { value: uploads as f64 - self.fleet[0].value, ..self.fleet[0] };
+        (uploads > 0).then(|| skipping.scaled((uploads as f64).recip()))
     }
 
-    /// The share of those whose app has the schema that `job` was made for. `None` if another schema was measured.
+    /// The share of those that answered whose app is not shown to have a schema of at least this `size`. `None` if a smaller
+    /// one was measured.
+    pub fn share_maybe_older_than(&self, size: i64) -> Option<Total> {
+        let others = self.fleet[self.column(OTHER_SCHEMA).filter(|_| self.schema_size >= Some(size))?];
+        Some(others.scaled(self.fleet[0].value.max(1.0).recip()))
+    }
+
+    /// The share of those that answered whose app has the schema that `job` was made for. `None` if another schema was measured.
     pub fn share_with_schema_of(&self, job: &Job) -> Option<Interval> {
         let is_measured = self.schema_size.is_some() && self.schema_size == Notes::of(job).schema_size;
         let others = self.fleet[self.column(OTHER_SCHEMA).filter(|_| is_measured)?];

@@ -138,7 +138,7 @@ impl Estimator {
             let own = Paired::new(wide, narrow);
             let count = own.around(with_the_draw(total), with_the_draw);
             pairs.insert(pair.wide, own);
-            (totals[pair.wide], counts[pair.wide]) = (total, Interval { high: count.high + unseen, ..count });
+            (totals[pair.wide], counts[pair.wide]) = (total, own.allowing_for(unseen, count, with_the_draw));
         }
         Estimated { counts, beyond_bounds, totals, lost, pairs }
     }

@@ -33,6 +33,24 @@ impl Paired {
         Interval { low: wide.low.max(narrow.low).min(wide.value), high: wide.high.max(narrow.high), ..wide }
     }
 
+    /// `count`, with an upper end that allows for so many `unseen` events beyond the wide cap.
+    ///
+    /// If there are none, that end then misses less than 2.5% of the time, and the lower one may miss that much more often.
+    /// If there are some, the lower end misses less instead. Near the narrow total those misses are [spent](Self::around).
+    pub fn allowing_for(
+        self,
+        unseen: f64,
+        count: Interval,
+        interval: impl Fn(Total) -> Interval,
+    ) -> Interval {
+        let wide = interval(self.wide);
+        let deviation = (wide.high - wide.value) / Z_95;
+        let is_far_above = deviation > 0.0 && wide.value - self.narrow.value > 2.0 * Z_95 * deviation;
+        // This is just under the `x` for which Φ(x − 1.96) + Φ(−1.96 − unseen / deviation) is 5%.
+        let spare = if is_far_above { 0.31 * (1.0 - (-3.0 * unseen / deviation).exp()) } else { 0.0 };
+        Interval { low: (count.low + spare * deviation).min(count.value), high: count.high + unseen, ..count }
+    }
+
     /// This count over `other`, which cannot be above `most_per_row`.
     pub fn over(self, other: Self, most_per_row: Option<u32>) -> Option<Interval> {
         // The choice goes by the narrow total, so that it does not favour any noise in the wide ones.

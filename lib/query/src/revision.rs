@@ -13,7 +13,7 @@ use question::{
     Question, Term, Value,
 };
 
-use crate::coalesce::is_made_null;
+use crate::{coalesce::is_made_null, nulls::may_be_null};
 
 const REVISION: u32 = 2;
 
@@ -35,6 +35,8 @@ pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
                 || may_be_tabulated(job, &question, &notes)
                 || may_have_become_constant(job, &question, &notes)
                 || has_digits_for_a_name(job, &notes)
+                || has_remains_of_an_escape(&question, &notes)
+                || sums_values_that_may_be_null(job, &question)
         })
 }
 
@@ -101,6 +103,36 @@ fn may_have_become_constant(job: &Job, question: &Question, notes: &Notes) -> bo
 fn has_digits_for_a_name(job: &Job, notes: &Notes) -> bool {
     let mut names = notes.derived.iter().map(|it| &it.0).chain(job.dimensions.iter().map(|it| &it.column));
     names.any(|name| matches!(name.as_bytes(), [b'_', b'0'..=b'9', ..]))
+}
+
+/// An escape that gives a character's number lost its backslash, so `\x65` became `x65`.
+fn has_remains_of_an_escape(question: &Question, notes: &Notes) -> bool {
+    let starts_one = |rest: &[u8]| {
+        let are_hex =
+            |digits: usize| rest.get(1..=digits).is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit));
+        match rest {
+            [b'x' | b'X', ..] => are_hex(2),
+            [b'u' | b'U', ..] => are_hex(4),
+            _ => matches!(rest, [b'0'..=b'3', b'0'..=b'7', b'0'..=b'7', ..]),
+        }
+    };
+    let nodes = question.select.values().chain(&question.filter).chain(labels(notes)).flat_map(Expr::nodes);
+    let mut values = nodes.flat_map(|node| match node {
+        Expr::In(_, values) => &values[..],
+        Expr::Value(value) => std::slice::from_ref(value),
+        _ => &[],
+    });
+    values.any(
+        |it| matches!(it, Value::Name(name) if (0..name.len()).any(|at| starts_one(&name.as_bytes()[at..]))),
+    )
+}
+
+/// A `COALESCE` of such a sum was dropped, and an `IS NULL` never held. A sum of a test cannot be told from a `COUNTIF`.
+fn sums_values_that_may_be_null(job: &Job, question: &Question) -> bool {
+    job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(|adds| {
+        let adds = if let Expr::First(_, inner) = adds { inner } else { adds };
+        matches!(adds, Expr::Column(_) | Expr::Case(_)) && may_be_null(adds, &|it| !is_built_in_number(it))
+    })
 }
 
 fn labels(notes: &Notes) -> impl Iterator<Item = &Expr> {

@@ -296,7 +296,7 @@ fn judge(kind: Kind) -> f64 {
     let width = median(large().filter(|it| it.is_count).map(Number::half_width));
     println!(
         "{kind:?}: {held:.3} hold, and {held_if_large:.3} of the large; {released:.3} released; large counts are at \
-             most {worst:.3} off, ±{width:.3}"
+             most {worst:.3} off, ±{width:.4}"
     );
     assert!(held >= 0.93 && held_if_large >= 0.85 && released >= 0.95 && worst <= 0.15);
     width
@@ -305,16 +305,9 @@ fn judge(kind: Kind) -> f64 {
 #[test]
 fn counts_sums_rates_averages_and_subtotals_are_of_all_events_on_any_fleet() {
     for kind in [Kind::Guessed, Kind::Bursts, Kind::Clumps, Kind::Groups] {
-        // The aim is 6%. The smallest fleet misses it by half a point, since its large cohorts are barely large.
-        assert!(judge(kind) <= if kind == Kind::Groups { 0.066 } else { 0.06 });
+        // The aim is 6%. The smallest fleet may miss it by a fifth of a point, since its large cohorts are barely large.
+        assert!(judge(kind) <= if kind == Kind::Groups { 0.062 } else { 0.06 });
     }
-}
-
-/// Intervals that borrow from other cohorts meet this bar. See journal/intervals-for-each-cohort.md.
-#[test]
-#[should_panic(expected = "too wide")]
-fn known_issue_kd35_the_smallest_fleets_large_counts_are_within_6_2_percent() {
-    assert!(judge(Kind::Groups) <= 0.062, "too wide");
 }
 
 #[test]

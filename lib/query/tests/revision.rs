@@ -21,7 +21,7 @@ fn is_marked(job: &Job) -> bool {
 fn known_issue_an32_a_job_whose_mistake_left_no_trace_is_marked() {
     let traceless = Vec::from_iter(logged().filter(|it| it.0 == "traceless"));
     for (_, sql, logged) in &traceless {
-        let other = sql.replace("COALESCE(SUM(confidence), -1)", "SUM(confidence)").replace('\\', "");
+        let other = sql.replace("COALESCE(SUM(confidence > 700), -1)", "COUNTIF(confidence > 700)");
         let right = compile("a", &other, &Schema::EXAMPLE.parse().unwrap(), logged.slots.start).unwrap();
         assert_eq!(Job { notes: Notes::of(&right).logged_as(Notes::of(logged)).text(), ..right }, *logged);
     }

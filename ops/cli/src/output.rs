@@ -119,13 +119,13 @@ pub fn measured(value: f64, is_rate: bool, width: f64) -> String {
     format!("{:.decimals$}{unit}", scale * value)
 }
 
-/// A value and its interval, each as `number` writes it. `±` would misstate an interval that is lopsided by more than the
-/// `rounding` of its ends, so that has its ends instead.
-pub fn with_margin(interval: query::Interval, rounding: f64, number: impl Fn(f64) -> String) -> String {
+/// A value and its interval, each as `number` writes it. `±` would misstate an interval whose sides read differently, so that
+/// has its ends instead.
+pub fn with_margin(interval: query::Interval, number: impl Fn(f64) -> String) -> String {
     let query::Interval { value, low, high } = interval;
-    let (below, above) = (value - low, high - value);
-    match (above - below).abs() <= rounding.max(above / 10.0) {
-        true => format!("{} ± {}", number(value), number(above).trim_start_matches('+')),
+    let [below, above] = [value - low, high - value].map(&number);
+    match below == above {
+        true => format!("{} ± {}", number(value), above.trim_start_matches('+')),
         false => format!("{} ({} to {})", number(value), number(low), number(high)),
     }
 }

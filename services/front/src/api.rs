@@ -29,6 +29,7 @@ pub use crate::engineers::{
     coverage::{Context, Logged},
     lacks::Lack,
     report::{label, label_rows},
+    silent::Silent,
     sql::why_refused_by_any,
     sums::{SumError, sum},
 };
@@ -344,6 +345,12 @@ pub struct Coverage {
     /// Whether its uploads hold notably [more or less time](query::backlog) than usual.
     #[serde(skip)]
     pub is_after_outage: bool,
+    /// Whether the schema is newer than its job. Apps that have the job's schema then drop the newer values that it covers.
+    #[serde(skip)]
+    pub has_grown: bool,
+    /// The check-ins that did not answer its job.
+    #[serde(skip)]
+    pub silent: Silent,
 }
 
 /// What counts are divided by.

@@ -19,7 +19,7 @@ pub(crate) mod report;
 mod room;
 mod schema;
 mod series;
-mod silent;
+pub(crate) mod silent;
 pub(crate) mod sql;
 pub(crate) mod sums;
 mod transparency;

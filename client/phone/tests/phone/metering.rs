@@ -176,6 +176,19 @@ fn after_an_opt_out_a_phone_is_silent_for_28_days_and_then_answers_only_newer_jo
 }
 
 #[test]
+fn twenty_eight_days_after_an_opt_out_a_phone_answers_an_older_job_whose_noise_covers_the_worst_case() {
+    let mut job = metered(1.0, slot(0, 0), 60, &[24], [1.0, 1.0]);
+    job.counters[0].cap = 1;
+    let mut world = World::new([job.calibrated().unwrap()]);
+    let mut phone = world.phone();
+    assert_eq!(a_day(&mut world, &mut phone), [true]);
+    phone.opt_out().unwrap();
+    phone.opt_in().unwrap();
+    assert!((1..28).all(|_| a_day(&mut world, &mut phone) == [false]));
+    assert!((28..60).all(|_| a_day(&mut world, &mut phone) == [true]));
+}
+
+#[test]
 fn noise_for_the_worst_case_holds_nothing_back() {
     for (epsilon, start, lengths) in [(0.02, 0, &[24][..]), (1.0, 9, &[6, 24]), (4.0, 0, &[24, 168])] {
         let mut job = metered(epsilon, slot(0, start), 28, lengths, [1.0, 1.0]);

@@ -49,7 +49,7 @@ fn cells(kind: Kind, Number { released, at_least, truth }: &Number, is_withheld:
         }
     };
     let released = match *released {
-        Some(count) if kind == Kind::Count => output::with_margin(count, 1.0, number),
+        Some(count) if kind == Kind::Count => output::with_margin(count, number),
         Some(Interval { value, low, high }) => {
             format!("{} ({} to {})", number(value), number(low), number(high))
         }

@@ -20,7 +20,7 @@ pub struct Comparison {
 
 pub fn as_table(report: &ReleaseReport) -> String {
     let count = |it: &Estimate| {
-        at_least(it.at_least).to_owned() + &output::with_margin(it.interval(), 1.0, |it| it.to_string())
+        at_least(it.at_least).to_owned() + &output::with_margin(it.interval(), |it| it.to_string())
     };
     let is_any_beyond = is_any_beyond(report);
     let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
@@ -64,7 +64,7 @@ impl Comparison {
             let count = |at: usize| {
                 let Interval { value, low, high } = row.estimates[at];
                 let whole = Interval { value, low: low.floor(), high: high.ceil() + 0.0 };
-                output::with_margin(whole, 2.0, |it| format!("{it:+}"))
+                output::with_margin(whole, |it| format!("{it:+}"))
             };
             let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
                 measure(&it.formula, *found, "+") + star(found.is_some() && is_partial(&row.lacks))
@@ -136,7 +136,7 @@ fn is_any_beyond(report: &ReleaseReport) -> bool {
 
 fn rate(&Rate { interval: interval @ Interval { value, low, high }, at_least: is_low }: &Rate) -> String {
     let width = (2.0 * (high - value).min(value - low)).max((high - low) / 100.0).max(value.abs() / 100.0);
-    at_least(is_low).to_owned() + &output::with_margin(interval, 0.0, |it| output::measured(it, false, width))
+    at_least(is_low).to_owned() + &output::with_margin(interval, |it| output::measured(it, false, width))
 }
 
 /// A rate is in percent. `plus` goes before positive numbers.
@@ -385,13 +385,15 @@ mod tests {
             Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
         let mut report =
             front::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
-        for (row, [value, low, high]) in report.rows.iter_mut().zip([[220, 125, 317], [582, 400, 1911]]) {
+        for (row, [value, low, high]) in report.rows.iter_mut().zip([[220, 123, 317], [582, 400, 1911]]) {
             row.estimates[1] = front::api::Estimate { value, low, high, at_least: false };
         }
         let table = super::as_table(&report);
         assert!(table.contains(" 220 ± 97 ") && table.contains(" 582 (400 to 1911) "), "{table}");
         let compared = "platform=android,ios".parse::<super::Comparison>().unwrap().table(&report).unwrap();
         assert!(compared.contains("+362 (+155 to +1695)"), "{compared}");
+        report.rows[0].estimates[1].low += 2;
+        assert!(super::as_table(&report).contains(" 220 (125 to 317) "));
     }
 
     #[test]

@@ -57,7 +57,7 @@ async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let (table, words) = (stage.site.ok("release get did"), if at_least { "at least " } else { "" });
     let row = table.lines().rfind(|line| line.contains("reported ")).unwrap();
     let margins = [format!("± {}", high - value), format!("({low} to {high})")];
-    let is_lopsided = (high + low - 2 * value).abs() > 1.max((high - value) / 10);
+    let is_lopsided = high + low != 2 * value;
     assert!(row.contains(&format!("  {words}{value} {}  ", margins[usize::from(is_lopsided)])), "{table}");
     let share = report.can_answer.unwrap().value;
     assert!(table.contains(&format!("{:.1}% of phones", 100.0 * share)), "{table}");

@@ -270,10 +270,8 @@ async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
     assert_eq!(read(&stage, "get n").caveats, [Caveat::OlderApps]);
 }
 
-/// See journal/bug-ph54-a-later-schema-takes-a-mark-off.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the release has lost its mark")]
-async fn known_issue_ph54_a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown() {
+async fn a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown() {
     let stage = start().await;
     let job = create(&stage, "n", "days = 1", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
     let old = Schema::EXAMPLE.replace("from = 5\nto = 9\nexpect = [15, ", "from = 6\nto = 9\nexpect = [");
@@ -282,11 +280,32 @@ async fn known_issue_ph54_a_release_with_old_apps_keeps_its_mark_once_the_schema
         check_in_with(schema, &stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
     }
     settle(&stage, START.plus(24), &["coverage", "n"]).await;
-    let is_marked = || first(&read(&stage, "get n")).2.contains(&Lack::Phones);
-    assert!(is_marked());
+    let before = read(&stage, "get n");
+    assert!(first(&before).2.contains(&Lack::Phones));
     fs::write(stage.site.path("grown.toml"), grown).unwrap();
     eventually(|| stage.site.run("schema apply grown.toml"));
-    assert!(is_marked(), "the release has lost its mark");
+    assert_eq!(read(&stage, "get n"), before, "the release has lost its mark");
+}
+
+/// Coverage goes on measuring the first schema, and counts the updated apps as having another.
+#[tokio::test(flavor = "multi_thread")]
+async fn during_a_rollout_a_new_job_lacks_the_old_apps_and_a_running_one_does_not_lack_the_new() {
+    let (stage, what) = (start().await, "COUNT(*), COUNTIF(score < 7) FROM warnings");
+    let running = create(&stage, "running", "days = 2", what).await;
+    check_in(&stage, START.plus(12), running, Limits::for_tests(), "ios", &[1; 3]).await;
+    let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n");
+    fs::write(stage.site.path("grown.toml"), &grown).unwrap();
+    eventually(|| stage.site.run("schema apply grown.toml"));
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1) {what}");
+    let new =
+        log(&stage, query::compile("new", &sql, &grown.parse().unwrap(), START.plus(24)).unwrap()).await;
+    for schema in [Schema::EXAMPLE, &grown] {
+        check_in_with(schema, &stage, START.plus(36), new, Limits::for_tests(), "ios", &[1; 3]).await;
+    }
+    settle(&stage, START.plus(48), &["coverage", "running", "new"]).await;
+    let [running, new] = ["get running 2", "get new"].map(|it| read(&stage, it));
+    assert_eq!([first(&running).2, first(&new).2], [vec![], vec![Lack::Phones]]);
+    assert!(new.rows[0].per_1000[0].at_least && new.caveats.contains(&Caveat::SilentPhones), "{new:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,28 +4,38 @@ use std::fs;
 
 use front::api::LabelledRow;
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone, Schema, Warning};
+use protocol::Hash;
 
 use crate::{
-    admission::START,
-    lacks::{create, settle, start},
+    admission::{START, Stage},
+    lacks::{create, read, settle, start},
     releases::Phones,
     running::{to_front, wait_until_offered},
     site::eventually,
 };
 
-/// Three phones of one `platform` with a schema of their `own`, each with a warning for each of these days and scores.
+/// Three phones of one `platform` and `region` with a schema of their `own`, each with a warning for each of these days and scores.
+#[derive(Clone, Copy)]
 struct Crowd<'a> {
     own: &'a str,
     platform: &'a str,
+    region: &'a str,
     warnings: &'a [(u32, i64)],
 }
 
-const PLAIN: Crowd<'_> = Crowd { own: Schema::EXAMPLE, platform: "ios", warnings: &[(1, 5)] };
+const PLAIN: Crowd<'_> = Crowd { own: Schema::EXAMPLE, platform: "ios", region: "IN", warnings: &[(1, 5)] };
 
-/// The total of a job's second day, on which the `crowds` first get through. The schema is `grown` once the job is logged.
+/// The total of a job's second day.
 async fn total(options: &str, what: &str, grown: Option<&str>, crowds: &[Crowd<'_>]) -> LabelledRow {
-    let (stage, noon) = (start().await, START.plus(36));
-    let job = create(&stage, "n", options, what).await;
+    read(&play(&[("n", options, what)], grown, crowds).await, "sum n --from 2030-01-02 --by").rows.remove(0)
+}
+
+/// The `crowds` first get through on the second day of the `jobs`. The schema is `grown` once those are logged.
+async fn play(jobs: &[(&str, &str, &str)], grown: Option<&str>, crowds: &[Crowd<'_>]) -> Stage {
+    let (stage, noon, mut job) = (start().await, START.plus(36), Hash::default());
+    for (name, options, what) in jobs {
+        job = create(&stage, name, options, what).await;
+    }
     if let Some(grown) = grown {
         fs::write(stage.site.path("grown.toml"), grown).unwrap();
         eventually(|| stage.site.run("schema apply grown.toml"));
@@ -41,7 +51,7 @@ async fn total(options: &str, what: &str, grown: Option<&str>, crowds: &[Crowd<'
         let schema: Schema = crowd.own.parse().unwrap();
         let phones = Phones { config: config.with_schema(schema.clone()), https, front };
         let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
-        let description = Columns::default().name("platform", crowd.platform);
+        let description = Columns::default().name("platform", crowd.platform).name("region", crowd.region);
         phone.describe(description.clone()).unwrap();
         phone.name_domains(crowd.platform == "ios").unwrap();
         let warning = |&(day, score): &(u32, i64)| {
@@ -49,11 +59,64 @@ async fn total(options: &str, what: &str, grown: Option<&str>, crowds: &[Crowd<'
             let allowed = schema.allowed_event("warnings", &given, &description).unwrap();
             Event::from(Warning::new(allowed)).at(START.plus(24 * day).time())
         };
+        if jobs.len() > 1 {
+            phone.note_failed_check_in(START.time()).unwrap();
+        }
         phone.record_events(crowd.warnings.iter().map(warning).collect()).unwrap();
         phones.upload(phone, noon.time()).await;
     }
-    settle(&stage, START.plus(48), &["coverage", "n"]).await;
-    crate::lacks::read(&stage, "sum n --from 2030-01-02 --by").rows.remove(0)
+    settle(&stage, START.plus(48), &Vec::from_iter(jobs.iter().map(|it| it.0).chain(["coverage"]))).await;
+    stage
+}
+
+/// Each job has two regions whose true counts differ. It reads the same in both, and so does coverage.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_fleets_with_different_truths_give_the_same_releases() {
+    let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n").replace(r#""ios""#, r#""ios", "web""#);
+    let (bounded, count) = ("max_groups_contributed = 1", "region, COUNT(*) FROM warnings GROUP BY 1");
+    let (android, web) =
+        (Crowd { platform: "android", ..PLAIN }, Crowd { own: &grown, platform: "web", ..PLAIN });
+    let cases = [
+        ("h1", bounded, count, PLAIN, [("IN", &[(0, 5), (1, 5)][..]), ("BR", &[(1, 5); 2])]),
+        ("kd13", bounded, count, PLAIN, [("ID", &[(1, 5); 3]), ("US", &[(1, 5); 30])]),
+        (
+            "an16",
+            "days = 2",
+            "region, COUNT(*), COUNTIF(link_domain = 'example.com') FROM warnings GROUP BY 1",
+            android,
+            [("MX", &[(1, 5)]), ("NG", &[(1, 5); 2])],
+        ),
+        (
+            "an2",
+            "days = 2",
+            "region, platform, COUNT(*) FROM warnings GROUP BY 1, 2",
+            web,
+            [("PH", &[(1, 5)]), ("DE", &[(1, 5); 2])],
+        ),
+        (
+            "an25",
+            "days = 2",
+            "region, COUNT(*), COUNTIF(score < 7) FROM warnings GROUP BY 1",
+            PLAIN,
+            [("GB", &[(1, 4)]), ("PK", &[(1, 10)])],
+        ),
+    ];
+    let crowds = cases.iter().flat_map(|&(.., like, pair)| {
+        // So that no region is withheld.
+        let answering = pair.map(|(region, _)| Crowd { region, ..PLAIN });
+        pair.map(|(region, warnings)| Crowd { region, warnings, ..like }).into_iter().chain(answering)
+    });
+    let stage = play(&cases.map(|it| (it.0, it.1, it.2)), Some(&grown), &Vec::from_iter(crowds)).await;
+    for (name, .., pair) in cases {
+        for report in [name, "coverage"].map(|it| read(&stage, &format!("get {it} 2"))) {
+            let [one, other] = pair.map(|(region, _)| {
+                let rows =
+                    report.rows.iter().filter(|row| row.labels[0] == phone::Value::Name(region.into()));
+                Vec::from_iter(rows.map(|row| &row.estimates))
+            });
+            assert!(one.len() == 1 && one == other, "{name}: {one:?} and {other:?}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

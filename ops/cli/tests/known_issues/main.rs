@@ -33,7 +33,6 @@ macro_rules! known_issues {
 }
 
 known_issues! {
-    known_issue_ap8: "apps/AP8.py",
     known_issue_nd52: "ledger/ND52.py",
     known_issue_ph30: "phones/PH30.py",
     known_issue_rc8: "ledger/RC8.py",

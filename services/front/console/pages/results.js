@@ -316,7 +316,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     !isPaired(job) && aside(whatIsCounted(job, metric)),
     caveats(release).map(({ kind, meaning }) => QUIET.includes(kind) && aside(meaning)),
     job.dimensions.length > 0 &&
-      !(release.report.coverage?.has_schema?.value >= 0.99) &&
+      (!(release.report.coverage?.has_schema?.value >= 0.99) || caveats(release).some(({ kind }) => kind === "older_apps")) &&
       aside("A sum of cohorts has only the values that this job lists. It leaves out any that the schema has gained since, and phones whose app lacks a column that the job groups by."),
     aside(
       `${covered(job, release.report)} ${canAnswer(release.report)} `,

@@ -106,7 +106,7 @@ export function figures({ value, low, high, isCount, lacksCohorts, isRate, atLea
   const [before, after] = [atLeast ? "at least " : "", lacksCohorts ? "*" : ""];
   if (isCount) {
     const [whole, below, above] = [value, value - low, high - value].map(Math.round);
-    const interval = Math.abs(above - below) <= 1 ? `± ${number(Math.max(above, below))}` : `(${number(Math.round(low))}\u00a0to\u00a0${number(Math.round(high))})`;
+    const interval = above === below ? `± ${number(above)}` : `(${number(Math.round(low))}\u00a0to\u00a0${number(Math.round(high))})`;
     return [before + number(whole + 0) + after, interval];
   }
   const scale = isRate ? 100 : 1;

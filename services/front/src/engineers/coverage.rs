@@ -13,11 +13,16 @@ use query::{
 };
 use question::{Notes, Value};
 
-use super::releases::charged;
+use super::{
+    releases::charged,
+    silent::{Cause, Silent},
+};
 use crate::api::{Coverage, Denominator};
 
 /// An older measurement says too little about who can answer.
 const FRESH_HOURS: u32 = 7 * 24;
+/// A reader fetches and checks one more release for each.
+const MAX_GROWTHS: usize = 8;
 
 /// What a release's own numbers do not say.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,12 +47,16 @@ pub struct Logged {
     /// There are none unless every day has one.
     shares: Vec<Source>,
     /// One for the end of each 28 days of the job before. A phone whose meter was wiped in them answers nothing then. Later
-    /// it answers a newer term of the measuring job, but never this job.
+    /// it answers a newer term of the measuring job, but with an older SDK never this job.
     earlier: Vec<Option<Source>>,
     /// Whether every day of the release is measured, but not all of those releases are charged yet.
     is_pending: bool,
-    /// Whether the schema is newer than the job. Apps that have the job's schema then drop the newer values that it covers.
-    has_grown: bool,
+    /// The check-ins of each day that the release touches.
+    check_ins: Vec<u64>,
+    /// One for the day before the first job of each newer schema. No app had that schema yet.
+    before_growth: Vec<Source>,
+    /// Whether an earlier job was made for a smaller schema, so that there have been apps with one.
+    follows_older_schema: bool,
 }
 
 /// A charged release of a job that measures coverage.
@@ -82,6 +91,7 @@ impl Logged {
             hourly: hourly_uploads(catalog, slots).collect(),
             is_after_outage: is_after_outage(catalog, slots),
             awaits_actions: awaits_actions(job, schema),
+            has_grown: schema.is_some_and(|it| Some(it.size()) > Notes::of(job).schema_size),
             ..Coverage::default()
         };
         let context = Context { hours_missed: missed.len() as u32, caveats, can_answer: None, coverage };
@@ -99,22 +109,29 @@ impl Logged {
         let days = whole().map(of_day).collect::<Option<Vec<_>>>();
         let touched = slots.start.day().0..slots.start.day().0 + slots.days_touched();
         let earlier = (job.slots.start.day().0 + METER_DAYS..touched.end).step_by(METER_DAYS as usize);
+        let last_before = |day: u32| latest(day, &Source::around(catalog, Day(day).slots()).0);
+        let (schemas, own) = (schemas_before(catalog, slots.end), Notes::of(job).schema_size);
+        let newer = schemas.iter().rev().take_while(|it| Some(*it.0) > own).take(MAX_GROWTHS);
         Self {
             context,
+            shares: touched
+                .clone()
+                .map(|day| latest(day, &sources))
+                .collect::<Option<_>>()
+                .unwrap_or_default(),
+            check_ins: touched.map(|day| uploads_in(catalog, Day(day).slots().within(slots))).collect(),
+            before_growth: newer.filter_map(|(_, day)| last_before(day.0.checked_sub(1)?)).collect(),
+            follows_older_schema: schemas.keys().any(|size| Some(*size) < own),
             is_pending: days.is_none() && whole().all(|day| coming.contains(&day) || of_day(day).is_some()),
-            has_grown: schema.is_some_and(|it| Some(it.size()) > Notes::of(job).schema_size),
             days: days.unwrap_or_default(),
-            shares: touched.map(|day| latest(day, &sources)).collect::<Option<_>>().unwrap_or_default(),
-            earlier: earlier
-                .map(|day| latest(day - 1, &Source::around(catalog, Day(day - 1).slots()).0))
-                .collect(),
+            earlier: earlier.map(|day| last_before(day - 1)).collect(),
         }
     }
 
     /// The releases that [`with`](Self::with) wants.
     pub fn wanted(&self) -> Vec<ReleaseEntry> {
         let sources = self.days.iter().chain(&self.shares).chain(self.earlier.iter().flatten());
-        let mut entries: Vec<_> = sources.map(|it| it.entry).collect();
+        let mut entries: Vec<_> = sources.chain(&self.before_growth).map(|it| it.entry).collect();
         entries.sort_by_key(|it| (it.slots, it.job));
         entries.dedup();
         entries
@@ -128,14 +145,36 @@ impl Logged {
         };
         let census = |source: &Source| Census::of(&source.job, release(source)?);
         let share = |source: &Source| census(source)?.share(source.uploads);
-        let Self { mut context, days, shares, earlier, is_pending, has_grown } = self;
+        let Self {
+            mut context,
+            days,
+            shares,
+            earlier,
+            is_pending,
+            check_ins,
+            before_growth,
+            follows_older_schema,
+        } = self;
         context.can_answer = least(shares.iter().map(share));
-        context.coverage.has_schema =
-            least(shares.iter().map(|it| census(it)?.share_with_schema_of(job))).filter(|_| !has_grown);
+        context.coverage.has_schema = least(shares.iter().map(|it| census(it)?.share_with_schema_of(job)));
+        let before = Vec::from_iter(before_growth.iter().filter_map(census));
+        let silent = &mut context.coverage.silent;
+        let size = Notes::of(job).schema_size.filter(|_| Caveat::depends_on_apps(job));
+        for (at, check_ins) in check_ins.into_iter().enumerate().filter(|it| it.1 > 0) {
+            let own = shares.get(at).and_then(census);
+            own.iter().for_each(|own| silent.add_skipping(Cause::Sdk, own, shares[at].uploads, check_ins));
+            if size.is_some_and(|it| !silent.add_old_apps(it, own.as_ref(), &before, check_ins)) {
+                silent.has_uncounted_apps |= follows_older_schema;
+            }
+        }
         let less =
             |left: Interval, it: &Option<Source>| Some(left.minus(coverage::ALL.minus(share(it.as_ref()?)?)));
         if !earlier.iter().try_fold(coverage::ALL, less).is_some_and(coverage::is_nearly_all) {
             context.caveats.push(Caveat::WipedMeters);
+        } else {
+            for (census, source) in earlier.iter().flatten().filter_map(|it| Some((census(it)?, it))) {
+                silent.add_skipping(Cause::App, &census, source.uploads, context.coverage.check_ins);
+            }
         }
         if is_pending || days.iter().any(|it| release(it).is_none() && !it.may_be_lost) {
             context.caveats.push(Caveat::CoveragePending);
@@ -179,6 +218,7 @@ impl Coverage {
     /// Of several releases together. A retired job's last one may share hours with its replacement's first.
     pub(super) fn sum<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let mut sum = Self { has_schema: least(parts.clone().map(|it| it.has_schema)), ..Self::default() };
+        sum.silent = Silent::sum(parts.clone().map(|it| &it.silent));
         for part in parts.clone() {
             sum.is_after_outage |= part.is_after_outage;
             let shared = part.hourly.iter().filter_map(|(hour, count)| sum.hourly.insert(*hour, *count));
@@ -207,11 +247,6 @@ impl Coverage {
         Some(Total::sum(days.collect::<Option<Vec<_>>>()?.into_iter()).interval())
     }
 
-    /// The least share that `region` had of any day's answers, if that is measured.
-    pub(super) fn share_in(&self, region: &Value) -> Option<f64> {
-        self.censuses.iter().filter_map(|it| it.share_in(region)).reduce(f64::min)
-    }
-
     fn measure(&mut self, censuses: Vec<Arc<Census>>) {
         if !censuses.is_empty() {
             (self.censuses, self.denominator) = (censuses, Denominator::PhoneDays);
@@ -229,6 +264,16 @@ impl Coverage {
         let none = (self.check_ins == 0).then(|| Total::sum([].into_iter()));
         none.or_else(|| self.censuses.first()?.of_day(region, days_ago, awaits_actions))
     }
+}
+
+/// The size of each schema that a job was made for which began before `end`, with the day on which the first such began.
+fn schemas_before(catalog: &Catalog, end: Slot) -> BTreeMap<i64, Day> {
+    let mut firsts = BTreeMap::new();
+    for job in catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.start < end) {
+        let (Some(size), day) = (Notes::of(job).schema_size, job.slots.start.day()) else { continue };
+        firsts.entry(size).and_modify(|first| *first = day.min(*first)).or_insert(day);
+    }
+    firsts
 }
 
 /// The least of some shares, if all are known.

@@ -3,6 +3,7 @@
 use query::{Caveat, Interval, coverage};
 use serde::{Deserialize, Serialize};
 
+use super::{report::Columns, silent::Cause};
 use crate::api::{Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
 
 /// Something that a row's numbers leave out, or may, and that their intervals do not cover. Its counts are then lower
@@ -36,6 +37,7 @@ impl Lack {
             // Only some rows lack these, or one column does.
             Caveat::Unlisted { .. }
             | Caveat::WithheldCohorts
+            | Caveat::SilentPhones
             | Caveat::MissingReleases { .. }
             | Caveat::PartialUploads
             | Caveat::Outgrown { .. } => None,
@@ -50,29 +52,36 @@ impl Lack {
 }
 
 impl ReleaseReport {
-    /// Gives `row` what it lacks, which is its `own` and what the caveats say, and divides its counts by its `base`.
-    pub(super) fn finish(&self, row: &mut LabelledRow, base: Option<Interval>, own: &[(Lack, bool)]) {
+    /// Gives `row` what it lacks, which is its `own`, what the caveats say and any silent phones that its intervals do not allow
+    /// for. Then divides its counts by its `base`.
+    pub(super) fn finish(
+        &self,
+        row: &mut LabelledRow,
+        columns: &Columns,
+        base: Option<Interval>,
+        own: &[(Lack, bool)],
+    ) {
+        let silent = self.coverage.silent.allowance(row, columns);
+        silent.widen(row, columns, &self.columns);
         let own = own
             .iter()
             .copied()
-            .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, self.has_many_old_apps())]);
+            .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, !silent.lacked.is_empty())]);
         let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
         row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
         row.base = base.filter(|it| it.low > 0.0 && !self.caveats.contains(&Caveat::CoveragePending));
-        let is_low = row.lacks.iter().any(|it| self.is_in_base(*it));
+        let is_low = silent.lacked.contains(&Cause::App) || row.lacks.iter().any(|it| self.is_in_base(*it));
+        let base = row.base.map(|it| match self.coverage.denominator {
+            Denominator::CheckIns => it,
+            Denominator::PhoneDays => silent.with_days(it),
+        });
         let rate = |count: Estimate| {
-            let interval = coverage::per_thousand(count.interval(), row.base?)?;
+            let interval = coverage::per_thousand(count.interval(), base?)?;
             Some(Rate { interval, at_least: count.at_least || is_low })
         };
         row.per_1000 = self.counts().filter_map(|at| rate(row.estimates[at])).collect();
         let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
-    }
-
-    /// Whether over 1% of apps surely have an older schema than the job, which reads something that they may lack.
-    fn has_many_old_apps(&self) -> bool {
-        self.caveats.contains(&Caveat::OlderApps)
-            && self.coverage.has_schema.is_some_and(coverage::is_surely_short)
     }
 
     /// Whether a base has the phones whose events the counts `lack`, so that counts for each 1,000 are too low as well.
@@ -82,9 +91,7 @@ impl ReleaseReport {
             // Phones with an older SDK skip the job that measures phone-days, too.
             Lack::Phones => {
                 let has_days = |it: &Caveat| Lack::of(it) == Some(Lack::Phones) && *it != Caveat::OlderSdks;
-                self.coverage.denominator == Denominator::CheckIns
-                    || self.caveats.iter().any(has_days)
-                    || self.has_many_old_apps()
+                self.coverage.denominator == Denominator::CheckIns || self.caveats.iter().any(has_days)
             }
             Lack::Hours | Lack::Instalments | Lack::Events => false,
         }

@@ -7,6 +7,7 @@ use query::{
 };
 use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
 
+use super::silent::Cause;
 use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
@@ -22,6 +23,8 @@ pub(crate) struct Columns {
     sources: Vec<usize>,
     /// For each of the release's columns, whether it is only a lower bound.
     is_bounded: Vec<bool>,
+    /// For each of those, the most that one upload adds to a cohort.
+    caps: Vec<u32>,
     notes: Notes,
     pub rollup: bool,
 }
@@ -76,8 +79,6 @@ pub fn label_rows(
         left_out: Vec::new(),
     };
     report.set_shares(job, can_answer);
-    let mut uploads = vec![0.0; 1 + job.dimensions.len()];
-    release.rows.iter().for_each(|row| uploads[columns.level(job, row.cohort)] += row.values[0] as f64);
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
         let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
@@ -97,10 +98,10 @@ pub fn label_rows(
         }
         report.finish(
             &mut row,
+            &columns,
             base,
             &[(Lack::Hours, hours_missed > 0), (Lack::Instalments, columns.by_day.is_some())],
         );
-        report.allow_for_silent_phones(&mut row, region.as_ref(), uploads[level], &columns);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
@@ -141,6 +142,7 @@ impl Columns {
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
+            caps: [1].into_iter().chain(job.counters.iter().map(|it| it.cap)).collect(),
             rollup: question.is_some_and(|it| it.rollup),
             notes,
         }
@@ -154,6 +156,30 @@ impl Columns {
     /// Whether the number at this place is shown, or is an operand of the job's arithmetic or clauses.
     pub(super) fn is_in_result(&self, at: usize) -> bool {
         !self.is_part(at) || self.notes.terms().flat_map(Term::nodes).any(|it| *it == Term::Count(at))
+    }
+
+    /// The places of `uploads`, and of the other counts that are in the result or that a quotient is worked out from.
+    pub(super) fn counts(&self) -> impl Iterator<Item = usize> {
+        let is_divided = |at: usize| {
+            self.formulas().any(
+                |it| matches!(*it, Formula::Ratio { numerator, denominator, .. } if numerator == at || denominator == at),
+            )
+        };
+        (0..self.caps.len()).filter(move |at| *at == 0 || self.is_in_result(*at) || is_divided(*at))
+    }
+
+    /// The most that one upload adds to the number at this place.
+    pub(super) fn cap(&self, at: usize) -> f64 {
+        self.caps[self.sources[at]].into()
+    }
+
+    /// One for each measure of a row, before the job's arithmetic.
+    pub(super) fn formulas(&self) -> impl Iterator<Item = &Formula> {
+        self.notes.measures.iter().map(|it| &it.formula)
+    }
+
+    pub(super) fn has_percentile(&self) -> bool {
+        self.formulas().any(|it| matches!(it, Formula::Percentile { .. }))
     }
 
     /// The numbers of a row of `report`, which are `estimated` from these `totals`.
@@ -228,19 +254,9 @@ impl Columns {
         self
     }
 
-    /// The estimates for each hour among a row's `measures`, each with the column that it is from.
-    pub(super) fn hourly<'a>(
-        &self,
-        measures: &'a mut [Option<Interval>],
-    ) -> impl Iterator<Item = (usize, &'a mut Option<Interval>)> {
-        self.notes.measures.iter().zip(measures).filter_map(|(measure, found)| match measure.formula {
-            Formula::Hourly { column, .. } => Some((column, found)),
-            _ => None,
-        })
-    }
-
     pub(super) fn drop_hourly(&self, row: &mut LabelledRow) {
-        self.hourly(&mut row.measures).for_each(|(_, found)| *found = None);
+        let measures = self.formulas().zip(&mut row.measures);
+        measures.filter(|it| matches!(it.0, Formula::Hourly { .. })).for_each(|(_, found)| *found = None);
     }
 
     fn described(&self, variances: &[u64]) -> Vec<Column> {
@@ -277,6 +293,10 @@ impl ReleaseReport {
         if !self.can_answer.is_some_and(coverage::is_nearly_all) {
             self.caveats.push(Caveat::OlderSdks);
         }
+        let has_any = |cause| self.coverage.silent.has_any(cause);
+        if has_any(Cause::App) || has_any(Cause::Sdk) && !self.caveats.contains(&Caveat::OlderSdks) {
+            self.caveats.push(Caveat::SilentPhones);
+        }
         if self.caveats.contains(&Caveat::DomainsOff) {
             self.can_answer = None;
         }
@@ -288,7 +308,7 @@ impl ReleaseReport {
         {
             self.caveats.push(Caveat::AfterOutage);
         }
-        if self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
+        if !self.coverage.has_grown && self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
         }
     }

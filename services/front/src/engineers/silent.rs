@@ -1,47 +1,203 @@
-//! The few phones that checked in and did not answer. No I/O.
+//! The phones that checked in and did not answer. No I/O.
 //!
-//! Under 1% of them earn no mark, but all may belong to one small cohort, and they tell no job which. So the upper end of
-//! each whole count allows for all of them. See journal/bug-an22-old-phones-in-one-cohort.md.
+//! They tell no job where they belong, so all of them may belong to any one row. A row is whole only if its intervals allow
+//! for that. Where they would then say too little, the row lacks phones. See journal/phones-that-do-not-answer.md.
 
-use question::Value;
+use std::collections::BTreeMap;
+
+use protocol::Slots;
+use query::{Interval, Total, Z_95, coverage::Census};
+use question::Formula;
 
 use super::{instalments::UNSEEN_PHONES_AT_MOST, report::Columns};
-use crate::api::{Denominator, LabelledRow, ReleaseReport};
+use crate::api::{Column, LabelledRow};
 
-impl ReleaseReport {
-    /// Raises the upper ends of `row`. Together, the rows of its level have so many `uploads`.
-    pub(super) fn allow_for_silent_phones(
-        &self,
-        row: &mut LabelledRow,
-        region: Option<&Value>,
-        uploads: f64,
-        columns: &Columns,
-    ) {
-        let (Some(answering), check_ins @ 1.0..) = (self.can_answer, self.coverage.check_ins as f64) else {
-            return;
-        };
-        let own = row.estimates[0].value.max(1) as f64;
-        let answers = |share: f64| (share * answering.value * check_ins).max(1.0);
-        let in_region = region.and_then(|it| self.coverage.share_in(it)).map(|it| own / answers(it));
-        let share_with_rows = (uploads / answers(1.0)).max(in_region.unwrap_or(0.0));
-        let with_schema = self.coverage.has_schema.map_or(1.0, |it| it.value);
-        let silent = (1.0 - answering.low * with_schema) * check_ins;
-        let more = silent * UNSEEN_PHONES_AT_MOST * share_with_rows.min(1.0) / own;
-        for (at, count) in row.estimates.iter_mut().enumerate() {
-            if !count.at_least && columns.is_in_result(at) {
-                count.high = count.high.saturating_add((more * count.value.max(0) as f64).ceil() as i64);
-            }
-        }
-        for (column, found) in columns.hourly(&mut row.measures) {
-            if let Some(found) = found.as_mut().filter(|_| !row.estimates[column].at_least) {
-                found.high += more * found.value;
-            }
-        }
-        // Only those with an old app are in the phone-days.
-        if self.coverage.denominator == Denominator::CheckIns || with_schema < 1.0 {
-            for rate in row.per_1000.iter_mut().filter(|it| !it.at_least) {
-                rate.interval.high += more * rate.interval.value.max(0.0);
-            }
+/// Standard deviations beyond which a count of phones widens intervals in full, and beyond which it may mark a row. Noise
+/// alone passes the second less than once in a million.
+const LIKELY: f64 = 3.0;
+const SURE: f64 = 5.0;
+/// A row is whole if the phones that are shown could add at most this share to each count, or the width of its interval.
+const SMALL_SHARE: f64 = 0.1;
+
+/// How many check-ins of a release or a sum did not answer its job.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Silent {
+    /// By the day of the census that measured them.
+    counts: BTreeMap<(Cause, Slots), Total>,
+    /// Whether some apps may have an older schema, and nothing measures how many.
+    pub(super) has_uncounted_apps: bool,
+}
+
+/// Why a phone does not answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Cause {
+    /// It skips the job that measures coverage too, so it has no phone-days.
+    Sdk,
+    /// It answers that job, but its app has an older schema than this one, or has wiped its meter since this one began.
+    App,
+}
+
+/// The silent phones that a row's intervals allow for, and those that the row lacks.
+pub(super) struct Allowance {
+    pub lacked: Vec<Cause>,
+    /// Each with whether they are [likely](is_likely) to be there.
+    phones: Vec<(Cause, Total, bool)>,
+}
+
+impl Silent {
+    /// Adds the share of `check_ins` that skip `census`, whose day had so many `uploads`.
+    pub(super) fn add_skipping(&mut self, cause: Cause, census: &Census, uploads: u64, check_ins: u64) {
+        if let Some(share) = census.share_skipping(uploads) {
+            self.add((cause, census.slots), share.scaled(check_ins as f64));
         }
     }
+
+    /// Adds the share of `check_ins` whose apps may be older than the schema of this `size`.
+    ///
+    /// A census counts newer apps with the older ones. So if the day's `own` shows some, those that were taken `before` the
+    /// schema grew are asked too. Apps are not downgraded, so the least of these shares is enough.
+    /// Returns whether any measured that schema or a newer one.
+    pub(super) fn add_old_apps(
+        &mut self,
+        size: i64,
+        own: Option<&Census>,
+        before: &[Census],
+        check_ins: u64,
+    ) -> bool {
+        let measured = |census: &Census| Some((census.slots, census.share_maybe_older_than(size)?));
+        let own = own.and_then(measured);
+        let least = || {
+            own.into_iter()
+                .chain(before.iter().filter_map(measured))
+                .min_by(|a, b| a.1.value.total_cmp(&b.1.value))
+        };
+        let found = own.filter(|it| !is_likely(it.1)).or_else(least);
+        found.map(|(day, share)| self.add((Cause::App, day), share.scaled(check_ins as f64))).is_some()
+    }
+
+    /// Of several releases together.
+    pub(super) fn sum<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::default();
+        for part in parts {
+            sum.has_uncounted_apps |= part.has_uncounted_apps;
+            part.counts.iter().for_each(|(key, count)| sum.add(*key, *count));
+        }
+        sum
+    }
+
+    /// Of so many `days` of events, each of which the silent phones of any of these `instalments` may have held.
+    pub(super) fn of_days<'a>(days: u32, instalments: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Self::sum(instalments);
+        let mut largest = Vec::from_iter(std::mem::take(&mut all.counts));
+        largest.sort_by(|a, b| b.1.value.total_cmp(&a.1.value));
+        for cause in [Cause::Sdk, Cause::App] {
+            all.counts.extend(largest.iter().filter(|it| it.0.0 == cause).take(days as usize).copied());
+        }
+        all
+    }
+
+    /// Whether some rows may lack phones for this `cause`.
+    pub(super) fn has_any(&self, cause: Cause) -> bool {
+        self.is_uncounted(cause) || self.phones(cause, is_shown).value > 0.0
+    }
+
+    pub(super) fn allowance(&self, row: &LabelledRow, columns: &Columns) -> Allowance {
+        let (mut lacked, mut phones) = (Vec::new(), Vec::new());
+        for cause in [Cause::Sdk, Cause::App] {
+            let shown = self.phones(cause, is_shown);
+            let is_small = |at: usize| {
+                let Interval { value, low, high } = row.estimates[at].interval();
+                shown.interval().high * columns.cap(at) <= (SMALL_SHARE * value).max(high - low)
+            };
+            let fits =
+                shown.value == 0.0 || !columns.has_percentile() && columns.counts().skip(1).all(is_small);
+            match fits && !self.is_uncounted(cause) {
+                true => phones.extend(
+                    [true, false]
+                        .map(|which| (cause, self.phones(cause, |it| is_likely(it) == which), which)),
+                ),
+                false => lacked.push(cause),
+            }
+        }
+        Allowance { lacked, phones }
+    }
+
+    fn is_uncounted(&self, cause: Cause) -> bool {
+        cause == Cause::App && self.has_uncounted_apps
+    }
+
+    fn phones(&self, cause: Cause, is_wanted: impl Fn(Total) -> bool) -> Total {
+        let those = self.counts.iter().filter(|(key, it)| key.0 == cause && is_wanted(**it));
+        Total::sum(those.map(|(_, it)| *it))
+    }
+
+    /// Counts from one census share its noise.
+    fn add(&mut self, key: (Cause, Slots), count: Total) {
+        let more = |sum: &mut Total| {
+            sum.value += count.value;
+            sum.variance = (sum.variance.sqrt() + count.variance.sqrt()).powi(2);
+        };
+        self.counts.entry(key).and_modify(more).or_insert(count);
+    }
+}
+
+impl Allowance {
+    /// Widens the intervals of the counts and measures of `row`. Its report has `described` the noise in each column.
+    pub fn widen(&self, row: &mut LabelledRow, columns: &Columns, described: &[Column]) {
+        let uploads = row.estimates[0].value.max(1) as f64;
+        let events = |at: usize| {
+            let usual = UNSEEN_PHONES_AT_MOST * row.estimates[at].value as f64 / uploads;
+            // Privacy hides any few phones, so no interval can cover those if they are far busier than the others.
+            let each =
+                |are_likely| if are_likely { columns.cap(at) } else { usual.max(1.0).min(columns.cap(at)) };
+            Total::sum(self.phones.iter().map(|(_, phones, are_likely)| phones.scaled(each(*are_likely))))
+        };
+        let events: Vec<_> = (0..row.estimates.len()).map(events).collect();
+        let count = |at: usize| row.estimates[at].value.max(1) as f64;
+        for (formula, found) in columns.formulas().zip(&mut row.measures) {
+            let Some(Interval { value, low, high }) = found else { continue };
+            match *formula {
+                Formula::Hourly { column, .. } => {
+                    *high += further(*high - *value, events[column].scaled(*value / count(column)));
+                }
+                Formula::Ratio { numerator, denominator, offset, most_per_row } => {
+                    let (least, rows) = (offset as f64, count(denominator));
+                    let most = most_per_row.map_or(f64::INFINITY, |it| least + f64::from(it));
+                    let fall = further(*value - *low, events[denominator].scaled((*value - least) / rows));
+                    let rise = further(*high - *value, events[numerator].scaled(rows.recip()));
+                    (*low, *high) = ((*low - fall).max(least.min(*low)), (*high + rise).min(most.max(*high)));
+                }
+                Formula::Percentile { .. } | Formula::Arithmetic(_) => {}
+            }
+        }
+        for at in columns.counts() {
+            let count = &mut row.estimates[at];
+            let margin =
+                (Z_95 * described[at].standard_deviation).min(count.high as f64 - count.value as f64);
+            count.high = count.high.saturating_add(further(margin, events[at]).ceil() as i64);
+        }
+    }
+
+    /// `phone_days` that allow for the phones which are not in them.
+    pub fn with_days(&self, phone_days: Interval) -> Interval {
+        let skipping = Total::sum(self.phones.iter().filter(|it| it.0 == Cause::Sdk).map(|it| it.1));
+        Interval {
+            high: phone_days.high + further(phone_days.high - phone_days.value, skipping),
+            ..phone_days
+        }
+    }
+}
+
+fn is_likely(phones: Total) -> bool {
+    phones.value > LIKELY * phones.variance.sqrt()
+}
+
+/// Whether there surely are some of these phones.
+fn is_shown(phones: Total) -> bool {
+    phones.value > SURE * phones.variance.sqrt()
+}
+
+/// How much further an end with this `margin` must reach to hold `more` too, whose noise is independent.
+fn further(margin: f64, more: Total) -> f64 {
+    (more.value + margin.hypot(Z_95 * more.variance.sqrt()) - margin.abs()).max(0.0)
 }

@@ -14,6 +14,7 @@ use super::{
     gaps::{Gaps, spanning},
     instalments::{Completion, Instalments},
     report::{Columns, noisy},
+    silent::Silent,
 };
 use crate::api::{Coverage, LabelledRow, Lack, ReleaseReport, ReleaseSummary, Selection};
 
@@ -141,6 +142,8 @@ impl Adding<'_> {
         if let Some(days) = &days {
             (report.slots, report.coverage.phone_days) = (days.slots()?, days.phone_days());
             report.hours_missed = report.hours_missed.min(report.slots.len());
+            let silent = reports.clone().map(|it| &it.coverage.silent);
+            report.coverage.silent = Silent::of_days(report.slots.days_touched(), silent);
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
             let firsts = reports.filter(|it| period.covers(it.slots));
@@ -219,8 +222,6 @@ impl Adding<'_> {
         let estimator =
             Estimator::new(job, sums.iter().map(|(labels, it)| (level(labels), it.totals.clone())));
         sums.sort_by_key(|(_, sum)| sum.cohort);
-        let mut uploads = vec![0.0; 1 + kept.len()];
-        sums.iter().for_each(|(labels, it)| uploads[level(labels)] += it.totals[0].value);
 
         let is_unlisted = |at: usize| {
             report.caveats.contains(&Caveat::Unlisted { column: job.dimensions[at].column.clone() })
@@ -258,9 +259,8 @@ impl Adding<'_> {
                 (Lack::Values, lacks_values),
                 (Lack::Instalments, !is_final),
             ];
-            report.finish(&mut row, base, &lacks);
+            report.finish(&mut row, columns, base, &lacks);
             row.allow_for(withheld, columns);
-            report.allow_for_silent_phones(&mut row, region.as_ref(), uploads[level], columns);
             if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
         }
     }

@@ -6,17 +6,19 @@ use std::{collections::BTreeMap, sync::Arc};
 use privacy::Noise;
 use protocol::{CheckedJob, CohortKey, Day, Hash, Release, Row, Slot};
 use query::{Caveat, Schema, coverage::Census};
-use question::{Question, Value};
+use question::{Notes, Question, Value};
 
+use super::super::silent::Cause;
 use crate::api::{
-    Context, Coverage, Denominator, Estimate, Export, Format, ReleaseReport, ReleaseStanding, ReleaseSummary,
-    Selection, label, sum,
+    Context, Coverage, Denominator, Estimate, Export, Format, Rate, ReleaseReport, ReleaseStanding,
+    ReleaseSummary, Selection, Silent, label, sum,
 };
 
 mod fleets;
 
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
-                                { name = 'platform', of = 'phone', from = 0, to = 1 }]";
+                                { name = 'platform', of = 'phone', from = 0, to = 1 }, \
+                                { name = 'is_blocked', of = 'warnings', from = 0, to = 1 }]";
 const FIRST_DAY: Selection = Selection { hours: None, from: None, to: Some(8 * 24) };
 
 /// Phones that do the same every day.
@@ -28,6 +30,8 @@ struct Crowd {
     warned: u64,
     /// Of each that is warned.
     warnings: usize,
+    /// How many of those it blocks.
+    blocked: usize,
     /// How many days after a day they send it.
     delay: u32,
     /// Otherwise they skip every job.
@@ -42,6 +46,7 @@ const CALM: Crowd = Crowd {
     phones: 200_000,
     warned: 12_000,
     warnings: 1,
+    blocked: 0,
     delay: 1,
     can_answer: true,
     has_old_app: false,
@@ -65,8 +70,12 @@ impl Jobs {
     }
 
     fn with(clauses: &str) -> Self {
+        Self::selecting("COUNT(*) AS n", clauses)
+    }
+
+    fn selecting(numbers: &str, clauses: &str) -> Self {
         let sql = format!(
-            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*) AS n FROM warnings {clauses}"
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {numbers} FROM warnings {clauses}"
         );
         let schema: Schema = SCHEMA.parse().unwrap();
         let jobs = [
@@ -86,15 +95,22 @@ impl Jobs {
     fn day(&self, day: Day, fleet: &[Crowd], hours_missed: u32, noise: &mut Noise) -> ReleaseReport {
         let [job, measuring] = &self.0;
         let platforms = fleet.iter().map(|it| it.platform).fold(1, i64::max);
-        let caveats =
-            Caveat::outgrown(job, &SCHEMA.replace("to = 1", &format!("to = {platforms}")).parse().unwrap());
+        let schema = SCHEMA.replacen("to = 1", &format!("to = {platforms}"), 1);
+        let caveats = Caveat::outgrown(job, &schema.parse().unwrap());
         let domains: Vec<_> = job.dimensions.iter().map(|it| it.domain.clone()).collect();
         let (check_ins, missed) =
             (fleet.iter().map(|it| it.phones).sum(), |all| all * u64::from(hours_missed) / 24);
         let census =
             Census::of(measuring, &release(measuring, day, fleet, |it| (it.phones, 1), noise)).unwrap();
         let can_answer = census.share(check_ins);
+        let mut silent = Silent::default();
+        silent.add_skipping(Cause::Sdk, &census, check_ins, check_ins);
+        if Caveat::depends_on_apps(job) {
+            assert!(silent.add_old_apps(Notes::of(job).schema_size.unwrap(), Some(&census), &[], check_ins));
+        }
         let coverage = Coverage {
+            silent,
+            has_grown: platforms > 1,
             check_ins,
             check_ins_missed: missed(check_ins),
             denominator: Denominator::PhoneDays,
@@ -150,9 +166,13 @@ fn release(
             .into_iter()
             .chain([("hours_covered", 24), (&carried, 1)])
             .chain(crowd.has_old_app.then_some(("schema_size", 0)));
-        let row = Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).collect());
+        let [allowed, blocked] = [0, 1].map(|is_blocked| {
+            let columns = columns.clone().chain([("is_blocked", is_blocked)]);
+            Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).collect())
+        });
         let (phones, each) = rows(crowd);
-        for cell in question.cells(job, std::iter::repeat_n(&row, each), &(), || 0) {
+        let rows = (0..each).map(|at| if at < crowd.blocked { &blocked } else { &allowed });
+        for cell in question.cells(job, rows, &(), || 0) {
             let sum = sums.entry(cell.cohort).or_insert(vec![0; job.columns()]);
             sum.iter_mut()
                 .zip([1].into_iter().chain(cell.counts.iter().copied()))
@@ -306,34 +326,37 @@ fn a_replaced_jobs_having_drops_no_rows_and_each_exported_day_has_its_own_headin
     assert_eq!(Vec::from_iter(found), [0, 0, 0, 0, 1, 1]);
 }
 
-/// Under 1% of phones skip every job, and they are three quarters of one cohort.
+/// Under 1% of phones skip the job, and they are three quarters of one cohort.
 #[test]
-fn a_cohorts_interval_holds_though_it_has_all_of_the_few_old_phones() {
+fn a_cohort_that_has_all_of_the_few_silent_phones_lacks_them_and_a_far_larger_one_allows_for_them() {
     let small = Crowd { region: 1, platform: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
-    let old = Crowd { phones: 6000, warned: 6000, can_answer: false, ..small };
-    // Only a region's own share of warned phones is measured.
-    for (key, warned) in [("region", 12_000), ("platform", 350_000)] {
-        let fleet = [Crowd { phones: 1_000_000, warned, ..CALM }, small, old];
+    let silent = Crowd { phones: 6000, warned: 6000, warnings: 20, ..small };
+    for (key, silent) in [
+        ("region", Crowd { can_answer: false, ..silent }),
+        ("platform", Crowd { has_old_app: true, ..silent }),
+    ] {
+        let large = Crowd { phones: 40_000_000, warned: 3_000_000, ..CALM };
+        let fleet = [large, small, silent];
+        let moved = [large, small, Crowd { region: 0, platform: 0, ..silent }];
         let [by_upload, by_day] = [key, &format!("event_date, {key}")].map(Jobs::grouped_by);
-        for seed in 0..5 {
-            let week = by_upload.week(&fleet, seed);
+        for fleet in [&fleet, &moved] {
+            let week = by_upload.week(fleet, 0);
             for (report, days) in [
                 (&week[0], 1),
                 (&by_upload.sum(&week, None, &[key], Selection::default()), 7),
-                (&by_day.sum(&by_day.week(&fleet, seed), None, &[key], FIRST_DAY), 1),
+                (&by_day.sum(&by_day.week(fleet, 0), None, &[key], FIRST_DAY), 1),
             ] {
-                let (count, truth) = with_truth(report, &fleet, days)[1];
-                assert!(!count.at_least && holds(&(count, truth)), "{key}: {count:?} for {truth}");
+                let counts = with_truth(report, fleet, days);
+                assert!(counts.iter().all(holds), "{key}: {counts:?}");
+                assert_eq!(Vec::from_iter(counts.iter().map(|it| it.0.at_least)), [false, true]);
+                assert!(report.caveats.contains(&Caveat::SilentPhones));
             }
-            assert!(week[0].rows[1].estimates[1].high < 4 * 16_000, "{:?}", week[0].rows[1]);
         }
     }
 }
 
-/// See journal/bug-an22-old-phones-in-one-cohort.md.
 #[test]
-#[should_panic(expected = "short, and unmarked")]
-fn known_issue_an22_a_cohort_holds_though_its_few_old_phones_are_warned_far_more_often_than_the_fleet() {
+fn a_cohort_holds_though_its_few_old_phones_are_warned_far_more_often_than_the_fleet() {
     let small = Crowd { platform: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
     let old = Crowd { phones: 6000, warned: 6000, can_answer: false, ..small };
     let fleet = [Crowd { phones: 1_000_000, ..CALM }, small, old];
@@ -341,15 +364,44 @@ fn known_issue_an22_a_cohort_holds_though_its_few_old_phones_are_warned_far_more
     assert!(holds(&counts[1]), "short, and unmarked");
 }
 
-/// See journal/bug-ph50-old-phones-behind-a-where.md.
 #[test]
-#[should_panic(expected = "short, and unmarked")]
-fn known_issue_ph50_a_filtered_count_holds_though_its_region_has_all_of_the_few_old_phones() {
+fn a_filtered_count_holds_though_its_region_has_all_of_the_few_old_phones() {
     let all_warned = |region, phones| Crowd { region, phones, warned: phones, warnings: 2, ..CALM };
     let fleet =
         [all_warned(0, 1_000_000), all_warned(1, 2000), Crowd { can_answer: false, ..all_warned(1, 6000) }];
     let jobs = Jobs::with("WHERE region = 1 GROUP BY platform");
-    let is_right = |fleet: &[Crowd]| holds(&with_truth(&jobs.week(fleet, 0)[0], &fleet[1..], 1)[0]);
-    assert!(is_right(&fleet.map(|it| Crowd { can_answer: true, ..it })));
-    assert!(is_right(&fleet), "short, and unmarked");
+    let count = |fleet: &[Crowd]| with_truth(&jobs.week(fleet, 0)[0], &fleet[1..], 1)[0];
+    let whole = count(&fleet.map(|it| Crowd { can_answer: true, ..it }));
+    assert!(holds(&whole) && !whole.0.at_least);
+    assert!(holds(&count(&fleet)), "short, and unmarked");
+}
+
+/// They are too few for noise to show. Only their own `uploads` is precise enough to tell.
+#[test]
+fn a_row_allows_for_the_silent_phones_that_noise_hides() {
+    let small = Crowd { platform: 1, phones: 2000, warned: 2000, ..CALM };
+    let fleet = [CALM, small, Crowd { phones: 300, warned: 300, can_answer: false, ..small }];
+    let jobs = Jobs::grouped_by("platform");
+    let weeks = (0..30).flat_map(|seed| jobs.week(&fleet, seed));
+    let uploads = Vec::from_iter(weeks.map(|report| report.rows[1].estimates[0]));
+    // If each is missed once in 20, over 30 of 210 are with a chance of under one in a million.
+    assert!(uploads.iter().filter(|it| !holds(&(**it, 2300))).count() <= 30, "{uploads:?}");
+    assert!(uploads.iter().filter(|it| !it.at_least).count() > 105);
+}
+
+#[test]
+fn no_rate_reaches_below_zero_however_little_of_a_retired_jobs_day_was_asked_for() {
+    let fleet = [CALM, Crowd { phones: 100_000, warned: 6000, delay: 2, ..CALM }];
+    let (jobs, mut rates) = (Jobs::grouped_by("event_date, region"), Vec::new());
+    for hours in 1..24 {
+        let last = [jobs.day(Day(9), &fleet, hours, &mut Noise::from_seed([1; 32]))];
+        rates.extend(
+            jobs.sum(&last, None, &["region"], Selection::default())
+                .rows
+                .into_iter()
+                .flat_map(|it| it.per_1000),
+        );
+    }
+    let holds = |it: &Rate| (0.0..=60.0).contains(&it.interval.low) && it.interval.high >= 60.0;
+    assert!(rates.len() > 12 && rates.iter().all(holds), "{rates:?}");
 }

@@ -1,6 +1,13 @@
 //! Drawn weeks, with waves, late cohorts, old SDKs and apps, a growing schema, retirements and lost hours.
 
+use query::Interval;
+
 use super::*;
+use crate::api::LabelledRow;
+
+const WEEKS: u16 = 1000;
+/// The least share of each kind of claim that must be true.
+const BAR: f64 = 0.937;
 
 /// What happens on days 8 to 14.
 struct Week {
@@ -10,15 +17,24 @@ struct Week {
     missed: Vec<Result<u32, ReleaseStanding>>,
 }
 
-/// Whether each number was marked as a lower bound, and whether what it claimed was true, by its kind.
-type Verdicts = BTreeMap<String, Vec<(bool, bool)>>;
+/// The phones of some days, each with the share of them that were asked in a release that is out.
+struct Truth {
+    crowds: Vec<(Crowd, f64)>,
+    /// The only one that the job's `WHERE` admits.
+    region: Option<i64>,
+}
+
+/// For each kind of claim, and by the week, how many were made and how many of those were false.
+#[derive(Default)]
+struct Verdicts(BTreeMap<(String, &'static str), BTreeMap<u16, [f64; 2]>>);
 
 fn drawn_fleet(below: &mut impl FnMut(u64) -> u64) -> Vec<Crowd> {
     let mut fleet = vec![CALM];
     for (region, platform) in (0..3).flat_map(|region| (0..3).map(move |it| (region, it))) {
         let warned = [300, 1000, 1000, 3000, 3000, 10_000, 10_000, 30_000][below(8) as usize];
         let warnings = [1, 1, 2, 4, 9][below(5) as usize];
-        let crowd = Crowd { region, platform, phones: warned * (1 + below(20)), warned, warnings, ..CALM };
+        let (phones, blocked) = (warned * (1 + below(20)), below(1 + warnings as u64) as usize);
+        let crowd = Crowd { region, platform, phones, warned, warnings, blocked, ..CALM };
         fleet.push(Crowd { delay: 1 + u32::from(below(6) == 0), ..crowd });
         fleet.extend(stragglers(crowd, 0, [0, 0, 100, 500][below(4) as usize]).filter(|it| it.phones > 0));
     }
@@ -32,14 +48,13 @@ impl Week {
         // Days of 7 or more never come.
         let [grows, retires, is_lost, is_partial, wave] = [21, 35, 35, 35, 10].map(&mut below);
         let like = fleet[below(fleet.len() as u64) as usize];
-        let [warned, phones] = fleet.iter().fold([0; 2], |sum, it| [sum[0] + it.warned, sum[1] + it.phones]);
-        // They are warned twice as often as the fleet. Far more often is what is left of AN22.
-        let few = Crowd { phones: 2000, warned: (4000 * warned / phones).min(2000), ..like };
+        // All are warned and in one cohort. With a wave they come near the wide cap. Those that noise hides are like their cohort.
+        let (phones, warnings) = [(300, like.warnings), (2000, 1), (2000, 15), (6000, 4)][below(4) as usize];
+        let few = Crowd { phones, warned: phones, warnings, blocked: warnings * below(2) as usize, ..like };
         fleet.extend(match below(8) {
             0 | 1 => Some(Crowd { can_answer: false, ..few }),
             2 => Some(Crowd { has_old_app: true, ..few }),
-            // Nothing measures them once the schema has grown again, which is AN25.
-            3 | 4 if grows >= 7 => Some(Crowd { has_old_app: true, phones: like.phones + 100_000, ..like }),
+            3 | 4 => Some(Crowd { has_old_app: true, phones: like.phones + 100_000, ..like }),
             _ => None,
         });
         let (region, hours) = (below(3) as i64, 1 + below(23) as u32);
@@ -62,9 +77,9 @@ impl Week {
         &self,
         jobs: &Jobs,
         fleet: impl Fn(usize) -> &'a [Crowd],
-        seed: u8,
+        noise: &mut Noise,
     ) -> (Vec<ReleaseReport>, Vec<ReleaseSummary>) {
-        let (mut out, mut not_out, noise) = (Vec::new(), Vec::new(), &mut Noise::from_seed([seed; 32]));
+        let (mut out, mut not_out) = (Vec::new(), Vec::new());
         for (at, missed) in self.missed.iter().enumerate() {
             let (day, job, share) = (Day(8 + at as u32), jobs.0[0].id(), privacy::Fraction::ONE);
             match *missed {
@@ -76,55 +91,143 @@ impl Week {
         }
         (out, not_out)
     }
-}
 
-/// Holds the counts of `report` against all the events of these `days`.
-fn judge(verdicts: &mut Verdicts, kind: &str, report: &ReleaseReport, days: &[Vec<Crowd>]) {
-    let truths = Vec::from_iter(days.iter().map(|fleet| with_truth(report, fleet, 1)));
-    let old = Vec::from_iter(days[0].iter().copied().filter(|it| it.has_old_app || !it.can_answer));
-    for (at, (count, of_old_phones)) in with_truth(report, &old, 1).into_iter().enumerate() {
-        let verdict = (count.at_least, holds(&(count, truths.iter().map(|it| it[at].1).sum())));
-        // They are few, so the others would hide their misses.
-        for kind in [kind].into_iter().chain((of_old_phones > 0).then_some("rows with old phones")) {
-            verdicts.entry(kind.into()).or_default().push(verdict);
-        }
+    fn share_asked(&self, day: usize) -> f64 {
+        self.missed[day].map_or(0.0, |hours| 1.0 - f64::from(hours) / 24.0)
+    }
+
+    /// The phones that uploaded on these `days`.
+    fn uploaded(&self, days: std::ops::Range<usize>) -> Vec<(Crowd, f64)> {
+        days.flat_map(|day| self.fleets[day].iter().map(move |it| (*it, self.share_asked(day)))).collect()
+    }
+
+    /// Those of day 7, which each sends after its delay.
+    fn dated(&self) -> Vec<(Crowd, f64)> {
+        self.fleets[0].iter().map(|it| (*it, self.share_asked(it.delay as usize - 1))).collect()
     }
 }
 
-#[test]
-fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
-    let [by_upload, by_day] = ["region, platform", "event_date, region, platform"].map(Jobs::grouped_by);
-    let (whole_week, verdicts) = (Selection { to: Some(15 * 24), ..FIRST_DAY }, &mut Verdicts::new());
-    for seed in 0..250 {
-        let mut dice = (0u8..).flat_map(|at| Hash::of(&[seed, at]).0).map(u64::from);
-        let week = Week::drawn(|end| dice.next().unwrap() % end);
-        let uploaded = week.releases(&by_upload, |day| &week.fleets[day], seed);
-        for report in &uploaded.0 {
-            judge(verdicts, "releases", report, &week.fleets[report.slots.start.day().0 as usize - 8..][..1]);
+impl Truth {
+    /// Each claim that `row` makes, and whether it is true. With them comes whether the row has silent phones.
+    fn of(&self, report: &ReleaseReport, row: &LabelledRow) -> (Vec<(&'static str, bool)>, bool) {
+        let label = |name: &str| report.dimensions.iter().position(|it| it == name).map(|at| &row.labels[at]);
+        let has = |name, value| label(name).is_none_or(|it| *it == Value::Integer(value));
+        let is_own = |it: &Crowd| {
+            has("region", it.region)
+                && has("platform", it.platform)
+                && self.region.is_none_or(|only| only == it.region)
+        };
+        let events = |it: &Crowd, each: usize| if is_own(it) { it.warned as f64 * each as f64 } else { 0.0 };
+        let all = |of: &dyn Fn(&Crowd) -> f64| self.crowds.iter().map(|(it, _)| of(it)).sum::<f64>();
+        let asked = |of: &dyn Fn(&Crowd) -> f64| {
+            self.crowds.iter().filter(|it| it.0.can_answer).map(|(it, share)| share * of(it)).sum::<f64>()
+        };
+        let warnings = |it: &Crowd| events(it, it.warnings);
+        let days = |it: &Crowd| if has("region", it.region) { it.phones as f64 } else { 0.0 };
+        let holds = |it: Interval, truth: f64| (it.low..=it.high).contains(&truth);
+
+        let count = row.estimates[1];
+        let mut claims = vec![match count.at_least {
+            true => ("at least a count", count.low as f64 <= all(&warnings)),
+            false => ("count", holds(count.interval(), all(&warnings))),
+        }];
+        if row.lacks.is_empty() {
+            let blocked = all(&|it| events(it, it.blocked));
+            let [share, allowed] = [blocked / all(&warnings), all(&warnings) - blocked];
+            claims.extend(row.measures[0].map(|it| ("quotient", holds(it, share))));
+            claims.extend(row.measures[1].map(|it| ("arithmetic", holds(it, allowed))));
         }
-        let dated = week.releases(&by_day, |_| &week.fleets[0], seed);
-        for (kind, jobs, (out, not_out), selection, days) in
-            [("sums", &by_upload, uploaded, whole_week, 7), ("days", &by_day, dated, FIRST_DAY, 1)]
-        {
-            let out = Vec::from_iter(out.iter().map(|it| (&jobs.0[0], it)));
-            for by in [&["region", "platform"][..], &["region"], &["platform"], &[]] {
-                let by = Vec::from_iter(by.iter().map(|it| it.to_string()));
-                judge(
-                    verdicts,
-                    kind,
-                    &sum(&out, &not_out, Some(&by), selection).unwrap(),
-                    &week.fleets[..days],
-                );
+        let [of_all, of_asked] =
+            [all(&warnings) / all(&days), asked(&warnings) / asked(&days)].map(|it| 1000.0 * it);
+        // In a row that lacks hours, or phones that have no phone-days, a rate is of the rest.
+        claims.extend(row.per_1000.first().map(|it| match (it.at_least, row.lacks.is_empty()) {
+            (true, _) => ("at least a rate", it.interval.low <= of_asked),
+            (false, true) => ("rate", holds(it.interval, of_all)),
+            (false, false) => ("rate of the rest", holds(it.interval, of_asked)),
+        }));
+        (claims, all(&|it| warnings(it) * f64::from(it.has_old_app || !it.can_answer)) > 0.0)
+    }
+}
+
+impl Verdicts {
+    fn judge(&mut self, week: u16, form: &str, report: &ReleaseReport, truth: &Truth) {
+        for row in &report.rows {
+            let (claims, has_silent) = truth.of(report, row);
+            // They are few, so the others would hide their misses.
+            for form in [form].into_iter().chain(has_silent.then_some("rows with silent phones")) {
+                for (claim, is_true) in &claims {
+                    let [made, wrong] =
+                        self.0.entry((form.into(), claim)).or_default().entry(week).or_default();
+                    (*made, *wrong) = (*made + 1.0, *wrong + f64::from(!is_true));
+                }
             }
         }
     }
-    assert_eq!(verdicts.len(), 4);
-    for (kind, all) in verdicts {
-        for is_marked in [false, true] {
-            let those: Vec<_> = all.iter().filter(|it| it.0 == is_marked).collect();
-            let held = those.iter().filter(|it| it.1).count() as f64 / those.len() as f64;
-            println!("{kind}, marked {is_marked}: {held:.3} of {} hold", those.len());
-            assert!(held >= 0.937 && those.len() >= all.len() / 8, "{kind}");
+}
+
+/// A week's claims share their noise, but weeks are independent. So each share is printed with its distance from the bar in
+/// standard errors, which come from the spread of the weeks.
+#[test]
+fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
+    let numbers =
+        "COUNT(*) AS n, COUNTIF(is_blocked = 1) / n AS share, n - COUNTIF(is_blocked = 1) AS allowed";
+    let [by_upload, filtered, by_day] = [
+        "GROUP BY region, platform",
+        "WHERE region = 1 GROUP BY platform",
+        "GROUP BY event_date, region, platform",
+    ]
+    .map(|clauses| Jobs::selecting(numbers, clauses));
+    let (whole_week, mut verdicts) = (Selection { to: Some(15 * 24), ..FIRST_DAY }, Verdicts::default());
+    for seed in 0..WEEKS {
+        let mut dice = (0..).flat_map(|at| Hash::of(format!("{seed} {at}").as_bytes()).0).map(u64::from);
+        let week = Week::drawn(|end| dice.next().unwrap() % end);
+        let noise = &mut Noise::from_seed(Hash::of(&seed.to_le_bytes()).0);
+        for (jobs, region) in [(&by_upload, None), (&filtered, Some(1)), (&by_day, None)] {
+            let is_dated = std::ptr::eq(jobs, &by_day);
+            let (out, not_out) =
+                week.releases(jobs, |day| &week.fleets[if is_dated { 0 } else { day }], noise);
+            for report in out.iter().filter(|_| !is_dated) {
+                let day = report.slots.start.day().0 as usize - 8;
+                verdicts.judge(
+                    seed,
+                    "releases",
+                    report,
+                    &Truth { crowds: week.uploaded(day..day + 1), region },
+                );
+            }
+            let (form, selection, crowds) = match is_dated {
+                true => ("days", FIRST_DAY, week.dated()),
+                false => ("sums", whole_week, week.uploaded(0..7)),
+            };
+            let (out, truth) =
+                (Vec::from_iter(out.iter().map(|it| (&jobs.0[0], it))), Truth { crowds, region });
+            for by in [&["platform"][..], &[], &["region", "platform"], &["region"]] {
+                let by = Vec::from_iter(by.iter().map(|it| it.to_string()));
+                if by.iter().all(|name| out[0].1.dimensions.contains(name)) {
+                    verdicts.judge(seed, form, &sum(&out, &not_out, Some(&by), selection).unwrap(), &truth);
+                }
+            }
         }
+    }
+    let mut failed = Vec::new();
+    for (kind, weeks) in &verdicts.0 {
+        let [made, wrong] = [0, 1].map(|at| weeks.values().map(|it| it[at]).sum::<f64>());
+        let held = 1.0 - wrong / made;
+        let error =
+            weeks.values().map(|[made, wrong]| (wrong - (1.0 - held) * made).powi(2)).sum::<f64>().sqrt()
+                / made;
+        println!(
+            "{kind:?}: {held:.4} of {made} in {} weeks, {:.1} errors over the bar",
+            weeks.len(),
+            (held - BAR) / error
+        );
+        failed.extend((held < BAR).then_some(kind));
+    }
+    assert!(failed.is_empty() && verdicts.0.len() == 4 * 7, "{failed:?}");
+    // Marks on everything would be true too.
+    for form in ["releases", "sums", "days"] {
+        let [whole, marked] = ["count", "at least a count"]
+            .map(|claim| verdicts.0[&(form.into(), claim)].values().map(|it| it[0]).sum::<f64>());
+        assert!(whole.min(marked) >= (whole + marked) / 8.0, "{form}: {whole} and {marked}");
     }
 }

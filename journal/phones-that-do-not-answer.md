@@ -1,0 +1,36 @@
+# Phones that do not answer
+
+## The problem
+Some phones check in and skip a job: their SDK or their schema is too old, or they were installed that day. `coverage` counts them, and nothing shows where they belong. Two fixes had guessed that, from the fleet's and the region's shares of warned phones. Each guess failed on the next fleet: [AN22](bug-an22-old-phones-in-one-cohort.md), [PH50](bug-ph50-old-phones-behind-a-where.md) and [PH54](bug-ph54-a-later-schema-takes-a-mark-off.md).
+
+## Options
+| Option | Verdict |
+|---|---|
+| A third guess, which follows the job's filter | Not built. `coverage` measures only regions |
+| Raise every upper end for all of them, at the wide cap | Reckoned. With 0.1% of 40 million silent it adds 960,000 to each row, which then says nothing |
+| Mark every row if any are shown | Not built. A thousand silent phones would mark a count of millions |
+| Allow at the wide cap even for those that noise could hide | Reckoned. It adds about 12,000 to every row of a fleet that has none |
+| **A row is whole only if its intervals allow for all of them, and otherwise it lacks phones** | Chosen |
+
+## The rule
+`silent.rs` keeps each census's count with its noise, so a sum adds the noises as independent ones.
+
+| The count is | Each phone may add to any one row |
+|---|---|
+| Over 5 standard deviations | The wide cap. If that is over a tenth of a count, and over its interval's width, the row lacks phones instead |
+| Over 3 | The wide cap |
+| Less, which is under about 420 old SDKs or 640 old apps | Three times what the row's own uploads do. If so few are far busier than that, it is [KD14](bug-kd14-a-few-very-busy-phones.md) |
+
+Quotients, estimates for each hour and counts per 1,000 are widened too, which they had not all been. The first bar was 4 standard deviations, and a healthy fleet in an existing test passed it by chance.
+
+**Old apps.** A census counts the apps whose schema differs from its own, newer ones too. So it bounds the old apps of any job whose schema is no newer. Once the log has a job for a newer schema, the census of the day before that job is asked too, since apps are not downgraded. If no census measured a new enough schema, and the log shows an older one, every row lacks phones. None of this depends on the present schema.
+A counter of older apps alone would have changed the logged job, and could not show a reader that a front hides a newer schema.
+
+## Results
+`unmarked_intervals_and_lower_bounds_hold_on_any_fleet` draws 1,000 weeks. It judges counts, quotients, arithmetic and counts per 1,000, in releases, sums and days, and apart in the rows that have silent phones. Those have up to 21 warnings each, where the test had limited them to twice the fleet's rate.
+RESULTS
+
+## What it costs
+- **Large fleets say "at least" far more often.** Over about 700 silent check-ins a day are shown, and a fleet's new installations alone can be more. The mark is true, and counts per 1,000 phone-days stay unmarked unless old apps are the cause. A counter of first days would narrow it, and `coverage` has none left.
+- WIDTH
+- A running job says "at least" while apps move to a schema for which no job has been made yet.
