@@ -7,3 +7,5 @@
 **Fix.** Any term with no released number is a weight, and its sign is worked out for each row. That is done in one place, and every format reads the result.
 
 **Test.** `a_multiple_of_a_lower_bound_is_one_unless_its_weight_may_be_negative`. **Cost:** exports of such numbers gain a column `…_at_least`.
+
+**AP71.** An independent test of `ae1dd5fa` found the mark gone in a sum over the weight's own column, which has no label to work the weight out from. Such a weight now counts as not negative if none of its branches is. The same test checks each case's sum.

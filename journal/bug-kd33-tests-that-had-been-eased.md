@@ -9,7 +9,7 @@
 |---|---|---|
 | KD33 | The tests of SG1 and SG2 were ignored | [Already restored](bug-sg1-hours-lost-after-single-restores.md). CI runs both |
 | KD34 | The tests that an outage is not released as a wave were deleted | Replaced with [the new mark](bug-h21-rates-read-high-after-an-outage.md): `the_day_after_an_outage_…`, and the unit tests of `backlog.rs`. They leave a day without uploads and stop no server, which is enough, since the mark reads only the log's closes |
-| KD35 | One fleet's intervals were allowed 6.2% for the aim's 6%, and later 6.6% | **Not restored: the aim is missed**, at 6.5%. [Narrower intervals missed waves](intervals-for-each-cohort.md). A `known_issue_` test expects the miss. The trial's ±0.2 points was of a bounded count, whose test remains, and the shipped example has its own. The bars of `answers-uneven` are still only recorded. Width is no promise |
+| KD35 | One fleet's intervals were allowed 6.2% for the aim's 6%, and later 6.6% | The bar of 6.2% [is met again](intervals-for-each-cohort.md), at 6.17%. The aim is still missed. The trial's ±0.2 points was of a bounded count, whose test remains, and the shipped example has its own. The bars of `answers-uneven` are still only recorded. Width is no promise |
 | KD36 | A phone that runs each night never fetched and checked in together | The old assertion cannot hold beside a daily check-in ([S10](bug-s10-one-run-a-day.md)), which is a known issue. `ph32_` and `s10_` demand the exact number of shared runs, and none if a phone has a spare one |
 | KD39 | 60 schedules for 120 | Already restored |
 | KD40 | The move to nodes killed no new node | **Restored**, beside the kill that had replaced it, and the test demands that it struck. The fleet had refused a fault on a group that it did not make. With `--keep` it now allows one |

@@ -46,8 +46,10 @@ For the rate, phones with over three warnings overrule 90% of them, and others 1
 | 3.2 | 1000 × 1.5 | 95.9%, 0.31 | 97.3%, 0.83 | 96.9%, 1.46 | 99.9%, 4.14 |
 | 3.2 | 20000 × 1.5 | 99.3%, 0.05 | 98.4%, 0.05 | 99.8%, 0.19 | 99.9%, 0.33 |
 
-Large cohorts lose next to nothing: on the four fleets of `defaults.rs`, their counts' half-widths went from 2.3%, 2.5%, 2.7% and 6.1% to 2.2%, 2.5%, 2.7% and 6.5%. The last had a bar of 6.2%, which is kept as a test that is expected to fail.
-**That bar is a cost of this fix.** An attempt to win it back widened the cohort's own interval only to the estimate, and not to the whole borrowed interval. It reached 6.4%, and the worst wave's counts fell from 96.8% to 95.5%, so it was not kept. Those cohorts' own wide totals allow no less.
+Large cohorts lose next to nothing: on the four fleets of `defaults.rs`, their counts' half-widths went from 2.3%, 2.5%, 2.7% and 6.1% to 2.2%, 2.5%, 2.7% and 6.5%. The last had a bar of 6.2% (KD35).
+An attempt to win it back widened the cohort's own interval only to the estimate, and not to the whole borrowed interval. It reached 6.4%, and the worst wave's counts fell from 96.8% to 95.5%, so it was not kept.
+A second attempt met it, at 6.17%. The upper end allows 1% for what the wide cap cuts unseen, so it misses less than 2.5% of the time unless that much is cut, and then the lower end does. The lower end now takes up the slack, except near the narrow total. No upper end moved.
+That spends the coverage which was spare: the worst wave of the table below holds 95.0% of the time, where it had held 96.8%.
 Small calm cohorts pay: a count's upper end is about 2,700 above it at epsilon 1, however small it is, and a rate's interval is up to three times as wide. No estimate changed.
 
 `±` with the upper margin would now reach far below zero, so tables give a lopsided interval by its ends.

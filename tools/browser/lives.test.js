@@ -29,7 +29,7 @@ on("first day", "a job opens on its rate, a rounded number keeps its decimals, a
   await open(page, "shares");
   await see(title(page), /^share in/i);
   await open(page, "shares", { count: "rounded" });
-  assert.match(await page.locator(".breakdown").innerText(), /0\.6 \(.*0\.8 \(.*\+0\.2 \(/s);
+  assert.match(await page.locator(".breakdown").innerText(), /0\.60 \(.*0\.80 \(.*\+0\.20 \(/s);
   await open(page, "shares", { count: "hourly" });
   await see(page, "These are worked out from counts");
   for (const [label, expected] of [["warned per 1000", [1200, 1500]], ["warned per 1,000 check-ins", [200, 500]]]) {

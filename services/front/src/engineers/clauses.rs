@@ -59,8 +59,10 @@ impl ReleaseReport {
                 count: &|_| None,
                 measure: &|_| None,
             };
-            let is_not_negative =
-                |it: &Term| !is_summed(&it) && weights.work_out(it).is_some_and(|it| it.value >= 0.0);
+            let is_not_negative = |it: &Term| match is_summed(&it) {
+                true => matches!(it, Term::Label(expr) if is_never_negative(expr)),
+                false => weights.work_out(it).is_some_and(|it| it.value >= 0.0),
+            };
             let is_low = |at: &usize| match &self.measures[*at].formula {
                 Formula::Hourly { column, .. } => is_cut(column),
                 Formula::Arithmetic(term) => {
@@ -107,6 +109,18 @@ impl ReleaseReport {
         let largest = Order { term: Some(Term::Count(0)), is_descending: true, ..Order::default() };
         let unsaid = (notes.order.is_empty() && notes.limit.is_some()).then_some(largest);
         notes.order.iter().cloned().chain(unsaid).filter_map(|it| Some((term(&it)?, it))).collect()
+    }
+}
+
+/// Whatever the cohort is.
+fn is_never_negative(weight: &Expr) -> bool {
+    match weight {
+        Expr::Value(value) => matches!(value, Value::Integer(0..)),
+        Expr::Case(cases) => cases.iter().all(|(_, it)| is_never_negative(it)),
+        Expr::Column(_) | Expr::First(..) => false,
+        Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) | Expr::Clamp(..) => {
+            true
+        }
     }
 }
 

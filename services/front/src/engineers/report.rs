@@ -450,8 +450,10 @@ mod tests {
             let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
             let rows = [0, 3].map(|at: u64| Row { cohort: at.into(), values: vec![400, 600] }).into();
             let release = Release { salt: Hash::default(), job: job.id(), slots: Day(0).slots(), rows };
-            let rows = label(&job, &domains, &release, Hash::default(), Context::default()).unwrap().rows;
-            assert_eq!([0, 1].map(|at| rows[at].measures_at_least == [0]), expected, "{number}");
+            let report = label(&job, &domains, &release, Hash::default(), Context::default()).unwrap();
+            assert_eq!([0, 1].map(|at| report.rows[at].measures_at_least == [0]), expected, "{number}");
+            let sum = crate::api::sum(&[(&job, &report)], &[], Some(&[]), Default::default()).unwrap();
+            assert_eq!(sum.rows[0].measures_at_least == [0], expected == [true; 2], "the sum of {number}");
         }
     }
 
