@@ -33,6 +33,5 @@ macro_rules! known_issues {
 }
 
 known_issues! {
-    known_issue_ap8: "apps/AP8.py",
     known_issue_d26: "ledger/D26.py",
 }
