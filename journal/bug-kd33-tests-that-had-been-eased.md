@@ -9,7 +9,7 @@
 |---|---|---|
 | KD33 | The tests of SG1 and SG2 were ignored | [Already restored](bug-sg1-hours-lost-after-single-restores.md). CI runs both |
 | KD34 | The tests that an outage is not released as a wave were deleted | Replaced with [the new mark](bug-h21-rates-read-high-after-an-outage.md): `the_day_after_an_outage_…`, and the unit tests of `backlog.rs`. They leave a day without uploads and stop no server, which is enough, since the mark reads only the log's closes |
-| KD35 | One fleet's intervals were allowed 6.2% for the aim's 6%, and later 6.6% | **Not restored: the aim is missed**, at 6.5%. [Narrower intervals missed waves](intervals-for-each-cohort.md). A `known_issue_` test expects the miss. The trial's ±0.2 points was of a bounded count, whose test remains, and the shipped example has its own. The bars of `answers-uneven` are still only recorded. Width is no promise |
+| KD35 | One fleet's intervals were allowed 6.2% for the aim's 6%, and later 6.6% | The bar of 6.2% [is met again](intervals-for-each-cohort.md), at 6.17%. The aim is still missed. The trial's ±0.2 points was of a bounded count, whose test remains, and the shipped example has its own. The bars of `answers-uneven` are still only recorded. Width is no promise |
 | KD36 | A phone that runs each night never fetched and checked in together | The old assertion cannot hold beside a daily check-in ([S10](bug-s10-one-run-a-day.md)), which is a known issue. `ph32_` and `s10_` demand the exact number of shared runs, and none if a phone has a spare one |
 | KD39 | 60 schedules for 120 | Already restored |
 | KD40 | The move to nodes killed no new node | **Restored**, beside the kill that had replaced it, and the test demands that it struck. The fleet had refused a fault on a group that it did not make. With `--keep` it now allows one |
@@ -32,3 +32,14 @@
 | The upgrade from 0.1 excuses failing probes | The old assertion is wrong now. Probes fail while the fronts run 0.1, and since [OP1](bug-op1-probes-failed-unseen.md) `tally status` says so. Any other cause still fails the step, and once the front has restarted it must pass outright |
 
 **Cost.** About five more minutes of tests on four cores.
+
+## Up to `ae1dd5fa`
+Someone who had changed none of them read each change against the test that it replaced. Those that are not named here are as strict.
+
+| Test | Verdict |
+|---|---|
+| `k5_…` no longer played a good disk that never returns | **Restored**, as `k5_a_rollback_of_two_disks_is_reported_if_the_third_is_declared_lost` |
+| `jn9_…` waited six days longer to remove a triple, and demanded nothing meanwhile | **Restored.** It demands the refusal on the last of those days |
+| `unmarked_intervals_…` limits how often old phones are warned | That case is new. The old ones have the same bar and more seeds, and AN22's test has the rest |
+| `agreement.test.js` lets `±` stand for ends that differ by one | Right: a count's ends are rounded outwards, and the further one must be shown exactly |
+| `ph33_…` lets a second run read a view | The old assertion was AP53's cause. It now demands the rest, and one upload a day for a month |
