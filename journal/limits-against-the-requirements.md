@@ -42,7 +42,7 @@ Each was settled by the stronger statement, if the code keeps it.
 | 2 | Probes and the gateway | The stronger: `sending::both_ways` demands both answers |
 | 3 | Phones that run once a day | The stronger: they check in daily (`ph32_`). Tokens outlast a reinstall only with a vault, since nothing else survives it |
 | 4 | The configuration's format | 2 |
-| 5 | Charged numbers that were lost | The stronger: the release ends as `lost` on both cores. Nodes log that themselves, and Raft groups need `tally release give-up` |
+| 5 | Charged numbers that were lost | The stronger: the release ends as `lost` on both cores. Both need `tally release give-up` |
 | 6 | Stock witnesses beside ours | The weaker: `check_counts` refuses a mix. The one test of a mix shows only that the protocol is the same |
 | 7 | 95% intervals | The stronger, over all cohorts: 97% to 99% hold. In large cohorts under a power law 89% do, which is an open bug, and no lower promise |
 | 8 | An upload to a retired build | The stronger: a phone keeps it until it has a verdict. Its loss was the bug JO3 |
