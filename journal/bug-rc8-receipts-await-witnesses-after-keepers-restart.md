@@ -45,7 +45,7 @@ The ledger [dates a lost seal](bug-rc11-a-fast-clock-dates-a-lost-seal.md) by a 
 
 **Cost.** One more round trip to two keepers, for each writer and each restart. Keepers of earlier releases clear nobody.
 
-**Where receipts still wait for the ledger.** Three keepers restart together; or a node restarts after three have, though its mates then go on; or a keeper returns that the segment never named, and another stops.
+**Where receipts still wait for the ledger.** Three keepers restart together, or [between two of an idle writer's probes](bug-nd70-nd71-rc70-three-rests.md); or a node restarts after three have, though its mates then go on; or a keeper returns that the segment never named, and another stops.
 In the first two, no running process can show that the disks lack no fence. Two copies of one keeper that run at once count as a bad keeper, as they do for every other register.
 
 Nodes that restart 0.3 s apart beside a dead one, with the ledger down, also wait. That is the rule that [a peer must be running](../docs/segments.md#from-an-upload-to-its-receipt), since only a running enclave can give another the time.

@@ -34,4 +34,5 @@ macro_rules! known_issues {
 
 known_issues! {
     known_issue_d26: "ledger/D26.py",
+    known_issue_nd70: "ledger/ND70.py",
 }

@@ -55,35 +55,58 @@ fn without_any_copy_of_its_settings_it_waits_for_the_operators_word() {
     });
 }
 
+/// Has the ledger hear of an old copy, and leaves the front stopped, with the newer one on its disk.
+fn after_an_old_copy(old: &Fixture) -> Cluster {
+    let deployment = old.site.deployment();
+    let path = deployment.machine("front-1").path().join("data/front");
+    let folder = || platform::DataFolder::claim(&path, &deployment.trust().unwrap().deployment).unwrap();
+    let newer = folder().load("directory").unwrap().unwrap();
+    // As the front held it before any token was made.
+    let ledger: ledger::Config =
+        deployment::read_toml(&deployment.machine("ledger-1").config(Role::Ledger)).unwrap();
+    let key = Hash::of_parts(&[b"tally directory copies v1\n", ledger.peer_seed.bytes()]);
+    let mut copies: Vec<(Directory, Vec<u8>)> = decode(&newer).unwrap();
+    for (directory, tag) in &mut copies {
+        let mut fields = serde_json::json!(directory);
+        fields["tokens"] = serde_json::json!({});
+        *directory = serde_json::from_str(&fields.to_string()).unwrap();
+        *tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.0), &encode(&*directory)).as_ref().into();
+    }
+    folder().store("directory", &encode(&copies)).unwrap();
+
+    let cluster = lose_the_ledgers_disks(old);
+    let front = cluster.process("front-1").unwrap();
+    front.start().unwrap();
+    until_status_blames(&old.site, &[ledger::AWAITS_EVERY_FRONT]);
+    front.kill();
+    old.site.fails("refill-ledger", "front-1 may have the newest");
+    folder().store("directory", &newer).unwrap();
+    cluster
+}
+
 #[test]
 fn rs3_a_fronts_old_copy_is_not_imported_while_a_newer_one_may_come() {
     with_fixture(|old| {
-        let deployment = old.site.deployment();
-        let path = deployment.machine("front-1").path().join("data/front");
-        let folder = || platform::DataFolder::claim(&path, &deployment.trust().unwrap().deployment).unwrap();
-        let newer = folder().load("directory").unwrap().unwrap();
-        // As the front held it before any token was made.
-        let ledger: ledger::Config =
-            deployment::read_toml(&deployment.machine("ledger-1").config(Role::Ledger)).unwrap();
-        let key = Hash::of_parts(&[b"tally directory copies v1\n", ledger.peer_seed.bytes()]);
-        let mut copies: Vec<(Directory, Vec<u8>)> = decode(&newer).unwrap();
-        for (directory, tag) in &mut copies {
-            let mut fields = serde_json::json!(directory);
-            fields["tokens"] = serde_json::json!({});
-            *directory = serde_json::from_str(&fields.to_string()).unwrap();
-            *tag =
-                hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.0), &encode(&*directory)).as_ref().into();
-        }
-        folder().store("directory", &encode(&copies)).unwrap();
-
-        let cluster = lose_the_ledgers_disks(old);
-        let front = cluster.process("front-1").unwrap();
-        front.start().unwrap();
-        until_status_blames(&old.site, &[ledger::AWAITS_EVERY_FRONT]);
-        front.kill();
-        old.site.fails("refill-ledger", "front-1 may have the newest");
-        folder().store("directory", &newer).unwrap();
+        let cluster = after_an_old_copy(old);
         start_the_fronts_and_go_on(old, &cluster);
         eventually(|| old.site.run(&format!("schema show --token {}", old.token("kept"))));
+    });
+}
+
+#[test]
+fn known_issue_nd71_the_newer_copy_of_a_front_that_is_cut_off_from_the_ledger_is_ignored() {
+    with_fixture(|old| {
+        let cluster = after_an_old_copy(old);
+        let moves = old.site.deployment().machine("front-1").path().join(transport::MOVES_FILE);
+        let ledgers = cluster.with_role(Role::Ledger).map(|it| it.node().address(deployment::Service::Main));
+        fs::write(&moves, String::from_iter(ledgers.map(|it| format!("{it} 127.0.0.1:1\n")))).unwrap();
+        start_the_fronts_and_go_on(old, &cluster);
+        old.json("config show");
+        fs::write(&moves, "").unwrap();
+        // This test runs itself again, so it asserts the wrong outcome in place of `should_panic`.
+        eventually(|| match old.site.run(&format!("schema show --token {}", old.token("kept"))) {
+            Err(said) if said.contains("does not know that token") => Ok(()),
+            said => Err(format!("{said:?}")),
+        });
     });
 }
