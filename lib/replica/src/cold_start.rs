@@ -289,10 +289,10 @@ impl Report {
     /// Within a generation, the log that got further has all that this disk helped to commit. A copy of the group that inherits
     /// another entry commits it after all, but gives a receipt only for a later vital one.
     fn adds_nothing_to(&self, history: &Lineage) -> bool {
-        let end_of =
-            |at: Position| self.history().ends().filter(|end| end.generation == at.generation).last();
-        self.last_evidence()
-            .is_some_and(|at| history.holds(at) || end_of(at).is_some_and(|end| history.reaches(end)))
+        let end_from = |at: Position| {
+            self.history().ends().filter(|end| end.generation == at.generation).fold(at, Position::max)
+        };
+        self.last_evidence().is_some_and(|at| history.holds(at) || history.reaches(end_from(at)))
     }
 
     fn has_an_alarm_outside(&self, history: &Lineage) -> bool {
