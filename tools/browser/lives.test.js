@@ -131,7 +131,7 @@ on("last day", "a job that renews itself says so, with the cost of all its terms
 });
 
 on("last day", "once coverage is retired, rates by the check-in share no chart with rates by the phone-day", async (page) => {
-  for (const [day, unit, count] of [[1, "phone-days", 2], [4, "check-ins", 3]]) {
+  for (const [day, unit, count] of [[1, "phone-days", 4], [4, "check-ins", 1]]) {
     await open(page, "regions", { "where.region": "BR", at: START + 24 * day });
     await see(title(page), `per 1,000 ${unit}`);
     await see(page.locator(".legend"), "other denominator");

@@ -120,7 +120,7 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
     watching.await.unwrap();
 
     check_in(&stage, 2, daily).await;
-    for name in ["weekly", "dated", "coverage"] {
+    for name in ["weekly", "dated"] {
         retire(name).await;
     }
     browse("retired").await.unwrap();
@@ -131,6 +131,7 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
         end(&stage, day - 1).await;
         check_in(&stage, day, job).await;
     }
+    retire("coverage").await;
     end(&stage, 4).await;
     browse("last day").await.unwrap();
 }

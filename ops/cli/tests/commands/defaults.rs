@@ -268,7 +268,8 @@ async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases
 
     let table = stage.site.ok("release sum did --by platform");
     assert!(
-        has_row(&table, "ios at least 160 ± 0 at least 1280 ±") && table.contains("sum of 2 release(s)"),
+        has_row(&table, "ios at least 160 ± 0 at least 1280 (1037 to 1536)")
+            && table.contains("sum of 2 release(s)"),
         "{table}"
     );
     let whole: ReleaseReport =

@@ -61,7 +61,11 @@ impl ReleaseReport {
         base: Option<Interval>,
         own: &[(Lack, bool)],
     ) {
-        let silent = self.coverage.silent.allowance(row, columns);
+        let mut silent = self.coverage.silent.allowance(row, columns);
+        if self.caveats.iter().any(|it| Lack::of(it) == Some(Lack::Phones)) {
+            // Its intervals are for the phones that answered.
+            silent.allowed.clear();
+        }
         silent.widen(row, columns, &self.columns);
         let own = own
             .iter()

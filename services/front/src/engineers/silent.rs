@@ -41,7 +41,7 @@ pub(super) enum Cause {
 pub(super) struct Allowance {
     pub lacked: Vec<Cause>,
     /// Each with whether they are [likely](is_likely) to be there.
-    phones: Vec<(Cause, Total, bool)>,
+    pub allowed: Vec<(Cause, Total, bool)>,
 }
 
 impl Silent {
@@ -102,7 +102,7 @@ impl Silent {
     }
 
     pub(super) fn allowance(&self, row: &LabelledRow, columns: &Columns) -> Allowance {
-        let (mut lacked, mut phones) = (Vec::new(), Vec::new());
+        let (mut lacked, mut allowed) = (Vec::new(), Vec::new());
         for cause in [Cause::Sdk, Cause::App] {
             let shown = self.phones(cause, is_shown);
             let is_small = |at: usize| {
@@ -112,14 +112,14 @@ impl Silent {
             let fits =
                 shown.value == 0.0 || !columns.has_percentile() && columns.counts().skip(1).all(is_small);
             match fits && !self.is_uncounted(cause) {
-                true => phones.extend(
+                true => allowed.extend(
                     [true, false]
                         .map(|which| (cause, self.phones(cause, |it| is_likely(it) == which), which)),
                 ),
                 false => lacked.push(cause),
             }
         }
-        Allowance { lacked, phones }
+        Allowance { lacked, allowed }
     }
 
     fn is_uncounted(&self, cause: Cause) -> bool {
@@ -150,7 +150,7 @@ impl Allowance {
             // Privacy hides any few phones, so no interval can cover those if they are far busier than the others.
             let each =
                 |are_likely| if are_likely { columns.cap(at) } else { usual.max(1.0).min(columns.cap(at)) };
-            Total::sum(self.phones.iter().map(|(_, phones, are_likely)| phones.scaled(each(*are_likely))))
+            Total::sum(self.allowed.iter().map(|(_, phones, are_likely)| phones.scaled(each(*are_likely))))
         };
         let events: Vec<_> = (0..row.estimates.len()).map(events).collect();
         let count = |at: usize| row.estimates[at].value.max(1) as f64;
@@ -180,7 +180,7 @@ impl Allowance {
 
     /// `phone_days` that allow for the phones which are not in them.
     pub fn with_days(&self, phone_days: Interval) -> Interval {
-        let skipping = Total::sum(self.phones.iter().filter(|it| it.0 == Cause::Sdk).map(|it| it.1));
+        let skipping = Total::sum(self.allowed.iter().filter(|it| it.0 == Cause::Sdk).map(|it| it.1));
         Interval {
             high: phone_days.high + further(phone_days.high - phone_days.value, skipping),
             ..phone_days
