@@ -627,6 +627,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP55: a new role dropped the provider's keys](bug-ap55-a-new-role-dropped-the-providers-keys.md)
 - [AP56: a multiple of a lower bound lost its "at least"](bug-ap56-a-multiple-lost-its-mark.md)
 - [AP6: a change of directory lost rows and an opt-out](bug-ap6-a-relative-folder.md)
+- [AP72: a late action counts in `uploads` again](bug-ap72-a-late-action-counts-in-uploads.md)
 - [AP8: phones that never answer a long job again were counted as able to](bug-ap8-wiped-phones-in-a-long-job.md)
 - [AP9, PH9: an opt-out could be forgotten, or forged by damage](bug-ap9-consent-was-a-files-length.md)
 - [CI1, FL2: lucky noise showed that all phones can answer](bug-ci1-lucky-noise-showed-that-all-phones-can-answer.md)

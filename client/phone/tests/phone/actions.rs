@@ -311,3 +311,19 @@ fn ph55_counted_warnings_make_way_for_the_names_of_20_000_fresh_ones_and_no_more
         assert_eq!(counts(&mut world, &mut phone), [1], "{burst}");
     }
 }
+
+/// An aggregator adds 1 to `uploads` for each cell. See journal/bug-ap72-a-late-action-counts-in-uploads.md.
+#[test]
+#[should_panic(expected = "it is in uploads twice")]
+fn known_issue_ap72_a_phone_that_was_warned_on_one_day_is_in_uploads_once() {
+    let mut world = World::new([with_action("reported")]);
+    let mut phone = world.phone();
+    let ids = phone.record_events(vec![Event::from(warning(1)).at(world.time - 4 * HOUR); 2]).unwrap();
+    let cells = ids.into_iter().map(|id| {
+        phone.record_action(id, Action::Reported).unwrap();
+        let cells = world.collect(&mut phone)[0].len();
+        world.pass(24);
+        cells
+    });
+    assert_eq!(cells.sum::<usize>(), 1, "it is in uploads twice");
+}
