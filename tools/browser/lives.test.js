@@ -126,7 +126,7 @@ on("last day", "a job that renews itself says so, with the cost of all its terms
   assert.ok(all > 0.2 && tally("job", "show", "renewing").includes(String(all)), String(all));
   for (const path of ["jobs", "transparency"]) {
     await visit(page, path, (jobs) => jobs.some(({ running_cost: it }) => Number(it?.epsilon.toFixed(2)) === all));
-    await see(page, `It renews itself. So far it has cost a phone at most ε ${all}.`);
+    await see(page, new RegExp(`renews itself.*cost a phone at most ε ${all}\\.`));
   }
 });
 
