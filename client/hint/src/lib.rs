@@ -57,7 +57,8 @@ impl Conflict {
 
     /// `None` for any other body, such as a signature.
     pub fn parse(body: &[u8]) -> Option<Self> {
-        serde_json::from_slice(body).ok()
+        // From text, whose parser apps carry already.
+        serde_json::from_str(str::from_utf8(body).ok()?).ok()
     }
 
     /// A whole problem document (RFC 9457).
