@@ -8,6 +8,6 @@
 
 **Fix.** Room is reckoned after every file. Once the old model is gone, the new one may use the 4 MiB that are kept spare, so that no rounding leaves the app with neither. An empty file notes each version that the app has asked for by its number, and the daily work deletes none of those while it is offered. `updateModel` still may.
 
-**Test.** `ap16b_`, which failed without the fix, and `ap70_`, in `sdk`.
+**Test.** `ap16b_` and `ap70_` in `sdk`, which both failed without the fix.
 
 **Cost.** A phone that has room only for the version that its app asks for downloads the newest in vain once a day, as it did before AP16's fix. So the operator can tell that the app has asked, and an app must not first ask because of a link.

@@ -15,3 +15,16 @@
 ## Why the rest cannot be fixed for logged jobs
 Take two phones whose users have done nothing for three hours. One reports the warning a day later. The job's definition has both send it as `none` in their next upload, and that release never changes (P2).
 Later uploads can only add, so no sum of releases can move the warning to another cohort, or lower `none`. A longer wait, or a counter for what is taken back, would be another job. `known_issue_kd3_` shows it.
+
+## Two attempts
+Both are on the branch `wip-phones`, where the variable `TRY` picks one. 240 phones each had one warning, and checked in daily. 72 users reported it at once, and 24 after two days. The job grouped by `action`.
+
+| Design | `none` | `reported` | Both | Mean wait for a count |
+|---|---|---|---|---|
+| The truth | 144 | 96 | 240 | |
+| As it is | 168 | 72 | 240 | 15 h |
+| `add`: a late action also counts in its new cohort | 168 | 96 | 264 | 19 h |
+| `wait`: the job waits for the whole week in which the user may act | 144 | 96 | 240 | 180 h |
+
+The first counts a warning twice. The second is exact, but totals are promised within hours, and a job by `event_date` has no eighth day. A release is final and its counts cannot be negative, so any design that counts a warning before its last action has one of the first two errors.
+The only way out is a second counter for what is taken back, in new jobs. It would need new phones, a compiler and a front that subtract, and it adds that counter's noise to each count. We did not build it.

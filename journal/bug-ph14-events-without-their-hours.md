@@ -21,3 +21,5 @@ We tried to work the backlog out from the hours that are owed. That is wrong by 
 **Test.** `ph14_each_upload_` in `phone`. Without the fix, its first upload had 20 warnings for 8 days.
 
 **Cost, and what is left.** After a wait of 20 days, the oldest events come two days later. A phone that runs daily and never uploads within eight days still has more events than hours (PH14b), since logged jobs take only 192.
+
+No phone can mend that. With one upload in nine days, and at most eight days' hours in each, either some events are never sent or some upload has more events than hours. Only a job with a higher cap could, at the price of more noise on every phone-day.

@@ -23,3 +23,5 @@ A reader takes what the parity has beyond the pages that it found, and believes 
 **Test.** `ph51_on_a_full_disk_` in `phone` zeroes each block in turn as the log fills. It found 114 warnings of 115 with spares.
 
 **Cost.** The log has 63 blocks for pages, not 64. After a power cut between a call's two writes, the log is unprotected until the next call. PH52 is [fixed apart](a-hint-in-place-of-trials.md).
+
+**Timed.** 1,500 warnings were each recorded and flushed through the Python SDK, on ext4, on 32 cores with a load of 115. With parity that took 5.1 ms at the median, 16 ms at the 99th percentile and 25 ms at most. With spares it took 4.0, 12 and 27 ms. A task waits 400 ms. No phone's flash was timed.

@@ -59,3 +59,14 @@ Two designs would end the match, and neither is the phone's alone. We built neit
 In [the timetable's redesign](a-timetable-that-guesses-nothing.md) we tried again to skip that check-in. It made jobs on check-ins wrong, so runs are still shared.
 
 A later upload cannot make up for it: a job on `check_ins` takes one row from an upload, and its noise is drawn for that. So a phone with one run a day must share a run, or be missing from a day's count. `known_issue_s10_` shows the shared run.
+
+## A second attempt to skip the check-in
+The first gave the fetch a run when 7 to 10 days were left, so all skips fell on four days. On the branch `wip-phones`, `TRY=skip` gives it the run of the token's own due day, which is drawn from 13. 52 phones ran once a day for 33 days, and one ran weekly.
+
+| | Shared runs | Uploads on a day, of 52 | Warnings missing | Uploads in 16 weekly runs |
+|---|---|---|---|---|
+| As it is | 104 | 52 on every day | 0 | 16 |
+| `skip` | 0 | 44 to 51 on 26 days, and 52 on six | 0 | 9 |
+
+Events and phone-days are counted rightly from the next upload. But jobs on `check_ins` are a thirteenth short of such phones on 13 days of 16, with no mark, and weekly phones lose almost half of their uploads, and with them days by `event_date`.
+If every run has an upload, and some run names the account, then one run has both. So the phone alone must choose between the shared run and the missing row. We kept the shared run, which breaks no stated promise. A relay that held the upload for half an hour could give both, and is still unbuilt.

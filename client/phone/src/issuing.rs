@@ -127,7 +127,7 @@ impl<S: Storage> Phone<S> {
                 continue;
             };
             refused.extend(drawn);
-            if let Some((secret, blinding)) = conflict.hint.and_then(|it| self.hinted(it, earlier, key, run))
+            if let Some((blinding, secret)) = conflict.hint.and_then(|it| self.hinted(it, earlier, key, run))
             {
                 *progress = Progress::Asked(blinding.clone());
                 recovery.iter_mut().for_each(|own| own.set_secret(run, &secret.bytes));
@@ -150,10 +150,14 @@ impl<S: Storage> Phone<S> {
         secrets: Vec<Secret>,
         key: &IssuerKey,
         run: Day,
-    ) -> Option<(Secret, Blinding)> {
+    ) -> Option<(Blinding, Secret)> {
+        let is_named =
+            |it: &Blinding| TokenRequest::parse(&it.request()).is_ok_and(|it| hint.names(&it.blinded));
         secrets.into_iter().find_map(|secret| {
-            let blinding = self.blinding(&secret.bytes, key, run).ok()?;
-            hint.names(&TokenRequest::parse(&blinding.request()).ok()?.blinded).then_some((secret, blinding))
+            // The request may be from before the app named its accounts.
+            let unnamed = || Blinding::derive(&secret.bytes, key, self.config.digest(), run).filter(is_named);
+            let blinding = self.blinding(&secret.bytes, key, run).ok().filter(is_named);
+            Some((blinding.or_else(|| self.account.and_then(|_| unnamed()))?, secret))
         })
     }
 

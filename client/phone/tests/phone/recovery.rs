@@ -446,3 +446,23 @@ fn ph52_a_request_that_got_no_answer_is_sent_again_only_for_its_own_named_accoun
     fetch(&mut alices, &mut app).expect("hers was signed, and the phone finds it again");
     assert!(are_apart(&alices, &bobs));
 }
+
+#[test]
+fn ph70_a_token_that_was_fetched_before_the_app_named_its_account_is_recovered() {
+    let mut world = with_long_runs([]);
+    let mut app = install(&world, &Vault::default());
+    fetch(&mut world, &mut app).unwrap();
+    app.name_account("alice");
+    app.opt_out().and_then(|()| app.opt_in()).unwrap();
+    fetch(&mut world, &mut app).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "two accounts sent one request")]
+fn known_issue_ph71_a_request_that_got_no_answer_is_not_sent_for_the_next_unnamed_account() {
+    let mut alices = with_long_runs([]);
+    let (mut bobs, mut app) = (alices.clone(), install(&alices, &Vault::default()));
+    alices.fetch_tokens_via(&mut app, crate::world::drop_tokens).unwrap_err();
+    fetch(&mut bobs, &mut app).unwrap();
+    assert!(are_apart(&alices, &bobs), "two accounts sent one request");
+}
