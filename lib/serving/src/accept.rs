@@ -14,6 +14,7 @@ use rustix::{
     io::Errno,
     net::{SocketFlags, accept_with, listen, sockopt::set_tcp_quickack},
 };
+use socket2::SockRef;
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
@@ -30,6 +31,9 @@ const HANDFULS_PER_ROUND: usize = 8;
 /// The kernel's queue, for each thread, while refusals hold up accepting. In a longer one, callers would give up before
 /// their turn. At other times it is as long as the system allows, so that it holds all who come during a stall.
 const QUEUE_WHILE_PACED: i32 = 128;
+/// What the kernel takes of an answer beyond what the line has room for. Timeouts go by our writes, so with megabytes
+/// in the kernel, a caller on a slow line would seem to have fallen silent.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 /// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
 /// It does not ask the kernel for a caller's address.
@@ -41,6 +45,7 @@ pub(crate) async fn accept(
 ) -> io::Result<Infallible> {
     // Accepted sockets inherit this. All that a caller sends is soon answered, and the answer carries the acknowledgement.
     set_tcp_quickack(&listener, false)?;
+    SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     let shared = Arc::new((Mutex::new(Connections::of(&listener, limits)), start));
     let connections = || shared.0.lock().expect("no holder panics");
     let memory = connections().memory();

@@ -53,7 +53,7 @@ struct Lag {
     looked: Option<Stopwatch>,
     catching_up_until: Option<Instant>,
     /// At the last look. Only a thread that was keeping up has stalls: overload makes gaps and silences of its own, and
-    /// each would let in the work that makes the next. See `journal/overload-that-ends.md`.
+    /// each would let in the work that makes the next. See `journal/bug-kd4-overload-passed-for-a-stall.md`.
     was_behind: bool,
     valve: Valve,
 }

@@ -54,10 +54,14 @@ pub(crate) struct Patience {
     pub with_silence: Duration,
     /// A second download shares our line with the first, so it helps only if the front is what is slow.
     pub with_progress: Duration,
+    /// Whether the answer may be long. It then gets a link of its own: on a slow line, checkpoints and receipts would
+    /// wait behind all of it that is in the buffers.
+    pub is_download: bool,
 }
 
 pub(crate) struct Fronts {
     fronts: Vec<Front>,
+    tls: TlsConnector,
     turn: AtomicUsize,
     /// Told of each new link, and of each request that has left one.
     room: Notify,
@@ -89,13 +93,14 @@ impl Fronts {
         };
         let fronts = Arc::new(Self {
             fronts: addresses.into_iter().map(front).collect(),
+            tls: tls.clone(),
             turn: 0.into(),
             room: Notify::new(),
             budget: Budget::new(MAX_HELD_BYTES),
             backed_up: Mutex::default(),
         });
         for index in 0..fronts.fronts.len() {
-            tokio::spawn(fronts.clone().keep_links(index, tls.clone()));
+            tokio::spawn(fronts.clone().keep_links(index));
         }
         fronts
     }
@@ -128,6 +133,9 @@ impl Fronts {
         let (errand, received) = (&errand, &AtomicUsize::new(0));
         // Only a relay with one front waits for a link. Any other goes on to the next front.
         let ask = |turn: usize| async move {
+            if patience.is_download {
+                return (turn, self.download(turn % self.count(), errand, received).await);
+            }
             let stream =
                 if self.count() == 1 { self.stream(0).await } else { self.stream_to(turn % self.count()) };
             let Some(stream) = stream else { return (turn, None) };
@@ -270,7 +278,7 @@ impl Fronts {
         if self.are_reachable() { overloaded() } else { no_front() }
     }
 
-    async fn keep_links(self: Arc<Self>, index: usize, tls: TlsConnector) {
+    async fn keep_links(self: Arc<Self>, index: usize) {
         let front = &self.fronts[index];
         loop {
             let links = front.open_links();
@@ -282,10 +290,7 @@ impl Fronts {
                 }
                 continue;
             }
-            match timeout(DIAL_TIMEOUT, Link::open(&tls, index, &front.address))
-                .await
-                .unwrap_or_else(|e| Err(e.into()))
-            {
+            match self.dial(index).await {
                 Ok((link, connection)) => {
                     *front.links.write().expect("no holder panics") = [links, vec![link]].concat();
                     let fronts = self.clone();
@@ -305,6 +310,20 @@ impl Fronts {
                     self.rest().await;
                 }
             }
+        }
+    }
+
+    async fn dial(&self, front: usize) -> Result<(Arc<Link>, impl Future<Output = ()> + use<>)> {
+        timeout(DIAL_TIMEOUT, Link::open(&self.tls, front, &self.fronts[front].address)).await?
+    }
+
+    /// Over a link that ends with it.
+    async fn download(&self, front: usize, errand: &Errand, received: &AtomicUsize) -> Option<Response> {
+        let (link, connection) = self.dial(front).await.ok()?;
+        tokio::select! {
+            biased;
+            answer = link.stream()?.send(errand, &self.budget, received) => answer.ok(),
+            () = connection => None,
         }
     }
 

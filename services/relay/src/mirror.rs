@@ -24,10 +24,16 @@ use crate::{
 
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// How long one front may be silent before another is asked too. Views stop after a few seconds with no news.
-const LOG_PATIENCE: Patience =
-    Patience { with_silence: Duration::from_millis(400), with_progress: Duration::from_secs(1) };
-const BLOB_PATIENCE: Patience =
-    Patience { with_silence: Duration::from_secs(5), with_progress: Duration::from_secs(60) };
+const LOG_PATIENCE: Patience = Patience {
+    with_silence: Duration::from_millis(400),
+    with_progress: Duration::from_secs(1),
+    is_download: false,
+};
+const BLOB_PATIENCE: Patience = Patience {
+    with_silence: Duration::from_secs(5),
+    with_progress: Duration::from_secs(60),
+    is_download: true,
+};
 /// The longest that models hold an offer up. Their downloads go on.
 const MODELS_AWAITED_FOR: Duration = Duration::from_secs(30);
 
