@@ -249,7 +249,7 @@ mod tests {
         let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &token);
         let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
         tokio::spawn(transport::serve_as(listener, identity, routes));
-        let spares = Spares::open(folder.path(), "test").unwrap();
+        let spares = Spares::new(folder.path(), "test");
         let mirror = Mirror::follow(ledger.clone(), keyless_trust().into(), platform::Clock::system());
         let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
         let settings = Arc::new(Settings::default());

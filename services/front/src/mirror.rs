@@ -224,7 +224,7 @@ mod tests {
         let ((silent, _kept_open), (ledger, listener)) = (listen().await, listen().await);
         let mirror = Mirror::follow(silent, keyless_trust().into(), Clock::system());
         let (folder, hash) = (tempfile::tempdir().unwrap(), Hash::of(b"numbers"));
-        let spares = Spares::open(folder.path(), "test").unwrap();
+        let spares = Spares::new(folder.path(), "test");
         spares.store((ledger_client::Visibility::Private, hash), Bytes::from("numbers")).await.unwrap();
         mirror.0.contact.send_replace(Some(Instant::now()));
         let _blobs = Blobs::start(ledger, spares, &mirror);

@@ -21,7 +21,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let threads = Arc::new(Threads::start()?);
     let listener = threads.listen(&config.listen).await?;
     let status_listener = listen(&config.listen_status).await?;
-    let spares = Spares::open(&config.folder, &config.trust.deployment)?;
+    let spares = Spares::open(&config.folder, &config.trust.deployment).await?;
     tokio::spawn(spares.clone().keep_claiming());
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, &config.token);

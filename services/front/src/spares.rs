@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use configuration::v0_1::DirectoryCopy;
 use ledger_client::Visibility;
@@ -60,22 +60,28 @@ impl Folder {
 }
 
 impl Spares {
-    /// A disk that is full or fails is no error, since phones need nothing from it.
-    pub fn open(folder: &Path, deployment: &str) -> Result<Self> {
-        let (path, deployment) = (folder.into(), deployment.into());
-        let folder = Folder { path, deployment, claimed: OnceLock::new(), claiming: Mutex::default() };
-        if let Err(why) = folder.claim() {
+    /// A disk that is full, fails or hangs is no error, since phones need nothing from it.
+    pub async fn open(folder: &Path, deployment: &str) -> Result<Self> {
+        let spares = Self::new(folder, deployment);
+        if let Err(why) = spares.on_disk(|_| Ok(())).await {
             if !why.root_cause().is::<io::Error>() {
                 return Err(why);
             }
             tracing::warn!("serving with no spare copies until its disk can be used: {why:#}");
         }
-        Ok(Self {
+        Ok(spares)
+    }
+
+    /// It does not touch the disk yet.
+    pub fn new(folder: &Path, deployment: &str) -> Self {
+        let (path, deployment) = (folder.into(), deployment.into());
+        let folder = Folder { path, deployment, claimed: OnceLock::new(), claiming: Mutex::default() };
+        Self {
             folder: folder.into(),
             turns: Semaphore::new(AT_ONCE).into(),
             running: Arc::default(),
             failure: watch::Sender::default(),
-        })
+        }
     }
 
     /// Returns once the folder is ours.
@@ -163,7 +169,7 @@ impl Spares {
             running.swap_remove(at);
             outcome
         });
-        timeout(HANGS_AFTER, work).await.map_err(|_| anyhow!(HANGS))??
+        timeout(HANGS_AFTER, work).await.map_err(|_| io::Error::other(HANGS))??
     }
 }
 
@@ -188,7 +194,7 @@ mod tests {
     #[tokio::test]
     async fn callers_who_hang_up_leave_only_so_much_work_on_a_slow_disk() {
         let folder = tempfile::tempdir().unwrap();
-        let (spares, disk) = (Spares::open(folder.path(), "test").unwrap(), Arc::new(Mutex::new(())));
+        let (spares, disk) = (Spares::new(folder.path(), "test"), Arc::new(Mutex::new(())));
         let stalled = disk.lock().unwrap();
         for _ in 0..100 {
             let disk = disk.clone();
@@ -203,7 +209,7 @@ mod tests {
     #[tokio::test]
     async fn a_front_starts_on_a_disk_that_fails_and_says_so() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        assert!(Spares::open(&file.path().join("front"), "test").unwrap().problem().is_some());
+        assert!(Spares::open(&file.path().join("front"), "test").await.unwrap().problem().is_some());
     }
 
     /// To mount a small disk, the test runs itself again in a namespace of its own.
@@ -218,7 +224,7 @@ mod tests {
             return assert!(said.contains("1 passed"), "this test needs user namespaces:\n{said}");
         };
         fs::write(disk.join("filler"), vec![1; 1 << 20]).unwrap_err();
-        let spares = Spares::open(&disk.join("front"), "test").unwrap();
+        let spares = Spares::open(&disk.join("front"), "test").await.unwrap();
         let name = (Visibility::Public, Hash::of(b"blob"));
         assert!(spares.store(name, "blob".into()).await.is_err() && spares.problem().is_some());
         fs::remove_file(disk.join("filler")).unwrap();
