@@ -15,8 +15,6 @@ use transport::PlainText;
 
 use crate::Seat;
 
-const HANGS_AFTER: Duration = Duration::from_secs(10);
-
 /// Opens a keeper's files, which may block, and returns its routes.
 pub type MountKeeper = fn(KeeperSetup) -> anyhow::Result<Router>;
 
@@ -62,6 +60,9 @@ pub struct DiskProblems {
 }
 
 impl DiskProblems {
+    /// A write that has lasted this long counts as hung.
+    pub const HANGS_AFTER: Duration = Duration::from_secs(10);
+
     /// Notes how a write to `file` ended.
     pub fn note<T, E: Display>(&self, file: &'static str, outcome: Result<T, E>) -> Result<T, E> {
         self.failures.send_modify(|failures| match &outcome {
@@ -86,7 +87,7 @@ impl DiskProblems {
 
     /// A sentence for each.
     pub fn in_words(&self) -> Vec<String> {
-        let hangs = self.writing.borrow().iter().any(|began| began.elapsed() >= HANGS_AFTER);
+        let hangs = self.writing.borrow().iter().any(|began| began.elapsed() >= Self::HANGS_AFTER);
         self.failures.borrow().values().cloned().chain(hangs.then(|| "its disk hangs".to_owned())).collect()
     }
 }

@@ -48,6 +48,9 @@ pub struct NodeStatus {
     /// The groups that a ledger replica has on offer now.
     #[serde(default)]
     pub weights: BTreeMap<GroupId, Weight>,
+    /// Those in its configuration that are not drained, whether or not they are on offer yet.
+    #[serde(default)]
+    pub undrained_groups: Vec<GroupId>,
     /// Who vouches for that offer, and for tomorrow's.
     #[serde(default)]
     pub signers: [endorsing::NamedSigners; 2],
@@ -93,7 +96,7 @@ pub struct NodeStatus {
     /// Each key and slot whose sections such an aggregator's enclave has refused to count.
     #[serde(default)]
     pub uncountable: Vec<(PublicKey, protocol::Slot)>,
-    /// What keeps an issuer from signing, or such an aggregator from serving.
+    /// What keeps an issuer from signing, or such an aggregator or a lone keeper from serving.
     lacks: Option<String>,
     /// The name of a keeper that runs alone, and so follows no checkpoints.
     seat: Option<String>,
@@ -140,7 +143,7 @@ impl NodeStatus {
             Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
             Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
             Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
-            _ if self.seat.is_some() => None,
+            _ if self.seat.is_some() => self.lacks.as_deref(),
             _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
             _ => self.lacks.as_deref(),
         }

@@ -1,15 +1,19 @@
 //! Mounts the [`register`] crate's keeper.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::ready, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use axum::{Extension, Router, extract::Request, middleware::map_request};
 use register::{Owner, Seat, Seats, Server, Setup, Status};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use transport::Problem;
-use witness_client::{Joining, KeeperSetup};
+use witness_client::{DiskProblems, Joining, KeeperSetup};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+const TEST_THE_DISK_EVERY: Duration = Duration::from_secs(1);
 
 /// There is no server and no route unless there are four or six keepers. The ledger's key is the log's.
 pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
@@ -32,6 +36,7 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
             _ = shown.note("registers", problem.borrow().as_ref().map_or(Ok(()), Err));
         }
     });
+    tasks.spawn(watch_for_a_hung_disk(server.clone(), setup.problems.clone()));
     let (joiner, joining) = (server.clone(), setup.joining.clone());
     joining.send_replace(Some(if server.status() == Status::Empty {
         Joining::FirstTime
@@ -52,4 +57,16 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
     });
     // The tasks end when the routes are dropped.
     Ok((Some(server.clone()), server.routes().route_layer(require_disk).layer(Extension(Arc::new(tasks)))))
+}
+
+/// A write that hangs gives no error. But every answer waits for the writes before it.
+async fn watch_for_a_hung_disk(server: Server, problems: DiskProblems) {
+    loop {
+        let mut answer = pin!(server.answer(register::Request::Hello));
+        while timeout(DiskProblems::HANGS_AFTER, &mut answer).await.is_err() {
+            _ = problems.note("votes", Err::<(), _>("its disk hangs or fails"));
+        }
+        _ = problems.note("votes", Ok::<_, Infallible>(()));
+        sleep(TEST_THE_DISK_EVERY).await;
+    }
 }

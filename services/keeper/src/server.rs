@@ -88,6 +88,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     let cosigned = watch::channel(Checkpoint::empty(&origin)).1;
     let joining = watch::Sender::default();
     let shown = Shown { problems: problems.clone(), joining: joining.subscribe() };
+    let joined = shown.joining.clone();
     let setup = KeeperSetup {
         key,
         seed,
@@ -109,8 +110,14 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
 
     let health = health_routes(Arc::new(shown), None);
     let status = async move || {
-        let body = json!({ "seat": name, "segments_key": segments_key, "plain_text": plain_text, "problems": problems.in_words() })
-            .to_string();
+        let body = json!({
+            "seat": name,
+            "segments_key": segments_key,
+            "plain_text": plain_text,
+            "problems": problems.in_words(),
+            "lacks": joined.borrow().is_some().then_some("the other keepers, to catch up from them"),
+        });
+        let body = body.to_string();
         ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
     };
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };

@@ -35,6 +35,9 @@ pub struct Status {
     pub clock: ClockReading,
     /// The groups that phones are offered now.
     pub weights: BTreeMap<GroupId, Weight>,
+    /// Those that are not drained, whether or not they are on offer yet.
+    #[serde(default)]
+    pub undrained_groups: Vec<GroupId>,
     /// Who vouches for what is offered now, and for what is offered tomorrow.
     #[serde(default)]
     pub signers: [NamedSigners; 2],
@@ -125,6 +128,7 @@ impl Status {
             clock: node.clock.read(),
             waiting_for,
             is_offer_whole,
+            undrained_groups: node.read(undrained_groups).unwrap_or_default(),
             planned_size: node.read(|state| planned_size(node, state)).ok().flatten(),
             problems,
             moves_serial: transport::Whereabouts::read().serial(),
@@ -206,6 +210,10 @@ fn signers(state: &State) -> Option<[NamedSigners; 2]> {
     let (catalog, now) = (&state.catalog, state.slot()?);
     let offers = [now, now.day().slots().end].map(|slot| catalog.current_offer(slot));
     Some(offers.map(|offer| offer.map(|offer| NamedSigners::of(offer, catalog)).unwrap_or_default()))
+}
+
+fn undrained_groups(state: &State) -> Vec<GroupId> {
+    state.configuration().map(|it| it.undrained_groups().map(|(id, _)| id).collect()).unwrap_or_default()
 }
 
 fn is_all_drained(state: &State) -> bool {

@@ -41,6 +41,7 @@ impl Node {
             .chain(self.copies.problem(self.silence()))
             .chain(self.keys.problems())
             .chain(of_sealing)
+            .chain(self.writing.missed_keepers(&self.seats))
             .chain(of_counting)
             .collect()
     }

@@ -46,6 +46,8 @@ pub struct Node {
     pub ledger: Ledger,
     /// The keepers of segments' registers.
     pub keepers: Keepers,
+    /// Who they are.
+    pub seats: Vec<Seat>,
     pub(crate) keys: Keys,
     /// The witnessed log. After a start it is the disk's copy, which may be old or empty.
     pub log: watch::Sender<Log>,
@@ -67,7 +69,8 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     let owner = format!("{} (node {})", trust.deployment, config.id.0);
     let store = Store::open(DataFolder::claim(config.folder.join("store"), &owner)?, config.reserve_bytes)?;
     let (log, log_file) = Log::load(folder.path(), &trust)?;
-    let (keepers, configuration) = (keepers(&config, &trust)?, configured::load(&folder)?);
+    let seats = Seat::all(&config.keepers, &trust.ledger, &config.witnesses)?;
+    let (keepers, configuration) = (keepers(&config, &seats)?, configured::load(&folder)?);
     let keys = Keys::start(&config, &trust, launcher).await?;
     let (writing, appends) = Writing::new();
     let ledger = Ledger::new(config.ledger.clone(), &config.token);
@@ -77,6 +80,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
         copies: Copies::new(ledger.replicas()),
         ledger,
         keepers,
+        seats,
         keys,
         writing,
         intake: Intake::new(node.clone()),
@@ -113,10 +117,9 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     }
 }
 
-fn keepers(config: &NodeConfig, trust: &Trust) -> anyhow::Result<Keepers> {
+fn keepers(config: &NodeConfig, seats: &[Seat]) -> anyhow::Result<Keepers> {
     let seat = |Seat { key, address }| register::Seat { key: (&key).into(), address };
-    let seats = Seat::all(&config.keepers, &trust.ledger, &config.witnesses)?;
-    let seats = Vec::from_iter(seats.into_iter().map(seat));
+    let seats = Vec::from_iter(seats.iter().cloned().map(seat));
     Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
         .with_context(|| format!("cannot use the {} keepers in this node's file", seats.len()))
 }

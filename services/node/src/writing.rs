@@ -18,6 +18,8 @@ use tokio::{
 };
 
 use self::calls::Troubles;
+use witness_client::Seat;
+
 use crate::{Node, counter::Put, membership};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -47,6 +49,7 @@ struct Standing {
     awaits_publishing: bool,
     awaits_keepers: bool,
     awaited_stores: Vec<(SegmentId, NodeId)>,
+    missed_keepers: Vec<usize>,
     /// Why calls fail, if that keeps it from committing.
     troubles: String,
 }
@@ -87,6 +90,19 @@ impl Writing {
             Some(_) => "most of the stores and keepers that its segment names, or else the ledger",
         };
         (!can_commit && !is_resting).then(|| format!("{what}{troubles}"))
+    }
+
+    /// A sentence for each of the keepers in `seats` that fails, though the others may do.
+    pub fn missed_keepers(&self, seats: &[Seat]) -> Vec<String> {
+        let standing = self.standing.borrow();
+        let missed = standing.missed_keepers.iter().map(|seat| &seats[*seat]);
+        let in_words = |seat: &Seat| {
+            format!(
+                "its calls to the keeper on {} fail, so no other can be spared; its log says why",
+                seat.key.name()
+            )
+        };
+        missed.filter(|seat| seat.address != register::VACANT).map(in_words).collect()
     }
 
     /// A sentence for each store that a seal waits for.
@@ -201,6 +217,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
             awaits_publishing: writer.awaits_publishing(),
             awaits_keepers: !can_commit && !is_resting && troubles.leave_no_quorum_of(node.keepers.seats()),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
+            missed_keepers: troubles.missed_keepers().collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },
         };
         node.writing.standing.send_if_modified(|held| std::mem::replace(held, standing) != *held);

@@ -49,9 +49,9 @@ impl<'a> Findings<'a> {
             self.mixed_builds(),
             self.no_leaders(),
             Vec::from_iter(self.too_few_ledger_stores()),
-            Vec::from_iter(self.no_writer()),
             Vec::from_iter(self.too_few(Role::Keeper)),
             Vec::from_iter(self.too_few(Role::Witness)),
+            Vec::from_iter(self.no_writer()),
             Vec::from_iter(self.too_few_stock_witnesses()),
             Vec::from_iter(self.ledger_stalled()),
             self.groups_without_witnesses(),
@@ -75,7 +75,9 @@ impl<'a> Findings<'a> {
     /// Its machines were not asked, so nothing else here can be trusted to be the whole story.
     fn unknown_group(&self) -> Option<String> {
         let known = self.groups();
-        let unknown = self.leader(None)?.weights.keys().find(|group| !known.contains(group))?;
+        let ledger = self.leader(None)?;
+        let unknown =
+            ledger.weights.keys().chain(&ledger.undrained_groups).find(|group| !known.contains(group))?;
         Some(deployment::lacks_group(*unknown))
     }
 
@@ -94,7 +96,13 @@ impl<'a> Findings<'a> {
     }
 
     fn full_disks(&self) -> Option<String> {
-        let names = list(self.all().filter(|(_, answer)| has_full_disk(answer)).map(|(node, _)| &node.name))?;
+        // A node goes on running.
+        let says_so = |status: &NodeStatus| {
+            status.problems.iter().any(|it| it.starts_with("its store takes no new batches"))
+        };
+        let full =
+            self.all().filter(|(_, answer)| has_full_disk(answer) || answer.as_ref().is_ok_and(says_so));
+        let names = list(full.map(|(node, _)| &node.name))?;
         Some(see("TallyDiskFull", format!("the disk is full on {names}")))
     }
 
@@ -326,9 +334,10 @@ impl<'a> Findings<'a> {
     }
 
     fn not_serving(&self) -> Option<String> {
-        let serving = self.answers.iter().flatten().filter(|status| status.waiting_for().is_none()).count();
-        (serving < self.nodes.len())
-            .then(|| format!("only {serving} of {} nodes are serving", self.nodes.len()))
+        let idle =
+            self.all().filter(|(_, answer)| !answer.as_ref().is_ok_and(|it| it.waiting_for().is_none()));
+        let (idle, all) = (Vec::from_iter(idle.map(|(node, _)| &node.name)), self.nodes.len());
+        Some(format!("only {} of {all} nodes are serving: not {}", all - idle.len(), list(idle.iter())?))
     }
 
     fn all(&self) -> impl Iterator<Item = (&'a Node, &'a Result<NodeStatus>)> + use<'a> {

@@ -23,6 +23,8 @@ const MAX_REPEATED_BYTES: usize = 64 << 10;
 const MAX_REPEATS: usize = 128;
 /// Calls fail for so long before that is logged.
 const QUIET_FOR: Duration = Duration::from_secs(1);
+/// A keeper whose calls have failed for so long is a problem, unless it has not been called for as long.
+const MISSED_AFTER: Duration = Duration::from_secs(10);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
@@ -48,6 +50,7 @@ pub(super) struct Troubles(BTreeMap<Callee, Trouble>);
 
 struct Trouble {
     since: Instant,
+    last: Instant,
     why: Setback,
     is_logged: bool,
 }
@@ -131,7 +134,7 @@ impl Troubles {
                 if is_logged && !was_logged {
                     tracing::warn!("{callee} fails: {why}");
                 }
-                self.0.insert(callee, Trouble { since, why, is_logged });
+                self.0.insert(callee, Trouble { since, last: Instant::now(), why, is_logged });
                 None
             }
         }
@@ -150,6 +153,15 @@ impl Troubles {
     pub fn leave_no_quorum_of(&self, seats: Seats) -> bool {
         (0..seats.count()).filter(|seat| !self.0.contains_key(&Callee::Keeper(*seat))).count()
             < seats.quorum()
+    }
+
+    /// The seats of the keepers that go on failing.
+    pub fn missed_keepers(&self) -> impl Iterator<Item = usize> {
+        let lasts = |it: &Trouble| it.last - it.since >= MISSED_AFTER && it.last.elapsed() < MISSED_AFTER;
+        self.0.iter().filter(move |(_, trouble)| lasts(trouble)).filter_map(|(callee, _)| match callee {
+            Callee::Keeper(seat) => Some(*seat),
+            _ => None,
+        })
     }
 
     /// Each after a semicolon.
