@@ -22,7 +22,7 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add(folder) => {
-            add_role_tokens(&folder.open()?)?;
+            add_role_tokens(&folder.open()?).await?;
             say!("{ROLL_OUT}. Then run: tally role-tokens switch{}", folder.option());
         }
         Command::Switch(folder) => {

@@ -38,14 +38,25 @@ struct Tokens {
 }
 
 /// Makes a new operator's token, and has every machine's folder accept what follows from it, beside the present ones.
-pub fn add_role_tokens(deployment: &Deployment) -> Result<()> {
+pub async fn add_role_tokens(deployment: &Deployment) -> Result<()> {
     let (editing, path) = (Editing::begin(deployment)?, deployment.token_path(NEXT_OPERATOR));
-    if !path.try_exists()? {
+    if !path.try_exists()? || is_next_revoked(deployment, &editing).await? {
         replace_file(path, RoleToken::generate().reveal().as_bytes())?;
     }
     let new: RoleToken = deployment.read_token(NEXT_OPERATOR)?;
     deployment.list_server_keys(&editing.topology)?;
     edit_all(deployment, &editing, |party, tokens| tokens.callers.extend(new.callers_of(party)))
+}
+
+/// It can be, after a restore from the middle of an earlier rotation.
+async fn is_next_revoked(deployment: &Deployment, editing: &Editing) -> Result<bool> {
+    let operator = Operator::with_token(deployment, deployment.read_token(NEXT_OPERATOR)?);
+    let mut ledger = editing.topology.nodes();
+    ledger.retain(|node| node.role == Role::Ledger);
+    let answers = operator.patient_statuses(&ledger).await;
+    let mut refusals =
+        answers.iter().filter_map(|it| it.as_ref().err()?.downcast_ref::<transport::Problem>());
+    Ok(refusals.any(|problem| problem.code == "revoked_token"))
 }
 
 /// Has every folder, and the operator, send the new tokens, once every node is running and accepts them.
