@@ -1,6 +1,11 @@
 //! TCP proxies on the links between servers, which can cut a node off, or put it far away.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::LazyLock, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::LazyLock,
+    time::Duration,
+};
 
 use anyhow::Result;
 use tokio::{
@@ -35,6 +40,7 @@ static NETWORK: LazyLock<Runtime> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct Links {
     isolated: watch::Sender<BTreeSet<String>>,
+    delays: watch::Sender<BTreeMap<String, Duration>>,
     proxies: JoinSet<()>,
 }
 
@@ -42,6 +48,7 @@ pub struct Links {
 #[derive(Clone)]
 struct Gate {
     isolated: watch::Receiver<BTreeSet<String>>,
+    delays: watch::Receiver<BTreeMap<String, Duration>>,
     cut_by: Vec<String>,
     /// Each way.
     delay: Duration,
@@ -54,7 +61,8 @@ impl Links {
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let gate = Gate { isolated: self.isolated.subscribe(), cut_by, delay };
+        let gate =
+            Gate { isolated: self.isolated.subscribe(), delays: self.delays.subscribe(), cut_by, delay };
         let _on_the_network = NETWORK.enter();
         self.proxies.spawn(accept(TcpListener::from_std(listener)?, target, gate));
         Ok(address)
@@ -66,9 +74,19 @@ impl Links {
         self.isolated
             .send_if_modified(|nodes| if isolated { nodes.insert(node.into()) } else { nodes.remove(node) });
     }
+
+    /// From now on, what is sent to or from `node` takes `delay` longer.
+    pub fn set_delay(&self, node: &str, delay: Duration) {
+        self.delays.send_modify(|delays| _ = delays.insert(node.into(), delay));
+    }
 }
 
 impl Gate {
+    fn delay_now(&self) -> Duration {
+        let delays = self.delays.borrow();
+        self.cut_by.iter().filter_map(|node| delays.get(node)).chain([&self.delay]).sum()
+    }
+
     fn is_open(&self) -> bool {
         !self.cut_by.iter().any(|node| self.isolated.borrow().contains(node))
     }
@@ -97,9 +115,9 @@ async fn accept(listener: TcpListener, target: String, gate: Gate) {
 
 async fn relay(caller: TcpStream, target: String, mut gate: Gate) -> io::Result<()> {
     gate.opened().await?;
-    if !gate.delay.is_zero() {
+    if !gate.delay_now().is_zero() {
         // TCP's own handshake.
-        sleep(2 * gate.delay).await;
+        sleep(2 * gate.delay_now()).await;
     }
     let callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
@@ -110,21 +128,21 @@ async fn relay(caller: TcpStream, target: String, mut gate: Gate) -> io::Result<
 }
 
 async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, mut gate: Gate) -> io::Result<()> {
-    let delay = gate.delay;
+    let (delay, line) = (gate.delay, gate.clone());
     let (depart, mut in_flight) = mpsc::channel(if delay.is_zero() { 1 } else { MAX_IN_FLIGHT });
     let read = async {
         let mut buffer = vec![0; BUFFER_BYTES];
         loop {
             let read = from.read(&mut buffer).await.map(|count| buffer[..count].to_vec());
             let is_last = !read.as_ref().is_ok_and(|bytes| !bytes.is_empty());
-            if depart.send((Instant::now() + delay, read)).await.is_err() || is_last {
+            if depart.send((Instant::now() + line.delay_now(), read)).await.is_err() || is_last {
                 return std::future::pending().await;
             }
         }
     };
     let write = async {
         while let Some((arrives, read)) = in_flight.recv().await {
-            if !delay.is_zero() {
+            if arrives > Instant::now() {
                 sleep_until(arrives).await;
             }
             // Not even the news that the other end has gone gets through a cut.

@@ -54,6 +54,7 @@ mod sdk;
 mod sdk_libraries;
 mod sick_fronts;
 mod sick_peers;
+mod sicknesses;
 mod site;
 mod slow_callers;
 mod slow_clients;

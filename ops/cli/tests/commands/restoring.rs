@@ -51,6 +51,37 @@ fn a_backup_from_before_both_a_new_group_and_a_rotation_is_rotated_and_then_rebu
 }
 
 #[test]
+fn op74_a_group_that_is_in_no_backup_is_named_before_its_first_day() {
+    let stage = Stage::serving("");
+    stage.copy("tally-local", "backup");
+    let mut adding = stage.site.start("group add");
+    adding.wait_for("Waiting");
+    stage.start_all();
+    assert!(adding.ended().success());
+    stage.restore("backup");
+    until_status_blames(&stage.site, &["tally group rebuild 1"]);
+}
+
+#[test]
+fn op70_a_backup_from_the_middle_of_a_rotation_can_be_rotated_again() {
+    let stage = Stage::serving("--tokens off");
+    let finish = || {
+        stage.rotate("switch");
+        stage.insist("role-tokens retire");
+    };
+    stage.rotate("add");
+    stage.copy("tally-local", "backup");
+    finish();
+    stage.rotate("add");
+    finish();
+
+    stage.restore("backup");
+    until_status_blames(&stage.site, &["was rotated away"]);
+    stage.rotate("add");
+    finish();
+}
+
+#[test]
 fn a_gateway_key_that_is_lost_leaves_the_offers_though_its_successor_must_wait() {
     let stage = Stage::serving("");
     let change_key = || {

@@ -64,6 +64,15 @@ fn a_front_that_has_never_had_a_checkpoint_gets_no_encapsulated_requests() {
 }
 
 #[test]
+fn dl16_a_relay_whose_front_gives_it_no_checkpoint_is_not_ready() {
+    let stage = Stage::serving("");
+    cut_off_the_first_front(&stage);
+    stage.cluster.process("front-1").unwrap().restart().unwrap();
+    until_status_blames(&stage.site, &["relay-1", "no front gives it a current checkpoint"]);
+    assert!(!stage.is_ready("relay-1"));
+}
+
+#[test]
 fn what_a_front_cannot_open_for_want_of_the_gateways_key_goes_to_the_next() {
     let stage = Stage::serving("--fronts 2");
     let backup = fs::read_to_string(stage.file("front-1", "front.toml")).unwrap();

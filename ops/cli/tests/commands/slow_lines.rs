@@ -12,12 +12,19 @@ use tokio::{
 };
 use transport::{Bytes, Client, Method};
 
-use crate::{running::persist, site::PATIENCE, stage::Stage};
+use crate::{
+    running::persist,
+    site::{PATIENCE, eventually},
+    stage::Stage,
+};
+
+/// In bytes a second.
+const NARROW_RATE: u32 = 100_000;
 
 /// What is done to each piece that a server sends.
 #[derive(Clone)]
 enum Line {
-    /// All connections share so many bytes a second.
+    /// All connections share [`NARROW_RATE`]. It counts the bytes that it has carried.
     Narrow(Arc<Mutex<u32>>),
     Far(Duration),
 }
@@ -66,9 +73,10 @@ impl Line {
         let mut piece = vec![0; 16 << 10];
         while let length @ 1.. = from.read(&mut piece).await? {
             match self {
-                Self::Narrow(rate) => {
-                    let rate = rate.lock().await;
-                    sleep(Duration::from_secs(length as u64) / *rate).await;
+                Self::Narrow(carried) => {
+                    let mut carried = carried.lock().await;
+                    sleep(Duration::from_secs(length as u64) / NARROW_RATE).await;
+                    *carried += length as u32;
                 }
                 Self::Far(delay) => sleep(*delay).await,
             }
@@ -81,12 +89,7 @@ impl Line {
 #[test]
 fn a_relay_gets_a_model_whose_download_takes_over_half_a_minute() {
     let (stage, weights) = (Stage::serving("--fronts 3"), vec![7; 3_300_000]);
-    Line::Narrow(Mutex::new(100_000).into()).lay(
-        &stage,
-        Role::Relay,
-        "relay.toml",
-        &["front-1", "front-2", "front-3"],
-    );
+    Line::Narrow(Arc::default()).lay(&stage, Role::Relay, "relay.toml", &["front-1", "front-2", "front-3"]);
     fs::write(stage.site.path("weights"), &weights).unwrap();
     stage.insist("model publish --version 1 weights");
     let (deployment, path) = (stage.site.deployment(), format!("/v1/blobs/{}", Hash::of(&weights)));
@@ -96,16 +99,42 @@ fn a_relay_gets_a_model_whose_download_takes_over_half_a_minute() {
     }));
 }
 
+/// The download takes far longer than this test waits.
+#[test]
+fn a_download_on_a_slow_line_holds_up_no_checkpoint_and_no_receipt() {
+    let (stage, carried) = (Stage::serving(""), Arc::default());
+    Line::Narrow(Arc::clone(&carried)).lay(&stage, Role::Relay, "relay.toml", &["front-1"]);
+    stage.check_in();
+    fs::write(stage.site.path("weights"), vec![7; 40 << 20]).unwrap();
+    stage.insist("model publish --version 1 weights");
+    eventually(|| (*carried.blocking_lock() > 700_000).then_some(()).ok_or("no download has begun".into()));
+    stage.skip_hours(1);
+    let hour = Slot::at(stage.now());
+    stage.runtime.block_on(persist(async || {
+        anyhow::ensure!(stage.phones.check_in_by(0, "", stage.now()).await? >= hour, "the relay is behind");
+        Ok(())
+    }));
+}
+
 #[test]
 fn a_relay_that_lacks_a_running_jobs_list_shows_no_offer_without_that_job() {
+    assert_a_job_is_shown_with_a_list_of(30_000);
+}
+
+#[test]
+fn a_relay_gets_a_list_whose_download_takes_over_half_a_minute() {
+    assert_a_job_is_shown_with_a_list_of(110_000);
+}
+
+fn assert_a_job_is_shown_with_a_list_of(names: u32) {
     let stage = Stage::serving("");
-    Line::Narrow(Mutex::new(100_000).into()).lay(&stage, Role::Relay, "relay.toml", &["front-1"]);
+    Line::Narrow(Arc::default()).lay(&stage, Role::Relay, "relay.toml", &["front-1"]);
     stage.insist("status");
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, start = 'next hour') \
                platform FROM check_ins GROUP BY 1";
     let start = Slot::at(stage.now()).plus(2);
     let mut job = query::compile("long", sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap();
-    job.dimensions[0].domain = Domain::Names((0..30_000).map(|it| format!("{it:030}")).collect());
+    job.dimensions[0].domain = Domain::Names((0..names).map(|it| format!("{it:030}")).collect());
     let (deployment, job) = (stage.site.deployment(), Job { budget: None, ..job }.calibrated().unwrap());
     let api = deployment.api(front::api::Role::Engineer).unwrap();
     let id = stage.runtime.block_on(persist(async || api.create_job(&job).await)).summary.id;
@@ -136,7 +165,7 @@ fn a_token_is_revoked_though_two_witnesses_are_over_a_second_away() {
         &["witness-1", "witness-2"],
     );
     stage.insist("token revoke reader");
-    crate::site::eventually(|| {
+    eventually(|| {
         stage
             .site
             .run("job list")

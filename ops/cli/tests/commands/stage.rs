@@ -20,19 +20,32 @@ pub struct Stage {
     pub cluster: Cluster,
     pub site: Site,
     pub runtime: Runtime,
-    phones: Newcomers,
+    pub phones: Newcomers,
+}
+
+impl Site {
+    /// With no deployment yet. The clock is `clock.json`.
+    pub fn with_a_clock_at_noon() -> Self {
+        let (site, noon) = (Self::empty(), FIRST_DAY.slots().start.plus(12).time());
+        ClockPlan::starting_now(noon, 10.0).write(site.path("clock.json")).unwrap();
+        site
+    }
 }
 
 impl Stage {
     /// It is noon, and `tally status` passes. `options` are for `tally init`.
     pub fn serving(options: &str) -> Self {
-        let (site, runtime) = (Site::empty(), Runtime::new().unwrap());
-        let noon = FIRST_DAY.slots().start.plus(12).time();
-        ClockPlan::starting_now(noon, 10.0).write(site.path("clock.json")).unwrap();
+        let site = Site::with_a_clock_at_noon();
         site.ok(
             format!("init --address {} --test-clock clock.json {options}", site.loopback.address()).trim()
         );
         let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        Self::of(site, cluster)
+    }
+
+    /// The same, for a `cluster` that has just been started.
+    pub fn of(site: Site, cluster: Cluster) -> Self {
+        let runtime = Runtime::new().unwrap();
         runtime.block_on(open(&cluster));
         let stage = Self { phones: Newcomers::of(site.deployment()), cluster, site, runtime };
         stage.insist("status");
@@ -118,14 +131,14 @@ impl Stage {
     }
 }
 
-/// Waits until one of the causes for which `tally status` fails has all these `words`.
+/// Waits until one of the causes for which `tally status` fails has all these `words`, and returns it.
 #[track_caller]
-pub fn until_status_blames(site: &Site, words: &[&str]) {
+pub fn until_status_blames(site: &Site, words: &[&str]) -> String {
     eventually(|| {
         let report =
             serde_json::from_slice::<serde_json::Value>(&site.output("status --json").0).unwrap_or_default();
         let mut causes = report["problems"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
-        let is_blamed = causes.any(|cause| words.iter().all(|word| cause.contains(word)));
-        is_blamed.then_some(()).ok_or_else(|| report.to_string())
-    });
+        let cause = causes.find(|cause| words.iter().all(|word| cause.contains(word)));
+        cause.map(str::to_owned).ok_or_else(|| report.to_string())
+    })
 }

@@ -108,6 +108,21 @@ async fn lg6_a_proposer_that_is_cut_off_from_its_peers_sends_no_request_out_of_t
     }
 }
 
+/// It cannot tell whether another has outbid it, and calls them too.
+#[tokio::test(flavor = "multi_thread")]
+async fn rc54_a_leader_that_reaches_no_keeper_stops_calling_a_witness_that_fails() {
+    let stage = Stage::with_three_up().await;
+    let calls = || stage.witnesses[3].requests.lock().unwrap().len();
+    persist(async || (calls() >= 3).then_some(()).ok_or("the one that is down is not called")).await;
+    stage.cluster.with_role(Role::Keeper).for_each(Process::pause);
+    persist(async || {
+        let before = calls();
+        sleep(Duration::from_secs(6)).await;
+        (calls() == before).then_some(()).ok_or("it is still called")
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a51_an_old_log_gets_no_verdict_though_stock_witnesses_cosigned_it_a_moment_ago() {
     let stage = Stage::with_three_up().await;

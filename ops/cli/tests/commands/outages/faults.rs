@@ -8,13 +8,16 @@ use std::{
     time::Duration,
 };
 
-use deployment::{Binaries, Role, read_toml};
+use deployment::{Binaries, Core, Role, read_toml};
 use protocol::{Entry, MAX_ENDORSED_DAYS, Model};
 use rcgen::{CertificateParams, DnType, Issuer, KeyPair, date_time_ymd};
 use tokio::time::sleep;
 
 use self::Fault::*;
-use super::stage::{Stage, disk_of};
+use super::{
+    core,
+    stage::{Stage, disk_of},
+};
 use crate::{
     running::{persist, wait_until_offered},
     site::{TALLY, repository},
@@ -53,7 +56,14 @@ pub enum Fault {
 impl Fault {
     /// The alert that must page, the words that `tally status` must put first, and whether new phones fail at once.
     pub fn signs(self) -> (&'static str, &'static str, bool) {
+        let on_nodes = core() == Core::Segments;
         match self {
+            GroupMajorityDown if on_nodes => {
+                ("TallyNoLeader", "aggregator-0-1 does not answer, aggregator-0-2 does not answer", true)
+            }
+            GroupCutOffFromLedger if on_nodes => {
+                ("TallyReleaseOverdue", "group 0 is serving, but it cannot reach the ledger", false)
+            }
             PhonesShutOut => ("TallyUploadsStopped", "no upload has been saved for", true),
             RelayDown => ("TallyNoRelay", "no relay is up", true),
             RelayCutOff => ("TallyNoRelay", "relay-1: it can reach no front", true),
@@ -147,8 +157,10 @@ impl Fault {
             }
             GroupDisksFull => {
                 TWO_AGGREGATORS.iter().for_each(|name| fill_disk(stage, name));
-                // Each exits when a write fails, and its service manager starts it again.
-                for node in TWO_AGGREGATORS.map(|name| stage.node(name)) {
+                // A replica exits when a write fails, and its service manager starts it again.
+                for node in
+                    TWO_AGGREGATORS.map(|name| stage.node(name)).iter().filter(|_| core() == Core::Raft)
+                {
                     persist(async || node.check_alive().err().ok_or("it still runs")).await;
                     node.start().unwrap();
                 }

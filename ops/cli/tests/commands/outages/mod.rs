@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use deployment::Core;
 use serde_json::Value;
 use tokio::{join, time::sleep};
 
@@ -32,12 +33,20 @@ fn has_true_durations() -> bool {
     env::var_os("TRUE_DURATIONS").is_some()
 }
 
+/// `make outages` plays each fault on both.
+fn core() -> Core {
+    if env::var_os("ON_NODES").is_some() { Core::Segments } else { Core::Raft }
+}
+
 // A fault that skips ahead in time comes after all others, since Prometheus then takes every clock for wrong.
 
 #[tokio::test(flavor = "multi_thread")]
 async fn faults_between_phones_and_the_group_page() {
     let stage = Stage::start(false).await;
-    every_panel_of_the_dashboard_has_data(&stage).await;
+    // Some are about Raft.
+    if core() == Core::Raft {
+        every_panel_of_the_dashboard_has_data(&stage).await;
+    }
     play(&stage, &[RelayDown, RelayCutOff, FrontFrozen, FrontCutOffFromGroup, ExpiredCertificate, NoKey])
         .await;
 }
@@ -83,7 +92,8 @@ async fn phones_that_cannot_get_in_page() {
 
 async fn play(stage: &Stage, faults: &[Fault]) {
     until_none_fires(stage, r#"severity="page""#).await;
-    for &fault in faults {
+    // An empty node takes its triple's build from the ledger, whichever is installed.
+    for &fault in faults.iter().filter(|it| (**it, core()) != (AnotherBuild, Core::Segments)) {
         let (alert, words, stops_uploads) = fault.signs();
         let selector = format!(r#"severity="page",alertname="{alert}""#);
         until_none_fires(stage, &selector).await;

@@ -20,7 +20,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{SPEED_IN_TESTS, has_true_durations};
+use super::{SPEED_IN_TESTS, core, has_true_durations};
 use crate::{
     newcomers::Newcomers,
     prometheus::Prometheus,
@@ -63,8 +63,10 @@ impl Stage {
                 links.proxy(to.address(service), cut_by, Duration::ZERO).unwrap().to_string()
             }
         };
-        let topology =
-            Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
+        let topology = Topology::local(
+            Shape { tokens: true, relays: 1, core: core(), ..Shape::default() },
+            &site.loopback.address(),
+        );
         let options =
             Options { clock_plan: Some(clocks[0].clone()), dial: Some(&mut dial), ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
