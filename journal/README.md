@@ -660,6 +660,11 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [DL17: the issuer's keys waited for its register](bug-dl17-the-issuers-keys-waited.md)
 - [DL20: a name gave its successor's release](bug-dl20-a-name-gave-its-successors-release.md)
 - [DL5: a keeper was ready before it could vote](bug-dl5-a-keeper-was-ready-before-it-could-vote.md)
+- [KD4, JO9, JN8: overload passed for a stall](bug-kd4-overload-passed-for-a-stall.md)
+- [Every role, with every sickness (DL5, DL16, RC4)](every-role-every-sickness.md)
+- [ED12: a long download never ended](bug-ed12b-a-long-download-never-ended.md)
+- [OP70, OP74: two more restores with no way out](bug-op70-op74-two-more-restores.md)
+- [KD7, JN26, KD28, JN27: limits that break no promise](limits-that-break-no-promise.md)
 - [DL9, DL18, DL21, DL22: failed reads counted as empty, and files were replaced in several ways](bug-dl9-failed-reads-and-unsafe-writes.md)
 - [ED12, ED6, ED4, ED10, ED7, RS9, DL16: what a relay failed to fetch, keep or pass on](bug-ed12-a-relay-on-a-slow-line.md)
 - [ED13, RS4, RS5: one replica with old tokens stopped every check-in](bug-ed13-one-replica-with-old-tokens-stopped-everything.md)

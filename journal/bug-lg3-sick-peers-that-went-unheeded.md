@@ -11,7 +11,7 @@ Found by independent tests of `0a02a54c`, and by reading it (DL10). LG5 is also 
 | LG11 | A keeper's failed rewrite kept its witness's disk full | The draft stayed | It is removed, and none is begun that would leave under 64 KiB (`lg11_` in `register`) |
 | RS8 | An endorser was told that nothing was due | It went by the first front, which was cut off | It asks every front, and refuses a log that phones would call stale |
 | RS13 | A witness on 0.1 kept no entries, and the status passed | The leader spoke of keepers only without a quorum | It names each whose last call failed |
-| RC4 | A front with a dead disk did not start | Only a full disk was borne | Every error of the disk is. One that hangs still holds the start up |
+| RC4 | A front with a dead disk did not start | Only a full disk was borne | Every error of the disk is. [So is a hang, now](every-role-every-sickness.md) |
 | DL10 | Lost entries would not be fetched from a group whose first node was empty | The first answer ended the search | Each aggregator is asked |
 | ED11 | A model's file of just over 64 MiB was logged, and no phone could get it | The limit was a release's, which is 8 KiB more | The command and the front apply the phones' limit |
 

@@ -11,6 +11,6 @@ Independent tests of `0a02a54c` and `63cddcec` found them.
 
 Only to outbid first would have had two rivals depose each other during their waits. To give way after any slow commit would pass the lead round for ever where the keepers are far from all.
 
-**Tests.** `stock_witnesses::lg6_*` in `commands` and `slow_lines::rc12_*` in the ledger's `cluster`, which both failed before, and `rc50_` in `ledger`. RC54 has no test of its own.
+**Tests.** `stock_witnesses::lg6_*` in `commands` and `slow_lines::rc12_*` in the ledger's `cluster`, which both failed before, and `rc50_` in `ledger`. RC54's is `stock_witnesses::rc54_*`, which came later.
 
 **Cost.** With stock witnesses a takeover lasts 1.5 s longer, or 5.5 s for a lone proposer, and keepers sync once a second while a proposer is down. A proposer that is cut off from its peers there serves nobody while another leads.

@@ -9,6 +9,6 @@ CN1 is the same bug. Two independent tests of `0a02a54c` found it.
 **Fix.** Nodes export `tally_serving`, which TallyNoLeader takes in place of a leader, and three of those four metrics. They cannot count timely uploads once for each token until the hour has ended, and anyone can raise their count of
 saved ones with copies. So TallyUploadsLate compares their late uploads with the last hour that was counted.
 
-**Test.** Two cases in `deploy/alerts.test.yml`, and `metrics::nd8_*` in `ops/cli/tests/nodes`. `make outages` still plays only Raft groups.
+**Test.** Two cases in `deploy/alerts.test.yml`, and `metrics::nd8_*` in `ops/cli/tests/nodes`. `make outages` [plays nodes too, now](every-role-every-sickness.md#outages-on-nodes).
 
 **Cost.** Run `tally monitoring` again to get the new rules. The dashboard's panels of open uploads and of terms stay empty for nodes.

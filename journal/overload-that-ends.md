@@ -2,7 +2,7 @@
 
 **Problem.** After a surge of five seconds, a relay never again served the load that it had served before. Refused phones came back within seconds, and it spent its time refusing them. A freeze of 600 ms also made it refuse hundreds.
 
-**The freeze is mended, and the collapse only in part.** [The manual](../docs/benchmarks.md#overload) has the commands.
+**The freeze is mended. The two steps below mended the collapse only in part, and [its cause was found later](bug-kd4-overload-passed-for-a-stall.md).** [The manual](../docs/benchmarks.md#overload) has the commands.
 
 | Step | What changed |
 |---|---|
@@ -24,10 +24,10 @@ With either step the storm's attempts began 1.4 to 2.8 s late at the p99, most l
 ## Wrong guesses
 
 - I took the cost of refusing for the whole cause. After step 1, receipts still stopped for seconds at a time. By arithmetic, a kernel's queue of 4,096 that is emptied slowly outlasts a phone's patience, and so does a front's queue of 16,384 retries. Hence step 2.
-- That did not end it either: receipts still stop for about seven seconds after the surge begins, and then swing. The likely cause is that a view is admitted 0.8 s before its upload shows in the backlog, and the backlog then has 0.6 s of patience, and more if commits are slow. By then several seconds of work are inside. This was not confirmed.
+- That did not end it either: receipts still stop for about seven seconds after the surge begins, and then swing. The likely cause is that a view is admitted 0.8 s before its upload shows in the backlog, and the backlog then has 0.6 s of patience, and more if commits are slow. By then several seconds of work are inside. That guess was wrong too.
 - At first any 503 to a first read held up accepting. A stranger might have provoked those, so now only a relay's own shedding does.
 
-## What to try next
+## What we meant to try next
 
 Count admitted views against the backlog, at the rate at which receipts have lately come. Drop an upload whose phone has gone before it is forwarded. Neither may refuse a view [during an offer's minute](bug-u4b-shedding-thinned-an-offers-crowd.md).
 To work off this surge in 30 s also takes 2,500 receipts a second from one core, which needs [a cheaper check-in](an-honest-benchmark.md#the-distance-to-the-limit).

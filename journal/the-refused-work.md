@@ -23,7 +23,7 @@ To land it whole would have added features that no independent test had seen, to
 
 ## Bugs that it shows, and that are still here
 - Links between servers are plain HTTP (KD1). Nodes could give a verdict for seven days (S11).
-- A replacement node cannot get an upgraded build if the ledger has lost its binary.
+- A replacement node cannot get an upgraded build if the ledger has lost its binary. [That is a limit](limits-that-break-no-promise.md#three-faults-from-the-refused-work), as are the keeper's readiness and the seed below.
 - A keeper is ready before each writer has learnt of its restart.
 - A rate for each phone-day reads high, unmarked, if apps run only with a network.
 - Arithmetic on lower bounds had no mark of its own in exports and Prometheus. [It has now](bug-ap56-a-multiple-lost-its-mark.md).
