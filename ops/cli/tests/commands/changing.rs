@@ -264,3 +264,20 @@ fn known_issue_op72_a_server_with_a_node_moves_although_the_whole_ledger_was_los
     site.ok("init --topology topology.toml");
     site.ok(&format!("machine replace aggregator-0-1 --address {}", elsewhere.address()));
 }
+
+#[test]
+#[should_panic(expected = "is still said to come")]
+fn known_issue_rc72_a_retired_jobs_later_releases_are_not_collected_before_they_are_due() {
+    let site = Site::empty();
+    set_day(&site, 0);
+    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    fs::write(site.path("what-people-did.sql"), WEEKLY).unwrap();
+    let _up = site.up();
+    for line in ["build publish --commit one", "job create what-people-did.sql", "job retire what-people-did"]
+    {
+        site.ok(line);
+    }
+    let releases = site.ok("release list what-people-did");
+    let last = releases.lines().rfind(|line| has_row(line, "1d")).unwrap();
+    assert!(!has_row(last, "1d open"), "{last} is still said to come");
+}
