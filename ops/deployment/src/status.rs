@@ -48,6 +48,9 @@ pub struct NodeStatus {
     /// The groups that a ledger replica has on offer now.
     #[serde(default)]
     pub weights: BTreeMap<GroupId, Weight>,
+    /// Those in its configuration that are not drained, whether or not they are on offer yet.
+    #[serde(default)]
+    pub undrained_groups: Vec<GroupId>,
     /// Who vouches for that offer, and for tomorrow's.
     #[serde(default)]
     pub signers: [endorsing::NamedSigners; 2],
@@ -90,10 +93,12 @@ pub struct NodeStatus {
     /// How many receipts an aggregator with no leader has just given.
     #[serde(default)]
     pub uploads_lately: u64,
+    /// The last open slot in which a replica of a Raft group holds an upload. One of an earlier release does not say.
+    pub last_used_slot: Option<protocol::Slot>,
     /// Each key and slot whose sections such an aggregator's enclave has refused to count.
     #[serde(default)]
     pub uncountable: Vec<(PublicKey, protocol::Slot)>,
-    /// What keeps an issuer from signing, or such an aggregator from serving.
+    /// What keeps an issuer from signing, or such an aggregator or a lone keeper from serving.
     lacks: Option<String>,
     /// The name of a keeper that runs alone, and so follows no checkpoints.
     seat: Option<String>,
@@ -140,7 +145,7 @@ impl NodeStatus {
             Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
             Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
             Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
-            _ if self.seat.is_some() => None,
+            _ if self.seat.is_some() => self.lacks.as_deref(),
             _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
             _ => self.lacks.as_deref(),
         }
@@ -218,9 +223,10 @@ impl Operator {
     /// Whether `node` is a relay whose status port has no TLS, as when another party runs it with no secret of ours. That port is
     /// sent no token, and anyone may read it.
     pub async fn is_keyless_relay(&self, node: &Node) -> bool {
-        let (crate::Role::Relay, Ok(Some(key))) = (node.role, self.deployment.server_key(node)) else {
+        let (crate::Role::Relay, Ok(key)) = (node.role, self.deployment.server_key(node)) else {
             return false;
         };
+        let Some(key) = key else { return !self.token.plain_text().is_tolerated() };
         let (client, address) =
             (Client::to(key, transport::PlainText::Tolerated), node.address(Service::Status));
         let answer = client.call(Method::GET, &address, "/livez", Bytes::new(), COMMAND_TIMEOUT).await;

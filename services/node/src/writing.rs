@@ -6,6 +6,7 @@ use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use configuration::Configuration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use ledger_client::unverified::last_slot_in_use;
 use protocol::{Entry, Hash, Slot};
 use register::Horizon;
 use segment::{
@@ -18,6 +19,8 @@ use tokio::{
 };
 
 use self::calls::Troubles;
+use witness_client::Seat;
+
 use crate::{Node, counter::Put, membership};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -47,6 +50,7 @@ struct Standing {
     awaits_publishing: bool,
     awaits_keepers: bool,
     awaited_stores: Vec<(SegmentId, NodeId)>,
+    missed_keepers: Vec<usize>,
     /// Why calls fail, if that keeps it from committing.
     troubles: String,
 }
@@ -87,6 +91,19 @@ impl Writing {
             Some(_) => "most of the stores and keepers that its segment names, or else the ledger",
         };
         (!can_commit && !is_resting).then(|| format!("{what}{troubles}"))
+    }
+
+    /// A sentence for each of the keepers in `seats` that fails, though the others may do.
+    pub fn missed_keepers(&self, seats: &[Seat]) -> Vec<String> {
+        let standing = self.standing.borrow();
+        let missed = standing.missed_keepers.iter().map(|seat| &seats[*seat]);
+        let in_words = |seat: &Seat| {
+            format!(
+                "its calls to the keeper on {} fail, so no other can be spared; its log says why",
+                seat.key.name()
+            )
+        };
+        missed.filter(|seat| seat.address != register::VACANT).map(in_words).collect()
     }
 
     /// A sentence for each store that a seal waits for.
@@ -141,7 +158,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
         Writer::start(placement, ProcessId::generate(), keys, timing, &log.borrow().segments, Duration::ZERO);
     let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
     let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
-    let (mut is_resting, mut first_batch) = (false, None::<(SegmentId, Put)>);
+    let (mut is_resting, mut last_slot, mut first_batch) = (false, Slot(0), None::<(SegmentId, Put)>);
     let mut waiting = HashMap::<BatchName, (Answer, Instant, Put)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
@@ -151,7 +168,8 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 false
             }
             Some((sections, answer)) = appends.recv() => {
-                match writer.append(sections) {
+                let is_early = writer.needs_successors() && sections.iter().any(|it| it.header.slot > last_slot);
+                match if is_early { Err(AppendError::NotReady) } else { writer.append(sections) } {
                     Ok(name) => _ = waiting.insert(name, (answer, Instant::now(), node.counter.puts.begin())),
                     Err(why) => _ = answer.send(Err(why)),
                 }
@@ -176,6 +194,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 marked_at = log.catalog.position().time();
                 writer.mark_soon();
             }
+            last_slot = last_slot_in_use(log.catalog.position().time());
             is_resting = rests(node, &configuration.borrow(), &log.segments);
             writer.set_resting(is_resting);
             let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);
@@ -201,6 +220,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
             awaits_publishing: writer.awaits_publishing(),
             awaits_keepers: !can_commit && !is_resting && troubles.leave_no_quorum_of(node.keepers.seats()),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
+            missed_keepers: troubles.missed_keepers().collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },
         };
         node.writing.standing.send_if_modified(|held| std::mem::replace(held, standing) != *held);
