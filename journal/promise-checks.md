@@ -78,3 +78,13 @@ The programs were of the `dev` profile, two runs at a time on four shared cores 
 In it and in `drawn-9702`, the fleet's faults for a leader struck the last node, and not the writer.
 
 No other run was played, so nothing here is above 250 check-ins a second. That also leaves out distant sites, `clocks`, keepers apart, stock witnesses, an operator's changes, and `retries-after-a-rollback-34` after the fix.
+
+## After the links became TLS
+On a machine at a load of 50 to 150, 30 runs held, six of them on nodes. *power* failed on both cores, and no upload or number was wrong in either.
+
+| Run | How it failed | Cause |
+|---|---|---|
+| *power* | Its doctor said that the run proved too little. The 22 other spoiled records were caught | The last power cut, of one second, was undone 5 s late, so no late second was left to judge |
+| *power*, on nodes | `receipts-resume`, at 38 s | The fleet records a fault once it has struck. Receipts stopped when that cut was due, at 37.7 s, and it was recorded at 40.5 s. The rule allows two seconds |
+
+Both were played with debug programs, and neither was played again. The second needs the history to say when a blow began. No limit was changed.
