@@ -204,6 +204,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the vault went back with the folder")]
+    fn known_issue_ph72_with_no_home_a_folder_whose_parent_is_moved_aside_and_back_keeps_the_newer_vault() {
+        let disk = tempfile::tempdir().unwrap();
+        let [data, aside] = ["data", "aside"].map(|name| disk.path().join(name));
+        let vault = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(&data).unwrap();
+            let app = data.join("app");
+            default_for(None, &mut Folder::claim(app.clone()).unwrap(), app.to_str().unwrap())
+                .unwrap()
+                .unwrap()
+        };
+        vault().write(b"first".into()).unwrap();
+        fs::rename(&data, &aside).unwrap();
+        vault().write(b"second".into()).unwrap();
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(&aside, &data)).unwrap();
+        assert_eq!(vault().read().unwrap().unwrap(), b"second", "the vault went back with the folder");
+    }
+
+    #[test]
     fn ap32_a_default_vault_that_takes_no_more_writes_gives_none() {
         let home = tempfile::tempdir().unwrap();
         let app = home.path().join("app");
