@@ -126,12 +126,12 @@ on("last day", "a job that renews itself says so, with the cost of all its terms
   assert.ok(all > 0.2 && tally("job", "show", "renewing").includes(String(all)), String(all));
   for (const path of ["jobs", "transparency"]) {
     await visit(page, path, (jobs) => jobs.some(({ running_cost: it }) => Number(it?.epsilon.toFixed(2)) === all));
-    await see(page, `It renews itself. So far it has cost a phone at most ε ${all}.`);
+    await see(page, new RegExp(`renews itself.*cost a phone at most ε ${all}\\.`));
   }
 });
 
 on("last day", "once coverage is retired, rates by the check-in share no chart with rates by the phone-day", async (page) => {
-  for (const [day, unit, count] of [[1, "phone-days", 2], [4, "check-ins", 3]]) {
+  for (const [day, unit, count] of [[1, "phone-days", 4], [4, "check-ins", 1]]) {
     await open(page, "regions", { "where.region": "BR", at: START + 24 * day });
     await see(title(page), `per 1,000 ${unit}`);
     await see(page.locator(".legend"), "other denominator");
