@@ -285,11 +285,13 @@ fn dl5_a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
     let (keeper, site) = (ward.patient(Role::Keeper), &ward.stage.site);
     let case = ward.infect(keeper, SlowLine);
     until_status_blames(site, &["calls to the keeper on keeper-1 fail"]);
+    ward.links.set_isolated("keeper-1", true);
     keeper.restart().unwrap();
     eventually(|| {
         let said = site.run("status").unwrap_or_else(|it| it);
         has_row(&said, "keeper-1 starting").then_some(()).ok_or(said)
     });
+    ward.links.set_isolated("keeper-1", false);
     ward.cure(keeper, SlowLine, case);
     ward.stage.insist("status");
 
