@@ -16,4 +16,4 @@ A reading of `0a02a54c` listed these as bugs. We held each against [the promises
 
 - **A replaced node cannot get an upgraded build whose binary the ledger has lost.** That takes the loss of most of the ledger's disks, and then of a node's. The node takes no uploads and names `tally build publish`, which mends it. [The manual](../docs/operations.md#builds-that-the-ledger-has-lost) says so.
 - **The simulator's seed 11615** was that same case, with no simulated operator to publish the build again. That work's own journal says so. It was not played here.
-- **A keeper is ready before each writer has opened a segment that names it.** If the next keeper is stopped in that moment, receipts wait until the ledger has logged new segments. Nothing is lost. If the ledger is down too, that wait has no end, which is [RC8](bug-rc8-receipts-await-witnesses-after-keepers-restart.md): it is open, and has its test.
+- **A keeper is ready before each writer has learnt of its restart.** If the next keeper is stopped in that moment, receipts wait until the writer has, and nothing is lost. That wait used to need the ledger. Since [the fix of RC8](bug-rc8-receipts-await-witnesses-after-keepers-restart.md), the two keepers that kept running can clear the new one.
