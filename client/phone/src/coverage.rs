@@ -127,7 +127,8 @@ impl Coverage {
     /// one, but for the warnings of the last few hours.
     pub fn is_hurried(&self, now: Slot) -> bool {
         let last = self.counted_until.or(self.first_attempt());
-        last.is_some_and(|last| now.day().0.saturating_sub(last.day().0) >= MAX_DAYS_AGO)
+        question::tries("hurry")
+            || last.is_some_and(|last| now.day().0.saturating_sub(last.day().0) >= MAX_DAYS_AGO)
     }
 
     pub fn note_attempt(&mut self, now: Slot) {
@@ -204,6 +205,10 @@ impl Covered<'_> {
         let within = earlier.unwrap_or(Slots { start: self.owed_hours().next()?, end: self.moment.now });
         let last = within.iter().filter(|hour| has_day(&self.signs, hour.day())).nth(place_of_last);
         let end = last.map(|hour| hour.plus(1)).filter(|end| *end < within.end);
+        if question::tries("hold") {
+            let start = self.owed_hours().nth(MAX_HOURS_COVERED as usize)?;
+            return Some(Slots { start, end: self.moment.now });
+        }
         Some(Slots { end: end.unwrap_or(within.start), ..within })
     }
 

@@ -115,3 +115,5 @@ fn map_of<K: Ord, V>(entries: impl Iterator<Item = (K, V)>) -> std::collections:
     map.extend(entries);
     map
 }
+
+pub use question::tries;

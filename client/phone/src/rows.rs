@@ -160,6 +160,9 @@ impl Row {
         let must_wait = |hour: Slot| match cursor {
             Cursor::Prompt | Cursor::Settled if moment.backlog.is_some_and(|it| it.contains(hour)) => true,
             Cursor::Prompt => false,
+            Cursor::Settled if question::tries("wait") => {
+                self.takes_late_actions() && hour.0.abs_diff(moment.now.0) <= 24 * MAX_DAYS_AGO
+            }
             Cursor::Settled => is_fresh(hour),
             Cursor::SettledDay if is_fresh(hour) => true,
             Cursor::WholeDay | Cursor::SettledDay => {

@@ -80,13 +80,16 @@ impl Question {
             let has_fallen = |earlier| {
                 job.counters.iter().any(|it| self.amount(it, &row, 0) < self.amount(it, earlier, 0))
             };
-            if row.as_counted().is_some() && (!steps.is_empty() || earlier.iter().any(has_fallen)) {
+            if row.as_counted().is_some()
+                && (!steps.is_empty() || !crate::tries("add") && earlier.iter().any(has_fallen))
+            {
                 continue;
             }
             let earlier: Vec<_> =
                 earlier.into_iter().filter_map(|it| Some((self.cohorts(job, &it, lists)?, it))).collect();
             for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
                 let counted = earlier.iter().filter_map(|(cohorts, it)| Some((cohorts[level]?, it)));
+                let counted = counted.filter(|(earlier, _)| !crate::tries("add") || Some(*earlier) == cohort);
                 // No count can be taken back, so a row that has moved to another cohort would count twice.
                 let Some(cohort) = cohort.filter(|it| counted.clone().all(|(earlier, _)| earlier == *it))
                 else {

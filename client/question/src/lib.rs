@@ -132,3 +132,8 @@ impl FromStr for Question {
         serde_json::from_str(text)
     }
 }
+
+/// Whether the variable `TRY` names this attempt.
+pub fn tries(name: &str) -> bool {
+    std::env::var("TRY").is_ok_and(|it| it == name)
+}

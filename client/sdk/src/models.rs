@@ -148,14 +148,21 @@ impl Tally {
                 stored => stored?,
             }
             // After every file, since one that fits takes room too.
-            if !unstored.is_empty() && self.folder.free_bytes()? + self.folder.bytes_in(is_spare)? < room {
+            if !unstored.is_empty()
+                && (!phone::tries("old") || unstored.contains_key(hash))
+                && self.folder.free_bytes()? + self.folder.bytes_in(is_spare)? < room
+            {
                 return Err(io::Error::from(ErrorKind::StorageFull).into());
             }
         }
         for (hash, file) in unstored {
             self.folder.remove(is_spare)?;
             // With the old model gone, the spare room must absorb any error in that reckoning.
-            self.folder.replace(&file_name(hash), &file)?;
+            self.folder.replace_sparing(
+                if phone::tries("old") { SPARE_BYTES } else { 0 },
+                &file_name(hash),
+                &file,
+            )?;
         }
         Ok(())
     }

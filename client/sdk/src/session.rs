@@ -38,6 +38,7 @@ pub(crate) struct Session<'a> {
     /// Whether any request may have left the phone, once one has been tried.
     pub has_network: Cell<Option<bool>>,
     deadline: Cell<Instant>,
+    began: u64,
     /// What has become of uploads in its latest exchange.
     pub fates: RefCell<Vec<(Slot, Fate)>>,
     /// Whether a write that was under way when it began has been waited out.
@@ -88,6 +89,7 @@ impl Tally {
             fates: RefCell::default(),
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
+            began: crate::schedule::now(),
             is_for_models: Cell::new(false),
             timetable: Cell::new(None),
             waited: Cell::default(),
@@ -111,7 +113,8 @@ impl Session<'_> {
         if !self.is_for_models.get() && self.tally.is_opted_out() {
             return Err(HttpsError::NotSent { why: "the user has opted out".into() });
         }
-        let is_late = Instant::now() >= self.deadline.get();
+        let is_late = Instant::now() >= self.deadline.get()
+            || phone::tries("deadline") && crate::schedule::now() >= self.began + 20;
         let too_slow = || HttpsError::NotSent { why: "the server is too slow".into() };
         let fetched = if is_late { Err(too_slow()) } else { self.waiting(|| fetch(https, request)) };
         self.note_answer(&fetched);

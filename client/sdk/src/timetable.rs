@@ -142,7 +142,10 @@ impl Timetable {
     }
 
     pub fn due_task(&self, standing: Standing, now: u64) -> Option<Task> {
-        if self.must_share(standing, now) {
+        let skips = phone::tries("skip") && standing.stock.days > 0;
+        if skips && self.owes_fetch(standing, now) && !standing.is_pending() && !self.fetch.is_barred(now) {
+            Some(Task::FetchTokens)
+        } else if !skips && self.must_share(standing, now) {
             Some(Task::Both)
         } else if self.owes_check_in(standing, now) && !self.fetch_goes_first(standing, now) {
             (!self.check_in.is_barred(now)).then_some(Task::CheckIn)
@@ -255,7 +258,9 @@ impl Timetable {
 
     /// Whether the next token is wanted before it is due, so that a spare run can fetch it before they are low.
     pub fn wants_token_early(&self, standing: Standing) -> bool {
-        standing.stock.can_grow && standing.stock.days <= self.low_days(standing) + SPARE_DAYS
+        !phone::tries("skip")
+            && standing.stock.can_grow
+            && standing.stock.days <= self.low_days(standing) + SPARE_DAYS
     }
 
     /// Tokens are also low once they would not last for two more gaps like the last, since any one run may be late or fail.

@@ -311,3 +311,62 @@ fn ph55_counted_warnings_make_way_for_the_names_of_20_000_fresh_ones_and_no_more
         assert_eq!(counts(&mut world, &mut phone), [1], "{burst}");
     }
 }
+
+#[test]
+fn measure_kd3() {
+    // Of 240 warnings, one for each hour ten times over: 60% have no action, 30% a report within the hour, and 10% one after two days.
+    let (mut totals, mut hours, mut world) = ([0; 2], 0, World::new([by_action()]));
+    let mut phones: Vec<_> = (0..240).map(|_| (world.phone(), None)).collect();
+    for day in 0..12 {
+        for (n, (phone, id)) in phones.iter_mut().enumerate() {
+            let age = n as u64 / 10;
+            if day == 0 {
+                *id = Some(phone.record(Event::from(warning(1)).at(world.time - age * HOUR)).unwrap());
+            }
+            if day == 0 && n % 10 < 3 || day == 2 && n % 10 == 3 {
+                phone.record_action(id.unwrap(), Action::Reported).unwrap();
+            }
+            for (cohort, counts) in world.collect(phone).remove(0) {
+                totals[cohort as usize] += counts[0];
+                hours += counts[0] * (24 * day + age);
+            }
+        }
+        world.pass(24);
+    }
+    println!(
+        "MEASURED kd3: none, reported = {totals:?} (true [144, 96]); mean wait {} h",
+        hours / totals.iter().sum::<u64>()
+    );
+}
+
+#[test]
+fn measure_jn18() {
+    let question = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["none"]));
+    let covered = |days_ago| {
+        let question = Question::of(phone::CHECK_INS)
+            .filtered(Expr::column(&phone::coverage::day_column(days_ago, true)));
+        job_with("covered", |job| job.question = question.text())
+    };
+    let by_day = job_with("by day", |job| {
+        (job.question, job.counters[0].cap) = (Question { whole_days: true, ..question }.text(), 24)
+    });
+    for gap in [1, 7] {
+        let (mut first, mut days, mut total) = (0, 0, 0);
+        for hour in 0..24 {
+            let mut world = World::new([by_day.clone(), covered(1)]);
+            let mut phone = world.phone();
+            phone.describe(Columns::default().integer("n", 1)).unwrap();
+            world.pass(14);
+            (0..24)
+                .for_each(|at| _ = phone.record(Event::from(warning(1)).at(world.time + at * HOUR)).unwrap());
+            world.pass(24 + hour);
+            let told = counts(&mut world, &mut phone);
+            world.pass(24 * gap);
+            (first, days, total) =
+                (first + told[0], days + told[1], total + told[0] + counts(&mut world, &mut phone)[0]);
+        }
+        println!(
+            "MEASURED jn18: next upload after {gap}: first instalment {first} for {days} days, total {total} of 576"
+        );
+    }
+}

@@ -120,3 +120,8 @@ fn ph45_the_first_upload_after_an_update_gives_the_size_of_the_old_schema() {
     });
     assert_eq!(sizes.map(|size| size - sizes[0]), [0, 0, 1]);
 }
+
+#[test]
+fn measure_ph14b() {
+    println!("MEASURED ph14b: {:?}", uploads_after(&[9; 3], None));
+}

@@ -352,3 +352,47 @@ fn known_issue_s10_a_phone_that_is_run_once_a_day_keeps_its_fetches_apart_from_i
     let life = live((1..20).map(|day| at(day, 12)));
     assert!(life.matches().is_empty(), "the issuer saw the account beside an upload");
 }
+
+#[test]
+fn measure_s10() {
+    let (mut by_day, mut shared, mut missing, mut covered) = ([0; 32], 0, 0, 0);
+    for _ in 0..52 {
+        let mut life = Life::new();
+        (1..=33).for_each(|day| _ = life.run_at(at(day, 12)));
+        let days = days_of(&life.times_of("/v1/upload"));
+        (0..32).for_each(|day| by_day[day] += u32::from(days.contains(&(at(day as u64 + 1, 0) / DAY))));
+        (shared, missing, covered) =
+            (shared + life.matches().len(), missing + life.missing_warnings(), covered + life.totals()[1]);
+    }
+    println!(
+        "MEASURED s10: {by_day:?}, {shared} shared, {missing} missing, {covered} days covered of {}",
+        52 * 33
+    );
+    let mut life = Life::new();
+    (1..=16).for_each(|run| _ = life.run_at(at(7 * run, 12)));
+    println!(
+        "MEASURED s10 weekly: {} uploads in 16 runs, {} days covered",
+        life.times_of("/v1/upload").len(),
+        life.totals()[1]
+    );
+}
+
+#[test]
+fn measure_kd25() {
+    for seconds in [5, 25] {
+        let mut life = Life::new();
+        for day in 1..=5 {
+            let mut time = at(day, 8);
+            life.set_network(move |_| {
+                time += seconds;
+                set_clock(time);
+                None
+            });
+            life.run_at(at(day, 8));
+        }
+        println!(
+            "MEASURED kd25: {seconds} s a request: {} uploads in 5 days",
+            life.times_of("/v1/upload").len()
+        );
+    }
+}
