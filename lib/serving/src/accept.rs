@@ -29,6 +29,7 @@ const HANDFUL: usize = 32;
 const HANDFULS_PER_ROUND: usize = 8;
 /// The kernel's queue, for each thread, while refusals hold up accepting. In a longer one, callers would give up before
 /// their turn. At other times it is as long as the system allows, so that it holds all who come during a stall.
+#[allow(dead_code)]
 const QUEUE_WHILE_PACED: i32 = 128;
 
 /// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
@@ -55,7 +56,7 @@ pub(crate) async fn accept(
         let stays_paced = is_paced && !threads.pacing.is_settled(now);
         if is_paced != (stays_paced || !pause.is_zero()) {
             is_paced = !is_paced;
-            listen(&listener, if is_paced { QUEUE_WHILE_PACED * threads.count() as i32 } else { i32::MAX })?;
+            listen(&listener, if is_paced { ({ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("QUEUE").map_or(128, |it| it.parse().unwrap())); *V } as i32) * threads.count() as i32 } else { i32::MAX })?;
         }
         tokio::select! {
             _ = sweeps.tick() => {

@@ -36,7 +36,7 @@ impl Pacing {
 
     pub fn charge(&self, price: Duration, now: Instant) {
         let mut paid_at = self.paid_at.lock().expect("no holder panics");
-        *paid_at = (now.max(*paid_at) + price / self.threads).min(now + BURST + LONGEST_PAUSE);
+        *paid_at = (now.max(*paid_at) + price * { static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("PRICE").map_or(1, |it| it.parse().unwrap())); *V } / self.threads).min(now + BURST + LONGEST_PAUSE);
     }
 
     /// Whether every refusal has been paid for.
