@@ -13,7 +13,7 @@
 **Cost, and what is left.** A daily phone that runs at 01:00, and then not for exactly a week, still drops that day for such jobs.
 
 ## An attempt at the rest
-On the branch `wip-phones`, `TRY=hurry` has every upload take yesterday at once, but for its warnings of the last three hours. 24 phones, one for each hour of the check-in, had 24 warnings in a day.
+In commit `2b082bb4`, `TRY=hurry` has every upload take yesterday at once, but for its warnings of the last three hours. 24 phones, one for each hour of the check-in, had 24 warnings in a day.
 
 | | Warnings for each phone-day, in the first instalment | Counted, if the next upload is a day later | If it is a week later |
 |---|---|---|---|

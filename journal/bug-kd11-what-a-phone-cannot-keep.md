@@ -11,7 +11,7 @@ These came from a reading of the documents and the journal of `0a02a54c`. Each o
 | JN31 | Two devices with copies of one vault spend one token twice | Each sees just what it would see alone |
 | H16 | A clock that is set between an event and the check-in shifts its age | No other clock outlasts a restart of the phone |
 | K4f | Where files have neither a time of creation nor reserved space, a change of mode passes for a restore | The time of last change is then all that no copy keeps. To ignore it would give a second budget |
-| KD25 | A run may last ten minutes, and a file's download that is cut off begins again | A kill loses no event. We tried a deadline (`TRY=deadline` on the branch `wip-phones`). With 25 s for each request, a phone then uploaded on 0 days of 5, where it does on all. Ranges of a blob are possible, and we had no time |
+| KD25 | A run may last ten minutes, and a file's download that is cut off begins again | A kill loses no event. We tried a deadline (`TRY=deadline` in commit `2b082bb4`). With 25 s for each request, a phone then uploaded on 0 days of 5, where it does on all. Ranges of a blob are possible, and we had no time |
 
 Three that were listed with these are no bugs.
 

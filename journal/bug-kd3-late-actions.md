@@ -17,7 +17,7 @@ Take two phones whose users have done nothing for three hours. One reports the w
 Later uploads can only add, so no sum of releases can move the warning to another cohort, or lower `none`. A longer wait, or a counter for what is taken back, would be another job. `known_issue_kd3_` shows it.
 
 ## Two attempts
-Both are on the branch `wip-phones`, where the variable `TRY` picks one. 240 phones each had one warning, and checked in daily. 72 users reported it at once, and 24 after two days. The job grouped by `action`.
+Both are in commit `2b082bb4`, where the variable `TRY` picks one. 240 phones each had one warning, and checked in daily. 72 users reported it at once, and 24 after two days. The job grouped by `action`.
 
 | Design | `none` | `reported` | Both | Mean wait for a count |
 |---|---|---|---|---|

@@ -61,7 +61,7 @@ In [the timetable's redesign](a-timetable-that-guesses-nothing.md) we tried agai
 A later upload cannot make up for it: a job on `check_ins` takes one row from an upload, and its noise is drawn for that. So a phone with one run a day must share a run, or be missing from a day's count. `known_issue_s10_` shows the shared run.
 
 ## A second attempt to skip the check-in
-The first gave the fetch a run when 7 to 10 days were left, so all skips fell on four days. On the branch `wip-phones`, `TRY=skip` gives it the run of the token's own due day, which is drawn from 13. 52 phones ran once a day for 33 days, and one ran weekly.
+The first gave the fetch a run when 7 to 10 days were left, so all skips fell on four days. In commit `2b082bb4`, `TRY=skip` gives it the run of the token's own due day, which is drawn from 13. 52 phones ran once a day for 33 days, and one ran weekly.
 
 | | Shared runs | Uploads on a day, of 52 | Warnings missing | Uploads in 16 weekly runs |
 |---|---|---|---|---|
