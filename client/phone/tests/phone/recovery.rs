@@ -364,6 +364,19 @@ fn known_issue_ph8_an_issuer_cannot_test_a_guess_that_two_unnamed_accounts_share
 }
 
 #[test]
+#[should_panic(expected = "the token is not recovered")]
+fn known_issue_ph70_a_reinstalled_app_recovers_a_token_that_an_earlier_issuer_signed() {
+    let (mut world, vault) = (with_long_runs([]), Vault::default());
+    let mut apps = [(); 2].map(|()| install(&world, &vault));
+    fetch(&mut world, &mut apps[0]).unwrap();
+    let outcome = world.fetch_tokens_via(&mut apps[1], |_, response| {
+        let without_hint = |_| hint::Conflict::new(None).body().into();
+        response.map(|body| hint::Conflict::parse(&body).map_or(body, without_hint))
+    });
+    assert!(outcome.is_ok(), "the token is not recovered");
+}
+
+#[test]
 fn ap15_a_vault_that_seemed_empty_once_still_gives_a_reinstalled_app_its_token() {
     let (mut world, vault) = (with_long_runs([]), Vault::default());
     let mut apps = [(); 2].map(|()| install(&world, &vault));
