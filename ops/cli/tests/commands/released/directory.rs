@@ -22,7 +22,7 @@ fn lose_the_ledgers_disks(old: &Fixture) -> Cluster {
     cluster
 }
 
-fn start_the_fronts_and_go_on(old: &Fixture, cluster: &Cluster) {
+pub fn start_the_fronts_and_go_on(old: &Fixture, cluster: &Cluster) {
     cluster.with_role(Role::Front).for_each(|front| front.start().unwrap());
     until_status_blames(&old.site, &[ledger::AWAITS_EVERY_FRONT]);
     eventually(|| old.site.run("refill-ledger"));

@@ -103,8 +103,9 @@ fn each_witness_is_a_keeper_too_and_gives_an_empty_ledger_its_log() {
         let ledgers = nodes.iter().filter(|node| node.role == Role::Ledger);
         ledgers.for_each(|node| fs::remove_dir_all(data(node)).unwrap());
         let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
-        let needed = [Role::Witness, Role::Ledger, Role::Front].map(|role| cluster.with_role(role));
+        let needed = [Role::Witness, Role::Ledger].map(|role| cluster.with_role(role));
         needed.into_iter().flatten().for_each(|process| process.start().unwrap());
+        directory::start_the_fronts_and_go_on(old, &cluster);
 
         let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
         let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id"]));
