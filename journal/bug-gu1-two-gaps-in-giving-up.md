@@ -11,6 +11,8 @@ A note on the disk was the other way. It would have been one more format, and wo
 **Test.** `stalls::a_slot_that_ends_every_enclave_*` in `nodes`, which failed before. **Cost.** If an enclave is killed during a count, other nodes must do that count for ten minutes.
 An enclave that ends while it seals a checkpoint or drafts a release still ends its node.
 
+That test then failed in a run of CI at `3e39904f`. The logs show that all three enclaves had run out of memory, the last of them just before the command succeeded. The test looked at once, and still found one among its host's children. It now waits until they are gone.
+
 ## GU2: `tally release give-up` overlooked a replica that was cut off
 **How it showed.** One replica of the ledger had the only copy of a release, and answered the operator but not its fellows. The command logged the release as lost.
 

@@ -81,7 +81,12 @@ async fn a_slot_that_ends_every_enclave_can_be_given_up_and_ends_no_node() {
         stage.tally(&format!("group give-up 0 {}", slot(1).0))
     })
     .await;
-    assert!(crate::builds::enclaves(&stage).is_disjoint(&first));
+    // One that has ended is among its host's children until it is reaped.
+    eventually("every first enclave to be gone", async || {
+        stage.cluster.check_alive().unwrap();
+        crate::builds::enclaves(&stage).is_disjoint(&first).then_some(()).context("one is left")
+    })
+    .await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
     stage.go_to(3).await;
     stage.save_some().await;
