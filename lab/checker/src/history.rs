@@ -460,8 +460,11 @@ pub enum Reply {
 /// A fault that fired.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
-    /// When.
+    /// When it had hit the last of its nodes.
     pub at_ms: u64,
+    /// How long before that it hit the first.
+    #[serde(default)]
+    pub striking_ms: u64,
     /// As in the workload file, such as "wipe-disk".
     pub action: String,
     /// The nodes that it hit.

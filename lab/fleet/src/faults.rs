@@ -123,7 +123,7 @@ impl Faults {
         let mut began_ms = 0;
         if let Some(lie) = lie {
             let _impostor = Impostor::start(world, lie, fault.share).await?;
-            began_ms = self.hold(fault, &mut report, &Lost::new()).await;
+            began_ms = self.hold(fault, &mut report, &Lost::new(), world.recorder.now_ms()).await;
         } else if let Some(cluster) = &self.cluster {
             let mut victims = self.victims(cluster, number).await;
             if victims.is_empty() {
@@ -132,6 +132,7 @@ impl Faults {
             if fault.when == When::Settled && !settling::freeze_ledger(cluster, &world.drained).await {
                 return Ok(FaultReport { skipped: Some("the cluster never settled"), ..report });
             }
+            let struck_from_ms = world.recorder.now_ms();
             let lost = block_in_place(|| self.strike(cluster, &mut victims, number))?;
             if fault.when == When::Settled {
                 settling::thaw_ledger(cluster);
@@ -140,7 +141,7 @@ impl Faults {
                 return Ok(FaultReport { skipped: Some("no disk could be spared"), ..report });
             }
             report.nodes = victims.iter().map(|victim| victim.node().name.clone()).collect();
-            began_ms = self.hold(fault, &mut report, &lost).await;
+            began_ms = self.hold(fault, &mut report, &lost, struck_from_ms).await;
             block_in_place(|| {
                 victims.iter().try_for_each(|victim| self.change(cluster, victim, action, -1))
             })?;
@@ -239,13 +240,14 @@ impl Faults {
     }
 
     /// Records the fault, and waits until it is time to undo it. Returns its time in the history.
-    async fn hold(&self, fault: &Fault, report: &mut FaultReport, lost: &Lost) -> u64 {
+    async fn hold(&self, fault: &Fault, report: &mut FaultReport, lost: &Lost, struck_from_ms: u64) -> u64 {
         let (world, action, nodes) = (&self.world, fault.action.to_string(), report.nodes.clone());
         report.fired_s = Some(world.timeline.now_s());
         eprintln!("{:6.1} s  {action} {}", world.timeline.now_s(), nodes.join(", "));
         let at_ms = world.recorder.now_ms();
         world.recorder.record(Event::Fault(history::Fault {
             at_ms,
+            striking_ms: at_ms - struck_from_ms,
             action,
             nodes,
             majority_of_disks_lost: !lost.is_empty(),

@@ -181,6 +181,7 @@ impl Run {
             majority_of_disks_lost,
             groups_lost: vec![],
             every_disk_lost: false,
+            striking_ms: 0,
         }));
     }
 

@@ -53,6 +53,7 @@ fn events_of(fault: &Record, began: Duration) -> impl Iterator<Item = Event> {
             Vec::new()
         },
         every_disk_lost: false,
+        striking_ms: 0,
     });
     let undone =
         fault.undone.map(|undone| Event::Undone(Undone { at_ms: ms(undone), began_ms: ms(fault.at) }));
