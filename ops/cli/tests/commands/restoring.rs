@@ -47,7 +47,7 @@ fn a_backup_from_before_both_a_new_group_and_a_rotation_is_rotated_and_then_rebu
     stage.insist("group rebuild 1");
     stage.start_all();
     stage.insist("role-tokens retire");
-    stage.insist("status");
+    stage.recover(|| stage.site.run("status"));
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_gateway_key_that_is_lost_leaves_the_offers_though_its_successor_must_wait()
     stage.restore("backup");
     until_status_blames(&stage.site, &["lacks the gateway key"]);
     change_key();
-    stage.insist("status");
+    stage.recover(|| stage.site.run("status"));
 }
 
 #[test]
@@ -176,7 +176,9 @@ fn a_job_whose_list_is_lost_is_left_out_and_named_until_it_is_created_again() {
     stage.restore("backup");
     stage.skip_hours(13);
     until_status_blames(&stage.site, &["towns", "tally job create"]);
-    stage.check_in();
+    stage.recover(|| {
+        stage.runtime.block_on(stage.phones.check_in("", stage.now())).map_err(|why| why.to_string())
+    });
     stage.insist("job create towns.sql");
     stage.insist("status");
 }

@@ -117,11 +117,7 @@ fn an_operator_who_has_only_revoked_tokens_is_told_so_and_can_rotate_them_again(
     ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
     stage.insist("role-tokens retire");
     stage.insist("token revoke reader");
-    // The hours that have begun when the group is back are lost, and the status fails until the present one has ended.
-    crate::site::eventually(|| match stage.site.run("status") {
-        Err(said) if said.contains("the present hour is lost for group 0") => Ok(said),
-        outcome => outcome,
-    });
+    stage.recover(|| stage.site.run("status"));
     stage.skip_hours(12);
     stage.check_in();
     stage.insist("status");

@@ -117,6 +117,22 @@ impl Stage {
         self.start_all();
     }
 
+    /// Waits for `attempt` to work after a restore. That may cost the hour in which the group comes back, and then no upload
+    /// is saved until the hour has ended, so the clock is moved past one such hour.
+    #[track_caller]
+    pub fn recover<T>(&self, attempt: impl Fn() -> Result<T, String>) -> T {
+        let hour_is_lost =
+            || self.site.run("status").is_err_and(|said| said.contains("the present hour is lost"));
+        let within_the_hour = eventually(|| match attempt() {
+            Err(_) if hour_is_lost() => Ok(None),
+            outcome => outcome.map(Some),
+        });
+        within_the_hour.unwrap_or_else(|| {
+            self.skip_hours(1);
+            eventually(&attempt)
+        })
+    }
+
     /// Starts whatever the topology has, and stops whatever it lacks.
     pub fn start_all(&self) {
         self.cluster.follow_topology().unwrap();
