@@ -48,8 +48,8 @@ Both finish within nine more. Whether this change slowed them, or only drew othe
 
 **Cost.** One more round trip to two keepers, for each writer and each restart. Keepers of earlier releases clear nobody.
 
-**Where receipts still wait for the ledger.** Three keepers restart together, or [between two of an idle writer's probes](bug-nd70-nd71-rc70-three-rests.md); or a node restarts after three have, though its mates then go on; or a keeper returns that the segment never named, and another stops.
-In the first two, no running process can show that the disks lack no fence. Two copies of one keeper that run at once count as a bad keeper, as they do for every other register.
+**Where receipts still wait for the ledger.** Three keepers restart together; or a keeper returns that the segment never named, and another stops.
+In the first case, no running process can show that the disks lack no fence. Restarts in turn that a writer did not notice were [ND70](bug-nd70-keepers-that-restart-unnoticed.md). Two copies of one keeper that run at once count as a bad keeper, as they do for every other register.
 
 Nodes that restart 0.3 s apart beside a dead one, with the ledger down, also wait. That is the rule that [a peer must be running](../docs/segments.md#from-an-upload-to-its-receipt), since only a running enclave can give another the time.
 `receipts::two_nodes_restart_*` shows that they go on if each gives receipts again before the other stops.

@@ -5,8 +5,8 @@ mod join;
 use std::collections::BTreeMap;
 
 use crate::{
-    Answer, Ballot, Change, Horizon, Keys, Name, Outcome, Page, ProcessId, Request, Seats, Signed, Span,
-    Stamp, Status, Stored, Summary, Vote,
+    Answer, Ballot, Change, Horizon, Keys, Lineage, Name, Outcome, Page, ProcessId, Request, Seats, Signed,
+    Span, Stamp, Status, Stored, Summary, Vote,
 };
 
 /// One process in one seat. As a [`Machine`](crate::Machine), it makes the calls by which it catches up.
@@ -71,10 +71,15 @@ impl Keeper {
         }
     }
 
+    pub(crate) fn identity(&self) -> (usize, ProcessId) {
+        (self.seat, self.stamp.process)
+    }
+
     fn outcome(&mut self, request: Request) -> Result<Outcome, Box<Outcome>> {
         match request {
             Request::Hello if self.has_caught_up_on(None) => Ok(Outcome::Done),
-            Request::Hello => Ok(Outcome::Starting),
+            Request::Lineage if self.joining.is_none() => Ok(Outcome::Lineage(Lineage::default())),
+            Request::Hello | Request::Lineage => Ok(Outcome::Starting),
             Request::Read(name) => self.admit(name, None).map(|()| Outcome::Holds(self.stored.state(name))),
             Request::ReadAnew(name) => self.admit(name, None).map(|()| {
                 *self.reads_anew.entry(name).or_default() += 1;

@@ -98,7 +98,7 @@ impl RequestMac {
 impl Sender {
     pub fn may_make(self, request: &Request) -> bool {
         match (self, request) {
-            (_, Request::Hello) | (Self::Peer(_), Request::Fetch(..)) => true,
+            (_, Request::Hello | Request::Lineage) | (Self::Peer(_), Request::Fetch(..)) => true,
             (Self::Peer(own), Request::Join(seat)) => own == usize::from(*seat),
             (Self::Peer(_), _) | (Self::Owner(_), Request::Join(_)) => false,
             (Self::Owner(owner), Request::Finish(horizon)) => owner == horizon.value.owner(),

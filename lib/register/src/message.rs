@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Ballot, Horizon, MAX_SEATS, Name, ProcessId, Signed, Vote};
+use crate::{Ballot, Horizon, Lineage, MAX_SEATS, Name, ProcessId, Signed, Vote};
 
 /// A request to one keeper. Any about a register may also be answered [`Outcome::Finished`], and any but `Fetch`, `Join` and
 /// `Finish` may be answered [`Outcome::Starting`].
@@ -26,6 +26,8 @@ pub enum Request {
     Finish(Signed<Horizon>),
     /// A `Read` on behalf of keepers that have restarted. For that one register it changes the stamp, as a `Join` by each would.
     ReadAnew(Name),
+    /// Answered [`Outcome::Lineage`].
+    Lineage,
 }
 
 /// A keeper's answer. All that it reports or confirms is on the keeper's disk.
@@ -67,6 +69,8 @@ pub enum Outcome {
     Starting,
     /// The request is not signed by the register's owner, or makes no sense.
     Invalid,
+    /// From whom it and the keepers before it caught up.
+    Lineage(Lineage),
 }
 
 /// One register at one keeper, without its entries.
@@ -108,7 +112,7 @@ pub struct Summary {
     /// What is finished.
     pub horizons: Vec<Signed<Horizon>>,
     /// What is not.
-    #[serde(deserialize_with = "crate::wire::few_registers")]
+    #[serde(deserialize_with = "crate::wire::few::<{ crate::MAX_REGISTERS }, _, _>")]
     pub registers: Vec<(Name, State)>,
 }
 
@@ -127,7 +131,7 @@ impl Request {
     /// The register that it is about, if it is about one.
     pub(crate) fn register(&self) -> Option<Name> {
         match self {
-            Self::Hello | Self::Join(_) | Self::Finish(_) => None,
+            Self::Hello | Self::Lineage | Self::Join(_) | Self::Finish(_) => None,
             Self::Read(name)
             | Self::Promise(name, _)
             | Self::Vote(name, ..)

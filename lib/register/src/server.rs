@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::{Router, body::Body, extract::State, http, response::IntoResponse, routing::post};
+use futures_util::future::join_all;
 use platform::Seed;
 use tokio::{
     sync::{Notify, watch},
@@ -19,8 +20,8 @@ use tokio::{
 use transport::{PlainText, Problem, StatusCode, read_body};
 
 use crate::{
-    Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine, Message, Name,
-    Owner, ProcessId, PublicKey, Request, Seat, Status,
+    Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
+    Message, Name, Owner, ProcessId, PublicKey, Request, Seat, Status,
     client::PATH,
     link::{LinkKey, MAC_HEADER, Sender},
     wire::MAX_MESSAGE_BYTES,
@@ -64,6 +65,7 @@ struct Shared {
 
 struct Memory {
     keeper: Keeper,
+    ancestry: Ancestry,
     unwritten: Vec<Change>,
     changes_made: u64,
 }
@@ -97,16 +99,25 @@ impl Server {
                 .map(link)
                 .collect::<Option<_>>()
                 .context("an owner's key is not a sound Ed25519 key")?,
-            memory: Mutex::new(Memory { keeper, unwritten: Vec::new(), changes_made: 1 }),
+            memory: Mutex::new(Memory {
+                keeper,
+                ancestry: Ancestry::default(),
+                unwritten: Vec::new(),
+                changes_made: 1,
+            }),
             has_changes: Notify::new(),
             synced: watch::Sender::new(disk.is_ok().into()),
             disk_problem: watch::Sender::new(None),
         }));
         let running = server.clone();
-        Ok((
-            server,
-            async move { tokio::join!(running.keep_writing(folder, disk), running.catch_up(peers)).0 },
-        ))
+        Ok((server, async move {
+            tokio::join!(
+                running.keep_writing(folder, disk),
+                running.catch_up(&peers),
+                running.learn_lineages(&peers)
+            )
+            .0
+        }))
     }
 
     /// `POST /register`, for the owners and the peers.
@@ -131,7 +142,7 @@ impl Server {
 
     /// Answers once all that the answer could depend on is synced.
     pub async fn answer(&self, request: Request) -> Answer {
-        let (answer, changes_made) = self.change(|keeper| keeper.handle(request));
+        let (answer, changes_made) = self.change(|keeper, ancestry| ancestry.handle(keeper, request));
         self.0
             .synced
             .subscribe()
@@ -141,9 +152,9 @@ impl Server {
         answer
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Keeper) -> T) -> (T, u64) {
-        let Memory { keeper, unwritten, changes_made } = &mut *self.memory();
-        let (result, changes) = (change(keeper), keeper.take_changes());
+    fn change<T>(&self, change: impl FnOnce(&mut Keeper, &mut Ancestry) -> T) -> (T, u64) {
+        let Memory { keeper, ancestry, unwritten, changes_made } = &mut *self.memory();
+        let (result, changes) = (change(keeper, ancestry), keeper.take_changes());
         if !changes.is_empty() {
             *changes_made += changes.len() as u64;
             unwritten.extend(changes);
@@ -152,7 +163,17 @@ impl Server {
         (result, *changes_made)
     }
 
-    async fn catch_up(&self, peers: Keepers) {
+    /// Each peer is asked once, and nothing waits for it. Without these, a writer must have counted this process's sources.
+    async fn learn_lineages(&self, peers: &Keepers) {
+        let learn = async |seat| {
+            if let Ok(answer) = peers.call(seat, &Request::Lineage).await {
+                self.memory().ancestry.learn(answer);
+            }
+        };
+        join_all((0..peers.seats().count()).filter(|seat| *seat != self.0.seat).map(learn)).await;
+    }
+
+    async fn catch_up(&self, peers: &Keepers) {
         let mut driver = peers.drive(self.clone());
         let is_ready = |server: &Self| (server.status() == Status::Ready).then_some(());
         while tokio::time::timeout(REPORT_JOIN_EVERY, driver.until(is_ready)).await.is_err() {
@@ -248,11 +269,11 @@ impl Server {
 
 impl Machine for Server {
     fn next_call(&mut self) -> Option<Call> {
-        self.change(Keeper::next_call).0
+        self.change(|keeper, _| keeper.next_call()).0
     }
 
     fn on_answer(&mut self, call: Call, answer: Option<Answer>) {
-        self.change(|keeper| keeper.on_answer(call, answer));
+        self.change(|keeper, ancestry| ancestry.on_answer(keeper, call, answer));
     }
 }
 

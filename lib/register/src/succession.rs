@@ -3,10 +3,13 @@
 //! Its predecessors may have given a promise or a vote that it has forgotten. So the caller reads the register on its behalf, from
 //! enough of the processes that count to meet every quorum. If such a quorum had their answer already, they show it. If not, their
 //! stamps have now changed, and no later answer of theirs can be counted with a predecessor's.
+//!
+//! The keeper did the same when it caught up. So where too few of those processes are left, its [`Lineage`] will do.
 
 use crate::{
-    Answer, Call, Keys, MAX_SEATS, Machine, Name, Outcome, ProcessId, Request, Seats, State,
+    Answer, Call, Keys, Lineage, MAX_SEATS, Machine, Name, Outcome, ProcessId, Request, Seats, State,
     call::{Known, Line},
+    lineage::MAX_DESCENTS,
 };
 
 /// Which process counts in each seat. A seat that had none at first never gets one.
@@ -16,6 +19,8 @@ pub struct Succession {
     keys: Keys,
     name: Name,
     counted: [Option<ProcessId>; MAX_SEATS],
+    /// The last that counted before those.
+    retired: Vec<(usize, ProcessId)>,
     /// Whether another process than the first has been heard in each seat.
     has_restarted: [bool; MAX_SEATS],
     candidates: [Option<ProcessId>; MAX_SEATS],
@@ -37,6 +42,8 @@ struct Round {
     lines: [Line; MAX_SEATS],
     has_answered: [bool; MAX_SEATS],
     read: State,
+    asking: [Line; MAX_SEATS],
+    lineages: [Option<Lineage>; MAX_SEATS],
 }
 
 impl Succession {
@@ -47,6 +54,7 @@ impl Succession {
             keys,
             name,
             counted: std::array::from_fn(|seat| named.get(seat).copied().flatten()),
+            retired: Vec::new(),
             has_restarted: Default::default(),
             candidates: Default::default(),
             round: Round::default(),
@@ -64,11 +72,16 @@ impl Succession {
 
     /// One that has been cleared since the last call.
     pub fn next_successor(&mut self) -> Option<Successor> {
-        if self.round.has_answered.iter().filter(|it| **it).count() < self.vouchers_needed() {
-            return None;
-        }
-        let (seat, process) = (0..MAX_SEATS).find_map(|seat| Some((seat, self.candidates[seat].take()?)))?;
-        self.counted[seat] = Some(process);
+        let are_read = self.round.has_answered.iter().filter(|it| **it).count() >= self.vouchers_needed();
+        let counted = (0..MAX_SEATS).filter_map(|seat| Some((seat, self.counted[seat]?)));
+        let known = self.retired.iter().copied().chain(counted).collect();
+        let descendants =
+            Lineage::descendants(self.round.lineages.iter().flatten(), known, self.vouchers_needed());
+        let mut candidates = (0..MAX_SEATS).filter_map(|seat| Some((seat, self.candidates[seat]?)));
+        let (seat, process) = candidates.find(|it| are_read || descendants.contains(it))?;
+        self.candidates[seat] = None;
+        self.retired.extend(self.counted[seat].replace(process).map(|old| (seat, old)));
+        self.retired.drain(..self.retired.len().saturating_sub(MAX_DESCENTS));
         Some(Successor { seat, process, read: self.round.read })
     }
 
@@ -82,15 +95,28 @@ impl Succession {
         self.count_running() >= self.seats.quorum()
     }
 
-    /// Whether they are too few to clear any other.
+    /// Whether they are too few to clear any other, and the keepers' lineages have not made up for that.
     pub fn has_failed(&self) -> bool {
+        let Round { asking, lineages, .. } = &self.round;
         self.count_running() < self.vouchers_needed()
+            && lineages.iter().flatten().count() >= self.seats.quorum()
+            && (0..self.seats.count()).all(|seat| lineages[seat].is_some() || asking[seat].has_failed)
     }
 
     /// Whether too few of the first processes are left for a quorum.
     pub fn needs_successors(&self) -> bool {
         let is_first = |seat: &usize| self.counted[*seat].is_some() && !self.has_restarted[*seat];
         (0..MAX_SEATS).filter(is_first).count() < self.seats.quorum()
+    }
+
+    fn on_lineage(&mut self, call: &Call, answer: Option<Answer>) {
+        answer.iter().for_each(|answer| _ = self.hear(call.seat, answer.stamp.process));
+        if call.generation == self.round.number {
+            if let Some(Answer { outcome: Outcome::Lineage(lineage), .. }) = answer {
+                self.round.lineages[call.seat] = Some(lineage);
+            }
+            self.round.asking[call.seat].receive(self.round.lineages[call.seat].is_some());
+        }
     }
 
     fn count_running(&self) -> usize {
@@ -104,14 +130,28 @@ impl Succession {
 
 impl Machine for Succession {
     fn next_call(&mut self) -> Option<Call> {
-        let Round { number, lines, has_answered, .. } = self.round;
+        self.candidates.iter().flatten().next()?;
+        let Round { number, lines, has_answered, asking, ref lineages, .. } = self.round;
         let is_due =
             |seat: &usize| self.running(*seat).is_some() && !has_answered[*seat] && lines[*seat].is_idle();
-        let seat = self.candidates.iter().flatten().next().and((0..MAX_SEATS).find(is_due))?;
-        Some(self.round.lines[seat].send(seat, Request::ReadAnew(self.name), Known::default(), number))
+        if let Some(seat) = (0..MAX_SEATS).find(is_due) {
+            return Some(self.round.lines[seat].send(
+                seat,
+                Request::ReadAnew(self.name),
+                Known::default(),
+                number,
+            ));
+        }
+        let is_due =
+            |seat: &usize| !self.has_quorum() && lineages[*seat].is_none() && asking[*seat].is_idle();
+        let seat = (0..self.seats.count()).find(is_due)?;
+        Some(self.round.asking[seat].send(seat, Request::Lineage, Known::default(), number))
     }
 
     fn on_answer(&mut self, call: Call, answer: Option<Answer>) {
+        if call.request == Request::Lineage {
+            return self.on_lineage(&call, answer);
+        }
         let shown = match answer.filter(|answer| self.hear(call.seat, answer.stamp.process)) {
             Some(Answer { outcome: Outcome::Holds(state), .. })
                 if self.keys.check_state(self.name, &state) =>

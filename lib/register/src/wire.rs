@@ -1,11 +1,13 @@
 //! A message is a byte for its version, and then its fields in `postcard`.
 
+use std::marker::PhantomData;
+
 use serde::{
-    Deserializer, Serialize,
+    Deserialize, Deserializer, Serialize,
     de::{DeserializeOwned, Error, SeqAccess, Visitor},
 };
 
-use crate::{Answer, Name, Request, State};
+use crate::{Answer, Request};
 
 /// The longest entry. A page holds as many entries as fit in this, and always one.
 pub const MAX_ENTRY_BYTES: usize = 4 << 20;
@@ -48,28 +50,27 @@ pub trait Message: Serialize + DeserializeOwned {
     }
 }
 
-/// Stops at [`MAX_REGISTERS`], since a liar's three bytes for each would take hundreds in memory.
-pub(crate) fn few_registers<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(Name, State)>, D::Error> {
-    struct Few;
+/// Stops at `MAX` items, since a liar's few bytes for each would take hundreds in memory.
+pub(crate) fn few<'de, const MAX: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    struct Few<const MAX: usize, T>(PhantomData<T>);
 
-    impl<'de> Visitor<'de> for Few {
-        type Value = Vec<(Name, State)>;
+    impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for Few<MAX, T> {
+        type Value = Vec<T>;
 
         fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            write!(f, "at most {MAX_REGISTERS} registers")
+            write!(f, "at most {MAX} items")
         }
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
             let items = std::iter::from_fn(|| items.next_element().transpose());
-            let registers: Vec<_> = items.take(MAX_REGISTERS + 1).collect::<Result<_, _>>()?;
-            match registers.len() {
-                ..=MAX_REGISTERS => Ok(registers),
-                more => Err(Error::invalid_length(more, &self)),
-            }
+            let items: Vec<_> = items.take(MAX + 1).collect::<Result<_, _>>()?;
+            if items.len() > MAX { Err(Error::invalid_length(items.len(), &self)) } else { Ok(items) }
         }
     }
 
-    from.deserialize_seq(Few)
+    from.deserialize_seq(Few::<MAX, T>(PhantomData))
 }
 
 impl Message for Request {}
@@ -79,6 +80,7 @@ impl Message for Answer {}
 mod tests {
     use super::*;
     use crate::{Ballot, End, Keys, Outcome, Owner, Page, ProcessId, Status, Summary, Vote};
+    use crate::{Name, State};
 
     #[test]
     fn a_few_bytes_cannot_stand_for_more_registers_than_any_keeper_has() {

@@ -139,7 +139,7 @@ impl Appender {
     }
 
     fn on_keepers_answer(&mut self, call: register::Call, answer: Option<register::Answer>) {
-        if matches!(call.request, register::Request::ReadAnew(..)) {
+        if matches!(call.request, register::Request::ReadAnew(..) | register::Request::Lineage) {
             self.succession.on_answer(call, answer);
             while let Some(successor) = self.succession.next_successor() {
                 match &mut self.stage {

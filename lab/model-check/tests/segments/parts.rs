@@ -87,11 +87,18 @@ pub fn upload(slot: Slot, number: u64) -> Vec<Section> {
 }
 
 pub fn ask_keeper(keeper: &mut Keeper, request: &Request) -> Reply {
-    let answer = keeper.handle(match request {
-        Request::Ask(_, request) => (**request).clone(),
-        Request::Keeper(call) => call.request.clone(),
-        _ => panic!("{request:?} is not for a keeper"),
-    });
+    ask_descendant(keeper, &register::Ancestry::default(), request)
+}
+
+pub fn ask_descendant(keeper: &mut Keeper, ancestry: &register::Ancestry, request: &Request) -> Reply {
+    let answer = ancestry.handle(
+        keeper,
+        match request {
+            Request::Ask(_, request) => (**request).clone(),
+            Request::Keeper(call) => call.request.clone(),
+            _ => panic!("{request:?} is not for a keeper"),
+        },
+    );
     keeper.take_changes();
     Reply::Keeper(answer.into())
 }

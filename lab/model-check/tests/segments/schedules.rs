@@ -10,7 +10,7 @@ use std::{
 use protocol::Slot;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use register::{Answer, Keeper, Machine as _, Seats, Status, Stored};
+use register::{Ancestry, Answer, Keeper, Machine as _, Seats, Status, Stored};
 use segment::{
     BatchName, Call, Contents, Fate, Machine, NodeId, ProcessId, Purpose, Record, Reply, Request, Round,
     Seal, Segments, Timing, Vote, Writer,
@@ -100,6 +100,7 @@ struct World {
     stores: Vec<(Store, Store)>,
     keepers: Vec<(Keeper, Stored)>,
     keeper_processes: Vec<ProcessId>,
+    ancestries: [Ancestry; 4],
     bad_keeper: Option<usize>,
     log: Vec<Vec<u8>>,
     ledger: Segments,
@@ -135,6 +136,7 @@ impl World {
             stores: vec![Default::default(); nodes],
             keepers: (0..4).map(keeper).collect(),
             keeper_processes: (0..4).map(ProcessId).collect(),
+            ancestries: Default::default(),
             bad_keeper: None,
             log: Vec::new(),
             ledger: Segments::default(),
@@ -313,6 +315,11 @@ impl World {
         self.keeper_processes[seat] = ProcessId(self.next_serial());
         self.keepers[seat].0 =
             Keeper::start(Seats::Four, seat, KEYS.clone(), self.keeper_processes[seat], disk);
+        self.ancestries[seat] = Ancestry::default();
+        for peer in Vec::from_iter((0..4).filter(|peer| !self.is_down(Server::Keeper(*peer)))) {
+            let answer = self.ancestries[peer].handle(&mut self.keepers[peer].0, register::Request::Lineage);
+            self.ancestries[seat].learn(answer);
+        }
         self.poll_keeper(seat);
     }
 
@@ -438,7 +445,7 @@ impl World {
                 );
             }
             Event::Joined(seat, process, call, answer) if self.keeper_processes[seat] == process => {
-                self.keepers[seat].0.on_answer(*call, answer);
+                self.ancestries[seat].on_answer(&mut self.keepers[seat].0, *call, answer);
                 self.poll_keeper(seat);
             }
             Event::Joined(..) => {}
@@ -458,7 +465,9 @@ impl World {
                 matches!(request, Request::Put(.., Purpose::Copy)).then(|| self.count("copied"));
                 Some(self.stores[store].0.serve(request))
             }
-            (Server::Keeper(seat), _) => Some(ask_keeper(&mut self.keepers[seat].0, request)),
+            (Server::Keeper(seat), _) => {
+                Some(ask_descendant(&mut self.keepers[seat].0, &self.ancestries[seat], request))
+            }
             (Server::Ledger, Request::Log(record)) => {
                 self.append_to_log(record.clone());
                 Some(Reply::Done)

@@ -435,7 +435,11 @@ impl Search {
         // vote were never delivered.
         actor.calls.retain(|(_, call)| match (&actor.role, &self.calls.get(*call).request) {
             (Role::Sealed(..), _) | (Role::Sealer(_, true), Request::Keeper(_)) => false,
-            (_, Request::Keeper(call)) if matches!(call.request, register::Request::ReadAnew(_)) => false,
+            (_, Request::Keeper(call))
+                if matches!(call.request, register::Request::ReadAnew(_) | register::Request::Lineage) =>
+            {
+                false
+            }
             (Role::Writer(appender, _), Request::Keeper(call)) if appender.is_ready() => {
                 matches!(call.request, register::Request::Vote(..))
             }

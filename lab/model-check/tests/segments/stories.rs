@@ -1,7 +1,7 @@
 //! For each rule, the shortest order of steps in which a segment would go wrong without it.
 
 use protocol::Slot;
-use register::{Keeper, Refusal, Stored};
+use register::{Ancestry, Keeper, Machine as _, Refusal, Seats, Status, Stored};
 use segment::{Appender, Call, Machine, NodeId, ProcessId, Record, Request, Seal, Sealer, Vote};
 
 use crate::parts::{
@@ -97,6 +97,59 @@ fn rc8_a_successor_extends_a_vote_that_only_the_keeper_which_cleared_two_others_
     successor.calls.retain(|call| server_of(&call.request) != K(2) || is_a_read(call));
     stage.run(&mut successor, KEEPERS);
     assert_eq!(successor.machine.began_at(), committed);
+}
+
+#[test]
+fn nd70_keepers_that_restart_in_turn_unnoticed_count_for_the_writer_and_for_its_successor() {
+    let (mut stage, mut writer) = Stage::with_batches(0);
+    for index in 1..8 {
+        stage.wipe_in_turn((0..4).cycle().take(3 * index));
+        writer.append(1);
+        stage.run(&mut writer, ALL);
+        assert_eq!(length(writer.machine.committed()), Some(index as u64 + 1));
+    }
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    stage.wipe_in_turn((0..4).cycle().take(9));
+    assert_eq!(length(stage.succeed(ALL)), length(committed).map(|it| it + 1));
+}
+
+#[test]
+fn nd70_a_fence_outlives_keepers_that_restart_in_turn() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
+    stage.wipe_in_turn(0..4);
+    stage.run(&mut writer, ALL);
+    assert_eq!(writer.machine.committed(), None);
+    assert!(matches!(writer.machine.refusal(), Some(Refusal::Outbid(_))));
+}
+
+#[test]
+fn nd70_keepers_that_were_restored_together_count_for_nobody_and_nor_do_their_descendants() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    let backup = stage.opened.keepers[0].stored().clone();
+    assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
+    (0..3).for_each(|seat| stage.start_keeper(seat, backup.clone()));
+    // Each has the one process that is left, and that never saw the fence, among its sources.
+    [(0, 1), (1, 0), (2, 1)].into_iter().for_each(|(seat, other)| stage.catch_up(seat, [other, 3]));
+    stage.wipe_in_turn(0..3);
+    stage.run(&mut writer, ALL);
+    assert_eq!((writer.machine.committed(), writer.machine.refusal()), (None, Some(Refusal::NamedEnded)));
+}
+
+#[test]
+fn nd70_a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_restarted_in_turn() {
+    let (mut stage, mut writer) = Stage::with_batches(1);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, &[K(0), K(1)]);
+    for (seat, peers) in [(0, [2, 3]), (1, [2, 3]), (3, [0, 1])] {
+        stage.start_keeper(seat, Stored::default());
+        stage.catch_up(seat, peers);
+    }
+    stage.run(&mut writer, &[S(0), S(1), K(0), K(1), K(3)]);
+    assert_eq!(length(writer.machine.committed()), Some(2));
+    stage.run(&mut sealer, &[K(2)]);
+    stage.run(&mut sealer, ALL);
+    assert_eq!(sealer.seal(), writer.machine.committed());
 }
 
 fn is_a_read(call: &Call) -> bool {
@@ -338,6 +391,7 @@ fn a_hung_store_holds_up_nothing_and_is_sent_only_so_much() {
 
 struct Stage {
     opened: Opened,
+    ancestries: [Ancestry; 4],
 }
 
 /// A machine, and its calls that have not been delivered.
@@ -357,7 +411,10 @@ fn vote_of(keeper: &Keeper) -> Option<Vote> {
 impl Stage {
     /// A segment whose writer has appended so many, and sent nothing yet.
     fn with_batches(count: u64) -> (Self, Driven<Appender>) {
-        let stage = Self { opened: Opened::new(3, &[], &mut Library::default()) };
+        let mut stage =
+            Self { opened: Opened::new(3, &[], &mut Library::default()), ancestries: Default::default() };
+        stage.opened.keepers =
+            (0..4).map(|seat| started_keeper(seat, ProcessId(0), Stored::default())).collect();
         let mut writer = stage.writer(FIRST_WRITER.0);
         writer.append(count);
         (stage, writer)
@@ -420,7 +477,9 @@ impl Stage {
             let Some(call) = next.map(|place| driven.calls.remove(place)) else { return };
             let reply = match server_of(&call.request) {
                 S(store) => self.opened.stores[store].serve(&call.request),
-                K(seat) => ask_keeper(&mut self.opened.keepers[seat], &call.request),
+                K(seat) => {
+                    ask_descendant(&mut self.opened.keepers[seat], &self.ancestries[seat], &call.request)
+                }
                 Server::Ledger => panic!("a story logs by hand"),
             };
             driven.machine.on_reply(call, Some(reply));
@@ -444,6 +503,35 @@ impl Stage {
         for seat in seats {
             let keeper = &mut self.opened.keepers[*seat];
             *keeper = restarted(keeper, keeper.stored().clone());
+        }
+    }
+
+    /// Starts a new process on `disk`, which has heard from no peer.
+    fn start_keeper(&mut self, seat: usize, disk: Stored) {
+        let before = self.opened.keepers[seat].handle(register::Request::Hello).stamp.process;
+        self.opened.keepers[seat] =
+            Keeper::start(Seats::Four, seat, KEYS.clone(), ProcessId(before.0 + 1), disk);
+        self.ancestries[seat] = Ancestry::default();
+    }
+
+    /// Has the new process in `seat` catch up from those `peers`.
+    fn catch_up(&mut self, seat: usize, peers: [usize; 2]) {
+        let calls = Vec::from_iter(std::iter::from_fn(|| self.opened.keepers[seat].next_call()));
+        for call in calls.into_iter().filter(|call| peers.contains(&call.seat)) {
+            let [lineage, summary] = [register::Request::Lineage, call.request.clone()].map(|request| {
+                self.ancestries[call.seat].handle(&mut self.opened.keepers[call.seat], request)
+            });
+            self.ancestries[seat].learn(lineage);
+            self.ancestries[seat].on_answer(&mut self.opened.keepers[seat], call, Some(summary));
+        }
+        assert_eq!(self.opened.keepers[seat].status(), Status::Ready);
+    }
+
+    /// Each loses its disk, and catches up from the next two seats before another stops.
+    fn wipe_in_turn(&mut self, seats: impl IntoIterator<Item = usize>) {
+        for seat in seats {
+            self.start_keeper(seat, Stored::default());
+            self.catch_up(seat, [1, 2].map(|step| (seat + step) % 4));
         }
     }
 

@@ -37,6 +37,28 @@ impl Keeper {
             || copied().count() == self.seats.count() - 1 && joining.abstained_together()
     }
 
+    /// Takes in an answer. If that ends the join, it says by seat which peers it has copied whole, of those that do not abstain.
+    pub(crate) fn catch_up_with(&mut self, call: Call, answer: Option<Answer>) -> Option<[bool; MAX_SEATS]> {
+        self.joining.as_ref()?;
+        let is_useful = match (&call.request, answer) {
+            (Request::Join(_), Some(Answer { stamp, outcome: Outcome::Summary(summary) })) => {
+                self.hear(&call, stamp.process, summary)
+            }
+            (&Request::Fetch(name, span), Some(answer)) => {
+                let is_given = self.take_entries(call.seat, name, span, answer.outcome);
+                if let Some(joining) = self.joining.as_mut().filter(|_| !is_given) {
+                    joining.heard[call.seat] = None;
+                }
+                is_given
+            }
+            _ => false,
+        };
+        if let Some(joining) = &mut self.joining {
+            joining.lines[call.seat].receive(is_useful);
+        }
+        self.settle()
+    }
+
     /// Returns false for a peer that shows what no owner signed.
     fn hear(&mut self, call: &Call, process: ProcessId, summary: Summary) -> bool {
         if !summary.horizons.into_iter().all(|horizon| self.finish(horizon)) {
@@ -85,8 +107,8 @@ impl Keeper {
     }
 
     /// Takes each vote whose entries have all arrived, whatever we have promised, and ends the join once that is enough.
-    fn settle(&mut self) {
-        let Some(mut joining) = self.joining.take() else { return };
+    fn settle(&mut self) -> Option<[bool; MAX_SEATS]> {
+        let mut joining = self.joining.take()?;
         for heard in joining.heard.iter_mut().flatten() {
             heard.ahead.retain(|&name, vote| {
                 self.stored.finished(name).is_none()
@@ -97,12 +119,12 @@ impl Keeper {
         let behind =
             Vec::from_iter(joining.heard.iter().flatten().flat_map(|heard| heard.ahead.keys().copied()));
         self.joining = Some(joining);
-        if behind.into_iter().map(Some).chain([None]).all(|name| self.has_caught_up_on(name)) {
-            self.joining = None;
-            if !self.stored.has_caught_up {
-                self.record(Change::CaughtUp);
-            }
+        let is_done = behind.into_iter().map(Some).chain([None]).all(|name| self.has_caught_up_on(name));
+        let heard = self.joining.take_if(|_| is_done)?.heard;
+        if !self.stored.has_caught_up {
+            self.record(Change::CaughtUp);
         }
+        Some(heard.map(|peer| peer.is_some_and(|it| it.ahead.is_empty() && it.abstains.is_none())))
     }
 }
 
@@ -146,25 +168,6 @@ impl Machine for Keeper {
     }
 
     fn on_answer(&mut self, call: Call, answer: Option<Answer>) {
-        if self.joining.is_none() {
-            return;
-        }
-        let is_useful = match (&call.request, answer) {
-            (Request::Join(_), Some(Answer { stamp, outcome: Outcome::Summary(summary) })) => {
-                self.hear(&call, stamp.process, summary)
-            }
-            (&Request::Fetch(name, span), Some(answer)) => {
-                let is_given = self.take_entries(call.seat, name, span, answer.outcome);
-                if let Some(joining) = self.joining.as_mut().filter(|_| !is_given) {
-                    joining.heard[call.seat] = None;
-                }
-                is_given
-            }
-            _ => false,
-        };
-        if let Some(joining) = &mut self.joining {
-            joining.lines[call.seat].receive(is_useful);
-        }
-        self.settle();
+        self.catch_up_with(call, answer);
     }
 }

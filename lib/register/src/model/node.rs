@@ -247,7 +247,7 @@ impl Lie {
                 horizons: Vec::new(),
                 registers: vec![(name, state)],
             }),
-            Request::Hello | Request::Vote(..) | Request::Finish(_) => Outcome::Done,
+            Request::Hello | Request::Lineage | Request::Vote(..) | Request::Finish(_) => Outcome::Done,
         };
         let process = if self == Self::HideAsAnother { ProcessId(u64::MAX) } else { stamp.process };
         Answer { stamp: Stamp { process, ..stamp }, outcome }

@@ -30,6 +30,7 @@ async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
     );
     for (request, allowed) in [
         (Request::Hello, [true, true, true]),
+        (Request::Lineage, [true, true, true]),
         (Request::Read(Name::Log), [true, false, false]),
         (Request::ReadAnew(Name::Log), [true, false, false]),
         (lines, [false, true, true]),

@@ -40,5 +40,4 @@ known_issues! {
     known_issue_an74: "answers/AN74.py",
     known_issue_an75: "answers/AN75.py",
     known_issue_d26: "ledger/D26.py",
-    known_issue_nd70: "ledger/ND70.py",
 }

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use deployment::{Options, Process, Role};
 use phone::Verdict;
 use power_cut::{Survivors, Syncs};
+use register::{Keepers, Outcome, Owner, Request, Seat};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -13,7 +14,7 @@ use crate::{
     operator::{insist, run_while, workload},
     stage::{GRACE, Stage, cut_power, eventually, hours, with_nodes},
     tap::Link,
-    triple::until_status_says,
+    triple::{folder, nodes, settings, until_status_says},
 };
 
 async fn on_volatile_disks() -> Stage {
@@ -120,25 +121,81 @@ async fn two_nodes_restart_in_turn_beside_a_dead_one_and_give_receipts_while_the
     stage.recover().await;
     until_every_segment_names_all(&stage).await;
     stage.save_some().await;
-    let [dead, living @ ..] = crate::triple::nodes(&stage);
+    let [dead, living @ ..] = nodes(&stage);
     cut_power([stage.all(Role::Ledger), vec![dead]].concat());
     for node in living {
         node.restart().unwrap();
-        eventually("the node's receipts", async || {
-            ensure!(stage.cluster.status(node).await?.takes_uploads(), "it gives none");
+        until_it_gives_receipts(&stage, node).await;
+    }
+    stage.save_some().await;
+}
+
+/// Returns as soon as every keeper has caught up. A witness is not ready until it has cosigned too, which needs the ledger.
+async fn restart_keeper(stage: &Stage, witness: &Process) {
+    witness.restart().unwrap();
+    let config = settings(&folder(stage, nodes(stage)[0]));
+    let policy = stage.cluster.deployment().trust().unwrap().ledger.clone();
+    let seats = witness_client::Seat::all(&config.keepers, &policy, &config.witnesses).unwrap();
+    let seats =
+        Vec::from_iter(seats.into_iter().map(|it| Seat { key: (&it.key).into(), address: it.address }));
+    let keepers =
+        Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
+            .unwrap();
+    for seat in 0..seats.len() {
+        eventually("a keeper's return", async || {
+            keepers.call(seat, &Request::Hello).await?;
+            for request in [Request::Hello, Request::Lineage] {
+                let answer = keepers.call(seat, &request).await;
+                ensure!(!answer.is_ok_and(|it| it.outcome == Outcome::Starting), "it is starting");
+            }
             Ok(())
         })
         .await;
     }
-    stage.save_some().await;
+}
+
+async fn until_it_gives_receipts(stage: &Stage, node: &Process) {
+    eventually("the node's receipts", async || {
+        ensure!(stage.cluster.status(node).await?.takes_uploads(), "it gives none");
+        Ok(())
+    })
+    .await;
 }
 
 /// Restarts each of the witnesses, and has uploads saved after each.
 async fn restart_in_turn(stage: &Stage, witnesses: &[&Process]) {
     for witness in witnesses {
-        witness.restart().unwrap();
+        restart_keeper(stage, witness).await;
         stage.save_some().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nd70_every_node_gives_receipts_though_keepers_restarted_in_turn_unnoticed_while_the_ledger_was_down()
+{
+    let stage = Stage::on_nodes().await;
+    stage.recover().await;
+    until_every_segment_names_all(&stage).await;
+    stage.save_some().await;
+    cut_power(stage.all(Role::Ledger));
+    let nodes = nodes(&stage);
+    nodes.iter().for_each(|node| node.pause());
+    for witness in stage.all(Role::Witness).repeat(2) {
+        restart_keeper(&stage, witness).await;
+    }
+    nodes.iter().for_each(|node| node.resume());
+    stage.save_some().await;
+    for node in nodes {
+        until_it_gives_receipts(&stage, node).await;
+    }
+    for node in nodes {
+        node.restart().unwrap();
+        until_it_gives_receipts(&stage, node).await;
+        stage.save_some().await;
+    }
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
