@@ -18,6 +18,4 @@ the whole log, which a phone cannot do. So it is a limit of the design, and noth
 
 Phones dial only their relay or front, over TLS, so it takes one of those to show them such a note.
 
-**JN24 is open**, and has had no attempt. `known_issue_jn24_` shows that a restarted node still opens the checkpoint a day after the release. To erase one job's counts at its release, nodes would need a secret for each job's part of a checkpoint, where they have one for the day.
-Jobs are not known when a key is drawn, so those secrets would have to be drawn for each day on which a release can end, or be one hash chain that is advanced. Large jobs' chunks need the same, since their secrets follow from the upload key.
-Meanwhile an enclave refuses the partial of a release that is out, so the counts are open only to someone who breaks one.
+**JN24** [is fixed](bug-jn24-released-counts-were-kept.md).

@@ -25,6 +25,7 @@ Only the chosen options were built. The rest is argument.
 ## Raft had no digests
 Nodes had the lists already. A replica's host sees only sealed verdicts, so it cannot tell which uploads of a command counted. It lists them all, unless none did. So a list may hold too many, and never too few.
 Absence is then certain. Presence is certain only if the list is as long as the close's count. Otherwise the phone is told `closed`, and erases its events as it would after `saved`.
+That was [RC70](bug-rc70-a-spent-token-spoiled-a-list.md). Later builds say which uploads counted, so their lists are exact.
 
 A command carries its digests in a last field, and a checkpoint has them just before the enclave's manifest. Earlier hosts pass over both, and propose none. So each list counts the uploads that it accounts for,
 and is used only if the witnessed close has that number.

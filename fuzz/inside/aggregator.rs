@@ -135,6 +135,12 @@ impl Node {
     }
 }
 
+impl crate::snapshot::Parts for std::slice::Iter<'_, Vec<u8>> {
+    fn next(&mut self) -> Result<Zeroizing<Vec<u8>>, Refusal> {
+        Iterator::next(self).cloned().map(Zeroizing::new).ok_or(Refusal::because("no more"))
+    }
+}
+
 impl Counter {
     pub fn new(catalog: Catalog) -> Self {
         Self(State::new(Log(Arc::new(catalog.into()))))
@@ -165,7 +171,7 @@ impl Counter {
         let mut saved = Saved { parts: Vec::new(), chunks: Vec::new() };
         for part in self.0.capture() {
             match part {
-                Part::Mutable(encode) => saved.parts.push(encode().to_vec()),
+                Part::Mutable(_, encode) => saved.parts.push(encode().to_vec()),
                 Part::Chunk(PartName::Ids(name), chunk) => {
                     saved.chunks.extend(chunk.seal().map(|it| (name, it)))
                 }
@@ -186,9 +192,7 @@ impl Counter {
 
     pub fn restore(catalog: Catalog, saved: &Saved) -> Option<Self> {
         let (Self(mut state), mut parts) = (Self::new(catalog), saved.parts.iter());
-        state
-            .restore(&mut || parts.next().cloned().map(Zeroizing::new).ok_or(Refusal::because("no more")))
-            .ok()?;
+        state.restore(&mut parts).ok()?;
         saved.chunks.iter().try_for_each(|(name, sealed)| state.ids.index(*name, sealed)).ok()?;
         Some(Self(state))
     }

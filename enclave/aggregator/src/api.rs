@@ -10,7 +10,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::groups::{Counted, Opened, StateSummary};
+pub use crate::groups::{Counted, FirstUses, Opened, StateSummary};
 
 /// The [`Setup::group`] of a node's enclave, which serves every shard.
 pub const NODES: GroupId = GroupId(u32::MAX);
@@ -83,7 +83,7 @@ pub enum Request {
     /// Opens the `uploads` that are for one of `keys`, and seals their records under `sealing_key`. It changes nothing.
     /// Answered with [`Opened`].
     Open { state: StateId, keys: BTreeSet<PublicKey>, sealing_key: SealingKeyId, uploads: Vec<Bytes> },
-    /// Counts one of [`Opened::commands`]. Answered with [`Counted`].
+    /// Counts one of [`Opened::commands`]. Answered with [`Counted`], and then [`FirstUses`].
     Count(StateId, Sealed),
     /// Takes [`Opened::receipt_keys`], and the verdicts on each of its commands that has any.
     /// Answered with a list of receipts, each with its upload's place in the batch.
@@ -115,7 +115,7 @@ pub enum Request {
     // Only a node's enclave answers these. It refuses those that `groups` answers.
     /// Takes in the ledger's next entries, for every state, if the witnesses cosigned them.
     FollowLog(LogUpdate),
-    /// Draws an upload key for `slots`, which this build and `readers` may read, and its two secrets. Answered with its `KeyTerms`.
+    /// Draws an upload key for `slots`, which this build and `readers` may read, and its secrets. Answered with its `KeyTerms`.
     GenerateShardKey { shard: GroupId, slots: Slots, readers: BTreeSet<Hash> },
     /// Drops these sealing keys from the keyring.
     EraseSecrets(BTreeSet<SealingKeyId>),
@@ -130,6 +130,9 @@ pub enum Request {
     /// Closes some slots, captures the state, and gives the host its parts, by [`Ask::Listed`] and [`Ask::Store`].
     /// Answered with the [`Sealed`] manifest.
     Checkpoint { state: StateId, secret: SealingKeyId, close: Vec<(PublicKey, Slot)> },
+    /// Erases the secrets of the counts that no release needs any more, by the enclave's own log. Answered with a map from each
+    /// checkpoints' secret to the first day whose releases' counts it can still open. The keyring is worth saving if that changes.
+    EraseReleasedCounts,
 }
 
 /// What the enclave says while it works on a request.

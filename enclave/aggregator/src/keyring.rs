@@ -21,6 +21,7 @@ use crate::{
     Enclave, Host,
     api::{KeyringSummary, Refusal, SealingKeyId},
     peer,
+    ratchet::{Links, Ratchet, days_awaiting_counts},
     seal::{Purpose, Secret, encode_secret, parse, random},
 };
 
@@ -37,6 +38,8 @@ pub(crate) struct Keyring {
     /// drawn after it came. A checkpoint that holds that nonce, or a peer that is using that very key, ends the doubt.
     stale: BTreeMap<PublicKey, Hash>,
     sealing_keys: BTreeMap<SealingKeyId, Secret>,
+    /// Each goes wherever the checkpoints' secret of that name goes.
+    ratchets: BTreeMap<SealingKeyId, Ratchet>,
     upload_keys: BTreeMap<PublicKey, Arc<UploadKey>>,
 }
 
@@ -53,6 +56,8 @@ struct Keys {
     group: GroupId,
     time: u64,
     sealing_keys: BTreeMap<SealingKeyId, Secret>,
+    /// Each goes wherever the checkpoints' secret of that name goes.
+    ratchets: BTreeMap<SealingKeyId, Ratchet>,
     upload_keys: Vec<(KeyTerms, Secret)>,
 }
 
@@ -80,12 +85,26 @@ impl Enclave {
             Hash(*random()),
         )
     }
+
+    /// A release never needs counts again once it has ceased to, so an old log only erases too little.
+    pub(crate) fn erase_released_counts(&self) -> BTreeMap<SealingKeyId, Day> {
+        let days = BTreeSet::from_iter(self.keyring().ratchets.keys().map(|id| id.last_day()));
+        let first_needed = |day| (day, days_awaiting_counts(&self.log.catalog(), day).min());
+        let first_needed = BTreeMap::from_iter(days.into_iter().map(first_needed));
+        let ratchets = &mut self.keyring().ratchets;
+        ratchets.retain(|id, ratchet| match first_needed.get(&id.last_day()) {
+            Some(needed) => needed.inspect(|day| ratchet.advance_to(*day)).is_some(),
+            None => true,
+        });
+        ratchets.iter().map(|(id, ratchet)| (*id, ratchet.day)).collect()
+    }
 }
 
 impl Keys {
     /// Those that a chip may hold whose endorsements end with `last_day`.
     fn until(mut self, last_day: Day) -> Self {
         self.sealing_keys.retain(|id, _| id.last_day() <= last_day);
+        self.ratchets.retain(|id, _| id.last_day() <= last_day);
         self.upload_keys.retain(|(terms, _)| terms.slots.start.day() <= last_day);
         self
     }
@@ -103,6 +122,7 @@ impl Keyring {
             is_fresh: false,
             stale: BTreeMap::new(),
             sealing_keys: BTreeMap::new(),
+            ratchets: BTreeMap::new(),
             upload_keys: BTreeMap::new(),
         };
         let Some((identity, keys)) = saved else { return (keyring, false) };
@@ -115,6 +135,7 @@ impl Keyring {
 
     pub fn save(&mut self, drop_before: Day) -> (Bytes, KeyringSummary) {
         self.sealing_keys.retain(|id, _| id.day >= drop_before);
+        self.ratchets.retain(|id, _| id.day >= drop_before);
         (self.chip_secret.seal_value(Purpose::Keyring, &(&self.identity, self.keys())), self.summary())
     }
 
@@ -144,6 +165,11 @@ impl Keyring {
         self.sealing_keys.get(&id).cloned().ok_or_else(missing)
     }
 
+    /// The secrets of the counts in the checkpoints that are sealed under `id`.
+    pub fn links(&self, id: SealingKeyId) -> Links {
+        Links::of(self.ratchets.get(&id))
+    }
+
     pub fn generate_upload_key(
         &mut self,
         group: GroupId,
@@ -161,7 +187,7 @@ impl Keyring {
         Ok(terms)
     }
 
-    /// The two secrets are drawn apart from the key and from each other, so that each can be erased in its own time.
+    /// The secrets are drawn apart from the key and from each other, so that each can be erased in its own time.
     pub fn generate_shard_key(
         &mut self,
         shard: GroupId,
@@ -172,11 +198,16 @@ impl Keyring {
         for id in [SealingKeyId::of_batches, SealingKeyId::of_checkpoints] {
             self.sealing_keys.entry(id(&terms.public, slots.start.day())).or_insert_with(Secret::generate);
         }
+        let day = slots.start.day();
+        self.ratchets
+            .entry(SealingKeyId::of_checkpoints(&terms.public, day))
+            .or_insert_with(|| Ratchet::generate(day));
         Ok(terms)
     }
 
     pub fn erase(&mut self, ids: &BTreeSet<SealingKeyId>) {
         self.sealing_keys.retain(|id, _| !ids.contains(id));
+        self.ratchets.retain(|id, _| !ids.contains(id));
     }
 
     pub fn upload_key(&self, public: &PublicKey) -> Option<Arc<UploadKey>> {
@@ -214,7 +245,13 @@ impl Keyring {
     fn keys(&self) -> Keys {
         let upload_keys =
             self.upload_keys.values().map(|key| (key.terms.clone(), key.seed.clone())).collect();
-        Keys { group: self.group, time: self.time, sealing_keys: self.sealing_keys.clone(), upload_keys }
+        Keys {
+            group: self.group,
+            time: self.time,
+            sealing_keys: self.sealing_keys.clone(),
+            ratchets: self.ratchets.clone(),
+            upload_keys,
+        }
     }
 
     /// `nonce` must have been drawn no earlier than this.
@@ -228,6 +265,8 @@ impl Keyring {
         if keys.group != self.group {
             return Err(Refusal::because(format!("those are the keys of group {}", keys.group)));
         }
+        // One that we have used up must not come back.
+        self.ratchets.extend(keys.ratchets.into_iter().filter(|(id, _)| !self.sealing_keys.contains_key(id)));
         for (id, secret) in keys.sealing_keys {
             self.sealing_keys.entry(id).or_insert(secret);
         }

@@ -20,6 +20,7 @@ mod log;
 mod node;
 mod partial;
 mod peer;
+mod ratchet;
 mod release;
 mod scratch;
 mod seal;
@@ -33,5 +34,6 @@ pub use channel::serve;
 pub use enclave::{Enclave, Host};
 #[cfg(fuzzing)]
 pub use keyring::fuzzing;
+pub use ratchet::days_awaiting_counts;
 #[cfg(feature = "taint-check")]
 pub use tests::taint;

@@ -30,6 +30,7 @@ impl Enclave {
             Request::Checkpoint { state, secret, close } => {
                 encode(&self.checkpoint(state, secret, close, host)?)
             }
+            Request::EraseReleasedCounts => encode(&self.erase_released_counts()),
             _ => return Err(Refusal::because("a node's enclave does not answer that")),
         })
     }

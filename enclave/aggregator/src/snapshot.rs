@@ -15,18 +15,34 @@ use crate::{
     Enclave, Host,
     api::{Ask, PartName, ROOT_VERSION, Refusal, Sealed, SealingKeyId, StateId},
     seal::{Purpose, Secret, encode_secret, parse},
-    state::{Chunk, State},
+    state::{Chunk, JobWindow, State, is_needed},
 };
 
 /// A part of a state that has been captured. The slow work of encoding it is left for later.
 pub(crate) enum Part {
-    Mutable(Box<dyn FnOnce() -> Zeroizing<Vec<u8>>>),
+    /// If it holds counts, it says whose.
+    Mutable(Option<JobWindow>, Box<dyn FnOnce() -> Zeroizing<Vec<u8>>>),
     /// A mutable part names it, so it needs no place in the manifest.
     Chunk(PartName, Chunk),
 }
 
 /// Gives a snapshot's mutable parts in turn, each checked against the manifest.
-pub(crate) type NextPart<'a> = &'a mut dyn FnMut() -> Result<Zeroizing<Vec<u8>>, Refusal>;
+pub(crate) trait Parts {
+    fn next(&mut self) -> Result<Zeroizing<Vec<u8>>, Refusal>;
+
+    /// The next holds the counts of `window`. It may be left out if no release needs them.
+    fn next_counts(&mut self, _window: JobWindow) -> Result<Option<Zeroizing<Vec<u8>>>, Refusal> {
+        self.next().map(Some)
+    }
+}
+
+/// The parts as the host gives them.
+struct Stored<'a, F> {
+    hashes: std::vec::IntoIter<Hash>,
+    secret: &'a Secret,
+    secret_of_counts: F,
+    host: &'a mut dyn Host,
+}
 
 impl Enclave {
     pub(crate) fn checkpoint(
@@ -41,7 +57,9 @@ impl Enclave {
             state.finish(close);
             key.require_for(state.last_day()).map(|()| state.capture())
         })??;
-        let manifest = store_parts(parts, &secret, host)?;
+        let mut links = self.keyring().links(key);
+        let manifest =
+            store_parts(parts, &secret, |window| links.of_counts(&self.log.catalog(), window), host)?;
         Ok(Sealed { key, bytes: secret.seal_value(Purpose::CheckpointManifest, &manifest) })
     }
 
@@ -53,7 +71,13 @@ impl Enclave {
         let Sealed { key, bytes } =
             parse(fields.ok_or(Refusal::because("this build does not know the checkpoint's version"))?)?;
         let secret = self.keyring().sealing_key(key)?;
-        restore_parts(&mut state, secret.open_value(Purpose::CheckpointManifest, &bytes)?, &secret, host)?;
+        let (hashes, mut links) =
+            (secret.open_value(Purpose::CheckpointManifest, &bytes)?, self.keyring().links(key));
+        let secret_of_counts = |window| {
+            let catalog = self.log.catalog();
+            is_needed(&catalog, window).then(|| links.of_counts(&catalog, window)).transpose()
+        };
+        restore_parts(&mut state, hashes, &secret, secret_of_counts, host)?;
         // A retired chip knows old secrets. It must not make up counts of a later day, whose readers it would choose.
         key.require_for(state.last_day())?;
         Ok(state)
@@ -64,6 +88,7 @@ impl Enclave {
 pub(crate) fn store_parts(
     parts: Vec<Part>,
     secret: &Secret,
+    mut secret_of_counts: impl FnMut(JobWindow) -> Result<Secret, Refusal>,
     host: &mut dyn Host,
 ) -> Result<Vec<Hash>, Refusal> {
     let mut hashes = Vec::new();
@@ -74,7 +99,8 @@ pub(crate) fn store_parts(
             Part::Chunk(_, chunk) => {
                 chunk.seal().ok_or(Refusal::because("the host has that chunk already"))?
             }
-            Part::Mutable(encode) => {
+            Part::Mutable(window, encode) => {
+                let secret = window.map_or_else(|| Ok(secret.clone()), &mut secret_of_counts)?;
                 let sealed = secret.seal(Purpose::SnapshotPart, &encode());
                 hashes.push(Hash::of(&sealed));
                 sealed
@@ -90,16 +116,31 @@ pub(crate) fn restore_parts(
     state: &mut State,
     hashes: Vec<Hash>,
     secret: &Secret,
+    secret_of_counts: impl FnMut(JobWindow) -> Result<Option<Secret>, Refusal>,
     host: &mut dyn Host,
 ) -> Result<(), Refusal> {
-    let mut hashes = hashes.into_iter();
-    state.restore(&mut || {
-        let sealed: Bytes = host.ask(Ask::Part)?;
-        if hashes.next() != Some(Hash::of(&sealed)) {
+    state.restore(&mut Stored { hashes: hashes.into_iter(), secret, secret_of_counts, host })
+}
+
+impl<F> Stored<'_, F> {
+    fn next_sealed(&mut self) -> Result<Bytes, Refusal> {
+        let sealed: Bytes = self.host.ask(Ask::Part)?;
+        if self.hashes.next() != Some(Hash::of(&sealed)) {
             return Err(mismatch());
         }
-        secret.open(Purpose::SnapshotPart, &sealed)
-    })
+        Ok(sealed)
+    }
+}
+
+impl<F: FnMut(JobWindow) -> Result<Option<Secret>, Refusal>> Parts for Stored<'_, F> {
+    fn next(&mut self) -> Result<Zeroizing<Vec<u8>>, Refusal> {
+        self.secret.open(Purpose::SnapshotPart, &self.next_sealed()?)
+    }
+
+    fn next_counts(&mut self, window: JobWindow) -> Result<Option<Zeroizing<Vec<u8>>>, Refusal> {
+        let sealed = self.next_sealed()?;
+        (self.secret_of_counts)(window)?.map(|it| it.open(Purpose::SnapshotPart, &sealed)).transpose()
+    }
 }
 
 pub(crate) fn mismatch() -> Refusal {
@@ -109,12 +150,12 @@ pub(crate) fn mismatch() -> Refusal {
 impl Part {
     /// A mutable part that holds `value`, which should be cheap to clone.
     pub fn of(value: impl Serialize + 'static) -> Self {
-        Self::Mutable(Box::new(move || encode_secret(&value)))
+        Self::Mutable(None, Box::new(move || encode_secret(&value)))
     }
 
     fn name(&self) -> PartName {
         match self {
-            Self::Mutable(_) => PartName::Mutable,
+            Self::Mutable(..) => PartName::Mutable,
             Self::Chunk(name, _) => *name,
         }
     }

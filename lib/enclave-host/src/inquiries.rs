@@ -26,12 +26,13 @@ pub trait Archive: Sync {
     fn read_log<T>(&self, read: impl FnOnce(&Catalog) -> T) -> Result<T, Setback>;
 
     /// Digests that include every one of the `uploads` that the slot's frozen close counted, or `None` if some are gone for good.
+    /// With them comes the number of those that were told `saved`.
     fn digests(
         &self,
         key: PublicKey,
         slot: Slot,
         uploads: u64,
-    ) -> impl Future<Output = Result<Option<Vec<Digest>>, Setback>> + Send;
+    ) -> impl Future<Output = Result<Option<(Vec<Digest>, u64)>, Setback>> + Send;
 }
 
 /// The lists that were last asked about.
@@ -94,8 +95,8 @@ impl Inquiries {
         if let Some(list) = at_hand() {
             return Ok(Some(list));
         }
-        let Some(digests) = archive.digests(key, slot, uploads).await? else { return Ok(None) };
-        let (list, _turn) = spawn_blocking(move || (Arc::new(List::new(digests, uploads)), turn)).await?;
+        let Some((digests, saved)) = archive.digests(key, slot, uploads).await? else { return Ok(None) };
+        let (list, _turn) = spawn_blocking(move || (Arc::new(List::new(digests, saved)), turn)).await?;
         let mut recent = self.recent();
         recent.push_front(((key, slot), list.clone()));
         recent.truncate(LISTS_IN_MEMORY);

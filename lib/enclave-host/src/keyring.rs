@@ -113,6 +113,12 @@ impl KeyringFile {
         .await?
     }
 
+    /// Syncs what the enclave holds, even if its keys have the names of those on the disk.
+    pub async fn rewrite(&self) -> io::Result<()> {
+        *self.has_written.lock().await = false;
+        self.save(Day(0)).await
+    }
+
     /// The sealed keyring at `path`, if there is one. Copies that a crash left are deleted, or their keys would never expire.
     fn read(path: &Path) -> io::Result<Option<Bytes>> {
         platform::remove_unfinished(path.parent().expect("a keyring is in a folder"))?;

@@ -19,7 +19,7 @@ impl Archive for Node {
         key: PublicKey,
         slot: Slot,
         uploads: u64,
-    ) -> Result<Option<Vec<Digest>>, Setback> {
+    ) -> Result<Option<(Vec<Digest>, u64)>, Setback> {
         // If the ledger has another close than ours, another copy of the group counted the slot.
         let list = self.replica.read(|state| {
             state
@@ -39,6 +39,6 @@ impl Archive for Node {
             };
             list.newest.extend(decode::<Vec<Digest>>(&page)?);
         }
-        Ok(Some(list.newest))
+        Ok(Some((list.newest, uploads)))
     }
 }

@@ -6,19 +6,26 @@
 //!
 //! Where step 2 says `closed`, the host may have the command looked up, which gives other verdicts for step 3.
 
-use std::{collections::BTreeSet, iter::zip};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::zip,
+};
 
 use bytes::Bytes;
+use id_table::Use;
 use protocol::{Hash, Header, PublicKey, Receipt, Verdict};
 
 use super::budget::{Budget, work_of};
 use crate::{
     Enclave,
-    api::{Counted, Opened, Refusal, Sealed, SealingKeyId, StateId},
+    api::{Counted, FirstUses, Opened, Refusal, Sealed, SealingKeyId, StateId},
     intake::Senders,
     seal::Purpose,
     state::Records,
 };
+
+/// What a command holds: some blocks of records, each with its uploads' ranks, as [`FirstUses`] has them.
+type Command = Vec<(Records, Vec<usize>)>;
 
 impl Enclave {
     pub(crate) fn open(
@@ -32,15 +39,22 @@ impl Enclave {
         let is_taken = |header: &Header| header.slot.day() <= sealing_key.last_day();
         let (outcomes, blocks) = self.open_blocks(&log, keys, is_taken, batch)?;
         let opened_keys = blocks.iter().map(|(_, records, _)| records.header.key).collect();
-        let (mut commands, mut budget) = (Vec::<(Vec<Records>, Vec<Senders>)>::new(), Budget::default());
+        let mut places = BTreeMap::<_, Vec<usize>>::new();
+        for (_, Records { header, .. }, senders) in &blocks {
+            places.entry((header.key, header.slot)).or_default().extend(senders.iter().map(|it| it.0));
+        }
+        places.values_mut().for_each(|places| places.sort_unstable());
+        let (mut commands, mut budget) = (Vec::<(Command, Vec<Senders>)>::new(), Budget::default());
         for (offer, records, senders) in blocks {
+            let places = &places[&(records.header.key, records.header.slot)];
+            let ranks = senders.iter().map(|(own, _)| places.partition_point(|it| it < own)).collect();
             let work = work_of(&offer, senders.len());
             if !budget.take(work) || commands.is_empty() {
                 budget = Budget::beginning_with(work);
                 commands.push(Default::default());
             }
             let command = commands.last_mut().expect("one has been begun");
-            command.0.push(records);
+            command.0.push((records, ranks));
             command.1.push(senders);
         }
 
@@ -54,27 +68,36 @@ impl Enclave {
         Ok(Opened { outcomes, commands, keys: opened_keys, receipt_keys })
     }
 
-    pub(crate) fn count(&self, state: StateId, command: &Sealed) -> Result<Counted, Refusal> {
+    pub(crate) fn count(&self, state: StateId, command: &Sealed) -> Result<(Counted, FirstUses), Refusal> {
         let secret = self.keyring().sealing_key(command.key)?;
-        let all: Vec<Records> = secret.open_value(Purpose::Command, &command.bytes)?;
+        let all: Command = secret.open_value(Purpose::Command, &command.bytes)?;
         // Records name their key's readers. A retired chip knows old sealing keys, and must not speak for a later day.
-        all.iter().try_for_each(|records| command.key.require_for(records.header.slot.day()))?;
-        let mut new_uploads = Vec::new();
+        all.iter().try_for_each(|(records, _)| command.key.require_for(records.header.slot.day()))?;
+        let (mut new_uploads, mut first_uses) = (Vec::new(), FirstUses::new());
         let (verdicts, summary) = self.change(state, |state| {
-            let verdicts = all.into_iter().map(|records| state.count(records, &mut new_uploads));
-            (verdicts.collect::<Result<Vec<_>, _>>(), state.summary(false))
+            let verdicts = all.into_iter().map(|(records, ranks)| {
+                let (header, mut uses) = (records.header, Vec::new());
+                let verdicts = state.count(records, &mut uses)?;
+                if !uses.is_empty() {
+                    let are_first = || uses.iter().map(|known| *known == Use::First);
+                    new_uploads.push((header.key, header.slot, are_first().filter(|it| *it).count()));
+                    first_uses.push(zip(ranks, are_first()).filter(|it| it.1).map(|it| it.0).collect());
+                }
+                Ok(verdicts)
+            });
+            (verdicts.collect::<Result<Vec<_>, Refusal>>(), state.summary(false))
         })?;
         let bytes = secret.seal_value(Purpose::Verdicts(Hash::of(&command.bytes)), &verdicts?);
-        Ok(Counted { verdicts: Sealed { key: command.key, bytes }, new_uploads, summary })
+        Ok((Counted { verdicts: Sealed { key: command.key, bytes }, new_uploads, summary }, first_uses))
     }
 
     pub(crate) fn look_up(&self, state: StateId, command: &Sealed) -> Result<Sealed, Refusal> {
         let secret = self.keyring().sealing_key(command.key)?;
-        let all: Vec<Records> = secret.open_value(Purpose::Command, &command.bytes)?;
+        let all: Command = secret.open_value(Purpose::Command, &command.bytes)?;
         // A retired chip must not learn whether an id of its choosing was counted on a later day.
-        all.iter().try_for_each(|records| command.key.require_for(records.header.slot.day()))?;
+        all.iter().try_for_each(|(records, _)| command.key.require_for(records.header.slot.day()))?;
         let verdicts: Result<Vec<_>, _> =
-            self.read(state, |state| all.into_iter().map(|records| state.look_up(records)).collect())?;
+            self.read(state, |state| all.into_iter().map(|(records, _)| state.look_up(records)).collect())?;
         let bytes = secret.seal_value(Purpose::Verdicts(Hash::of(&command.bytes)), &verdicts?);
         Ok(Sealed { key: command.key, bytes })
     }

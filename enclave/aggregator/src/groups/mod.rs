@@ -56,6 +56,10 @@ pub struct Counted {
     pub summary: StateSummary,
 }
 
+/// For each of [`Counted::new_uploads`], which uploads those were. Each is named by its rank among those of its batch that have
+/// its key and slot, and that were left to count.
+pub type FirstUses = Vec<Vec<usize>>;
+
 impl Enclave {
     pub(crate) fn answer_as_replica(
         &self,

@@ -40,7 +40,7 @@ impl Enclave {
         })?;
         key.require_for(last_day)?;
         checkpoint += &" ".repeat(checkpoint.len().next_multiple_of(NOTE_PADDED_TO) - checkpoint.len());
-        let parts = store_parts(parts, &secret, host)?;
+        let parts = store_parts(parts, &secret, |_| Ok(secret.clone()), host)?;
         let manifest = Manifest { log_size: position.size(), checkpoint, time: position.time(), parts };
         Ok(Sealed { key, bytes: secret.seal_value(Purpose::SnapshotManifest, &manifest) })
     }
@@ -60,7 +60,7 @@ impl Enclave {
         }
         state.log.0.write().expect("no holder panics").witness(manifest.time);
 
-        restore_parts(&mut state, manifest.parts, &secret, host)?;
+        restore_parts(&mut state, manifest.parts, &secret, |_| Ok(Some(secret.clone())), host)?;
         key.require_for(state.last_day())?;
         Ok(state)
     }

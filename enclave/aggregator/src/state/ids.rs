@@ -20,7 +20,7 @@ use super::chunks::ChunkLog;
 use crate::{
     api::{PartName, Refusal},
     seal::{Secret, parse},
-    snapshot::{NextPart, Part},
+    snapshot::{Part, Parts},
 };
 
 #[derive(Default)]
@@ -83,11 +83,11 @@ impl Ids {
     }
 
     /// The inverse of [`Self::capture`]. The chunks are given to [`Self::index`] afterwards.
-    pub fn restore(next: NextPart<'_>) -> Result<Self, Refusal> {
-        let (first_day, listed): (_, Vec<Day>) = parse(&next()?)?;
+    pub fn restore(parts: &mut dyn Parts) -> Result<Self, Refusal> {
+        let (first_day, listed): (_, Vec<Day>) = parse(&parts.next()?)?;
         let (mut days, mut unindexed) = (BTreeMap::new(), BTreeSet::new());
         for day in listed {
-            let ids: DayIds = parse(&next()?)?;
+            let ids: DayIds = parse(&parts.next()?)?;
             ids.log.tail().for_each(|bytes| ids.table.restore(fingerprints(bytes), 0));
             unindexed.extend(ids.log.chunks().iter().map(|chunk| chunk.name));
             days.insert(day, ids);

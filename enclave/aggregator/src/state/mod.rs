@@ -13,18 +13,22 @@ use std::{
 
 use bytes::Bytes;
 use constant_time::classify;
-use protocol::{CheckedOffer, Closing, Day, Hash, Header, Nullifier, PublicKey, Slot, Slots, UploadId};
+use protocol::{Catalog, CheckedOffer, Closing, Day, Hash, Header, Nullifier, PublicKey, Slot, UploadId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-pub(crate) use self::{chunks::Chunk, counts::Partial, late::Late};
+pub(crate) use self::{
+    chunks::Chunk,
+    counts::{JobWindow, Partial},
+    late::Late,
+};
 use self::{counts::Counts, ids::Ids};
 use crate::{
     api::{PartialId, Refusal, Uses},
     intake::covers,
     log::Log,
     seal::{Secret, parse},
-    snapshot::{NextPart, Part},
+    snapshot::{Part, Parts},
 };
 
 pub(crate) struct State {
@@ -170,12 +174,12 @@ impl State {
     }
 
     /// The inverse of [`Self::capture`], for a state that has only its catalog.
-    pub fn restore(&mut self, next: NextPart<'_>) -> Result<(), Refusal> {
+    pub fn restore(&mut self, parts: &mut dyn Parts) -> Result<(), Refusal> {
         let keys: Vec<PublicKey>;
-        (self.closed, keys) = parse(&next()?)?;
-        self.ids = Ids::restore(next)?;
+        (self.closed, keys) = parse(&parts.next()?)?;
+        self.ids = Ids::restore(parts)?;
         for key in keys {
-            self.keys.insert(key, Counts::restore(&self.log, next)?);
+            self.keys.insert(key, Counts::restore(&self.log, parts)?);
         }
         Ok(())
     }
@@ -183,22 +187,20 @@ impl State {
     /// Returns whether any chunk on the host's disk was dropped.
     fn forget_what_no_release_needs(&mut self) -> bool {
         let catalog = self.log.catalog();
-        let is_needed = |job: &Hash, window: &Slots| {
-            // The catalog may be behind the one under which a checkpoint was made.
-            let Some(logged) = catalog.jobs().get(job) else { return true };
-            logged
-                .job
-                .schedule_during(*window)
-                .iter()
-                .any(|release| catalog.standing(logged, release).needs_counts())
-        };
         let mut dropped_chunks = false;
         for counts in self.keys.values_mut() {
-            dropped_chunks |= counts.retain(is_needed);
+            dropped_chunks |= counts.retain(|job, window| is_needed(&catalog, (*job, *window)));
         }
         self.keys.retain(|_, counts| !counts.is_empty());
         dropped_chunks
     }
+}
+
+/// Whether a release may still need the counts of this job's window.
+pub(crate) fn is_needed(catalog: &Catalog, (job, window): JobWindow) -> bool {
+    // The catalog may be behind the one under which a checkpoint was made.
+    let Some(logged) = catalog.jobs().get(&job) else { return true };
+    logged.job.schedule_during(window).iter().any(|release| catalog.standing(logged, release).needs_counts())
 }
 
 /// A day whose ids are forgotten takes no upload again, under any key, since a retry could no longer be recognised.

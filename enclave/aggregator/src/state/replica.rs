@@ -49,13 +49,9 @@ impl State {
         self.summary(dropped_chunks)
     }
 
-    /// Counts each upload that is new to its day and whose token, if it needs one, is too. Adds how many to `new_uploads`.
+    /// Counts each upload that is new to its day and whose token, if it needs one, is too. If their slot is open, `uses` says which.
     /// Returns each upload's verdict, or none at all if this state has not seen their offer.
-    pub fn count(
-        &mut self,
-        records: Records,
-        new_uploads: &mut Vec<(PublicKey, Slot, usize)>,
-    ) -> Result<Vec<Verdict>, Refusal> {
+    pub fn count(&mut self, records: Records, uses: &mut Vec<Use>) -> Result<Vec<Verdict>, Refusal> {
         let Records { header, readers, storage_secret, bytes } = records;
         let offer = self.offer_of(&header);
         let Some(offer) = &offer else { return Ok(Vec::new()) };
@@ -69,10 +65,10 @@ impl State {
             return Ok(vec![Verdict::Closed; uploads.len()]);
         }
         let ids = self.ids.on(header.slot.day(), &storage_secret)?;
-        let uses = ids.insert(uploads.iter().map(|(id, nullifier, _)| (*id, *nullifier)));
+        *uses = ids.insert(uploads.iter().map(|(id, nullifier, _)| (*id, *nullifier)));
         let mut verdicts = Vec::with_capacity(uploads.len());
         let mut fresh = Vec::with_capacity(uploads.len());
-        for ((id, _, record), known) in uploads.into_iter().zip(uses) {
+        for ((id, _, record), known) in uploads.into_iter().zip(uses.iter().copied()) {
             // Exactly once: a retry is acknowledged again, but not counted again.
             if known == Use::First {
                 fresh.push((id, record));
@@ -81,7 +77,6 @@ impl State {
         }
         let counts = self.keys.entry(header.key).or_insert_with(|| Counts::new(readers));
         counts.add(offer, &header, &storage_secret, &fresh);
-        new_uploads.push((header.key, header.slot, fresh.len()));
         Ok(verdicts)
     }
 

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::{CheckedJob, Day, GroupId, Hash, Header, Job, Slots, Verdict, encode, service::Outcome};
+use privacy::Fraction;
+use protocol::{
+    CheckedJob, Day, GroupId, Hash, Header, Job, ReleaseKind, Slots, Verdict, encode, service::Outcome,
+};
 
 use super::{
     keyrings::{connect, endorse, pass_keys},
@@ -42,7 +45,7 @@ fn peer_of(node: &Node, world: &World) -> Node {
 fn an_upload_has_each_receipt_and_a_late_one_has_no_section() {
     let (world, node, _) = collecting(job(DENSE));
     let [late, timely] = [0, 1].map(|number| world.upload(SHARD, number, &[]));
-    let cut = Sealed { bytes: timely.bytes.slice(1..), ..timely.clone() };
+    let cut = Sealed { bytes: timely.bytes.slice(..8), ..timely.clone() };
     let batch = [timely, cut, late.clone(), late];
     let opened = node.open(slot(1), &batch).unwrap();
     assert_eq!(opened.outcomes, [Outcome::Retry, Outcome::Invalid, Outcome::Retry, Outcome::Retry]);
@@ -169,10 +172,14 @@ fn a_retired_chip_gets_no_secret_of_today_and_nothing_of_today_passes_under_one_
     assert!(node.ask::<()>(under_old).unwrap_err().to_string().contains("too old"));
     let stored = node.checkpoint(1, &[0]).unwrap();
     let mut forged = stored.clone();
-    forged
-        .parts
-        .iter_mut()
-        .for_each(|(_, it)| *it = resealed(node.secret(), old[1], Purpose::SnapshotPart, it));
+    let of_counts =
+        |id| node.enclave.keyring().links(id).of_counts(&world.catalog, (job.id(), hour(0))).unwrap();
+    let (table, others) = forged.parts.split_last_mut().unwrap();
+    let counts = of_counts(node.secret()).open(Purpose::SnapshotPart, &table.1).unwrap();
+    table.1 = of_counts(old[1]).seal(Purpose::SnapshotPart, &counts);
+    for (_, part) in others.iter_mut().filter(|(name, _)| matches!(name, api::PartName::Mutable)) {
+        *part = resealed(node.secret(), old[1], Purpose::SnapshotPart, part);
+    }
     let hashes = Vec::from_iter(forged.parts.iter().map(|(_, part)| Hash::of(part)));
     forged.manifest =
         api::Sealed { key: old[1], bytes: secret(old[1]).seal_value(Purpose::CheckpointManifest, &hashes) };
@@ -183,6 +190,47 @@ fn a_retired_chip_gets_no_secret_of_today_and_nothing_of_today_passes_under_one_
     let drafts =
         [old[1], node.secret()].map(|secret| node.draft((1, &stored), (&job, hour(0)), secret).is_ok());
     assert_eq!(drafts, [false, true]);
+}
+
+/// Whoever has the keyring, the checkpoint and an old log sees what the machine still holds.
+#[test]
+fn jn24_a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_needs_the_checkpoint() {
+    for cohorts in [DENSE, SPARSE] {
+        let lasting = |days: u32| Job {
+            slots: Slots::starting(slot(0), 24 * days),
+            releases: vec![ReleaseKind::new(24 * days, Fraction::new(1, 1).unwrap())],
+            ..job(cohorts)
+        };
+        let mut world = World::new();
+        let (node, jobs) = (Node::new(&mut world), [1, 3, 9].map(|days| world.log_job(lasting(days))));
+        world.log_offer(&[node.key_entry], &jobs.each_ref().map(|job| &**job));
+        node.follow(&world);
+        node.begin(1);
+        node.count(1, &node.sections(&uploads(&world, 0))).unwrap();
+        let stored = node.checkpoint(1, &[0]).unwrap();
+        (0..24).for_each(|number| node.log_close(&mut world, number, &stored, 10 * u64::from(number == 0)));
+
+        let stale = peer_of(&node, &world);
+        for job in &jobs {
+            world.pass(job.slots.len().max(48));
+            node.follow(&world);
+            let before = world.fork();
+            let drafts_by_the_old_log = || {
+                node.ask::<()>(Request::EraseReleasedCounts).unwrap();
+                pass_keys(&stale.enclave, &node.enclave);
+                let thief = peer_of(&node, &before);
+                thief.follow(&before);
+                thief
+                    .load(1, &stored)
+                    .and_then(|()| thief.draft((1, &stored), (job, job.slots), node.secret()))
+            };
+            assert!(drafts_by_the_old_log().is_ok());
+            node.load(1, &stored).unwrap();
+            node.publish(&mut world, node.draft((1, &stored), (job, job.slots), node.secret()).unwrap());
+            assert_eq!(world.released(job, job.slots), Some([(1, [10, 10])].into()));
+            assert!(drafts_by_the_old_log().is_err(), "the counts of a release that is out still open");
+        }
+    }
 }
 
 #[test]

@@ -207,7 +207,7 @@ fn check_totals(world: &World, jobs: &[Arc<CheckedJob>], expected: Vec<Totals>) 
 /// How many bytes are marked in each mutable part of the state.
 fn marks_in(enclave: &Enclave, state: StateId) -> Vec<usize> {
     let marks = |part| match part {
-        Part::Mutable(encode) => Some(secret_bytes(&encode())),
+        Part::Mutable(_, encode) => Some(secret_bytes(&encode())),
         Part::Chunk(..) => None,
     };
     enclave.read(state, |state| state.capture()).unwrap().into_iter().filter_map(marks).collect()

@@ -339,28 +339,3 @@ async fn nodes_give_back_a_release_that_the_ledger_and_the_fronts_have_lost() {
     stage.cluster.start_all().unwrap();
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Ok(numbers));
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the released job's checkpoint still opens")]
-async fn known_issue_jn24_a_longer_release_keeps_the_counts_of_one_that_is_out() {
-    let stage = Stage::on_nodes().await;
-    let (job, slots) = (stage.publish(&small_job(2, 2)).await, hours(2, 2));
-    stage.publish(&Job { name: "long".into(), ..small_job(2, 46) }).await;
-    stage.go_to(2).await;
-    let key = stage.save_some().await[0].header.key;
-    for hour in [5, 20, 30] {
-        stage.go_to(hour).await;
-    }
-    assert_eq!(stage.counted(job, slots).await, stage.acknowledged(slots));
-    cut_power(nodes(&stage));
-    stage.recover().await;
-    let machine = stage.cluster.deployment().machine(&nodes(&stage)[0].node().machine);
-    let config: node::NodeConfig =
-        serde_json::from_slice(&fs::read(machine.path().join("node.json")).unwrap()).unwrap();
-    let (pass, wanted) = (
-        Pass::of(&config.peer_seed, config.token.plain_text()),
-        Wanted::Partial(PartialId { key, job, slots }),
-    );
-    eventually("its state", async || Peer::dial(&config.listen_partials, &pass, wanted).await).await;
-    panic!("the released job's checkpoint still opens");
-}

@@ -3,11 +3,12 @@
 use anyhow::ensure;
 use deployment::{Options, Role, Shape, Topology};
 use phone::{Columns, Config, Fate, Limits, MemoryStorage, Phone, Refusal, Step, Verdict};
+use segment::{Batch, BatchName, Segments};
 use transport::{Client, Method};
 
 use crate::{
     stage::{PATIENCE, Stage, cut_power, eventually, slot, with_nodes},
-    triple::live_through,
+    triple::{live_through, nodes, store_of},
 };
 
 struct Handset {
@@ -58,7 +59,10 @@ impl Handset {
     }
 }
 
-async fn a_verdict_outlasts_the_key_and_a_power_cut(shape: fn(Topology) -> Topology) {
+async fn a_verdict_outlasts_the_key_and_a_power_cut(
+    shape: fn(Topology) -> Topology,
+    meanwhile: impl AsyncFn(&Stage),
+) {
     let stage = Stage::shaped(Options::default(), false, shape).await;
     let deployment = stage.cluster.deployment();
     let (front, relay) = (deployment.fronts().unwrap().remove(0), deployment.relays().unwrap().remove(0));
@@ -82,6 +86,7 @@ async fn a_verdict_outlasts_the_key_and_a_power_cut(shape: fn(Topology) -> Topol
             handsets.push((Handset { server: server.clone(), ..handset }, verdict));
         }
     }
+    meanwhile(&stage).await;
     live_through(&stage, [20, 40, 60, 80]).await;
     cut_power(stage.all(Role::Aggregator));
     stage.recover().await;
@@ -100,10 +105,33 @@ fn with_a_relay(one: Topology) -> Topology {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn s11_a_raft_group_gives_verdicts_after_the_key_has_expired() {
-    a_verdict_outlasts_the_key_and_a_power_cut(with_a_relay).await;
+    a_verdict_outlasts_the_key_and_a_power_cut(with_a_relay, async |_| {}).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn s11_nodes_give_verdicts_after_the_key_has_expired() {
-    a_verdict_outlasts_the_key_and_a_power_cut(|one| with_nodes(with_a_relay(one))).await;
+    a_verdict_outlasts_the_key_and_a_power_cut(|one| with_nodes(with_a_relay(one)), async |_| {}).await;
+}
+
+/// Saves a section of one upload again under another digest, so that its count finds what a token's second use leaves.
+async fn save_a_second_use(stage: &Stage) {
+    let mut segments = Segments::default();
+    stage.log().await.unwrap().entries().iter().for_each(|entry| segments.push(entry).unwrap());
+    for (open, node) in segments.iter().flat_map(|it| nodes(stage).map(|node| (it.open(), node))) {
+        let store = store_of(stage, node).1;
+        let listing = store.list_batches(open.segment).await.unwrap();
+        for (ballot, index) in listing.runs().flat_map(|(ballot, run)| run.map(move |it| (ballot, it))) {
+            let bytes = store.get_batch(BatchName { segment: open.segment, ballot, index }).await.unwrap();
+            let sections = bytes.and_then(|it| Batch::decode(it).ok()).map(|it| it.sections().to_vec());
+            if let Some(section) = sections.into_iter().flatten().find(|it| it.digests.len() == 1) {
+                return crate::stalls::save_section(stage, section.header, section.sealed).await;
+            }
+        }
+    }
+    panic!("no store has a section");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rc70_nodes_call_an_upload_saved_though_its_hour_had_a_spent_token() {
+    a_verdict_outlasts_the_key_and_a_power_cut(|one| with_nodes(with_a_relay(one)), save_a_second_use).await;
 }

@@ -1,15 +1,25 @@
 //! Keys, their secrets and upgrades: `docs/keys.md`.
 
-use std::{collections::BTreeSet, fs};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+};
 
-use aggregator::api::{KeyringSummary, SealingKeyId};
+use aggregator::{
+    Request,
+    api::{KeyringSummary, NODES, SealingKeyId, Setup},
+};
 use anyhow::{Result, ensure};
 use checker::history::Event;
 use deployment::{Binaries, Core, Process, Role, Service};
-use enclave_host::peers::{KeyErrand, Pass, Peer, Wanted};
+use enclave_host::{
+    Enclave,
+    peers::{KeyErrand, Pass, Peer, Wanted},
+};
 use node::NodeConfig;
 use phone::Verdict;
-use protocol::{Catalog, Domain, Hash, Job, decode};
+use protocol::{Catalog, Day, Domain, Hash, Job, decode};
+use tokio::task::block_in_place;
 
 use crate::{
     operator::{insist, run_while, workload},
@@ -160,6 +170,48 @@ async fn each_secret_is_erased_once_nothing_needs_it() {
     assert_eq!(stage.counted(long, hours(2, 72)).await, stage.acknowledged(hours(2, 72)));
     pass_through(&stage, [80, 84]).await;
     until_every_keyring(&stage, build, |it| held(it) == [false; 3]).await;
+}
+
+/// Starts another enclave on the node's chip and keyring. It has no log, so it erases nothing, and says what is on the disk.
+fn first_days_that_open(stage: &Stage, node: &Process) -> Result<BTreeMap<SealingKeyId, Day>> {
+    let folder = crate::triple::folder(stage, node);
+    let chip: tee_emulator::Config =
+        toml::from_str(&fs::read_to_string(folder.path().join("aggregator.toml"))?)?;
+    let (binary, trust) =
+        (Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator, folder.path().join(&chip.trust));
+    let (_process, socket) = tee_emulator::launch(&tee_emulator::Config { binary, trust, ..chip })?;
+    let keyring = fs::read(node.data_folder().join(format!("keyring-{}/sealed", Hash::of(&installed()))))?;
+    let setup = Setup { group: NODES, keyring: Some(keyring.into()), chip_endorsements: Vec::new() };
+    Ok(Enclave::start(socket, &setup)?.0.call_blocking(Request::EraseReleasedCounts)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jn24_no_disk_keeps_the_secret_of_a_released_jobs_counts_though_a_longer_release_is_to_come() {
+    let stage = Stage::on_nodes().await;
+    let (short, long) = (stage.publish(&job(2, 56, 56)).await, stage.publish(&job(2, 96, 96)).await);
+    stage.go_to(2).await;
+    let secret = SealingKeyId::of_checkpoints(&stage.save_some().await[0].header.key, slot(2).day());
+    let until_disks_open_from = async |hour| {
+        for node in nodes(&stage) {
+            eventually("an erasure", async || {
+                let first = block_in_place(|| first_days_that_open(&stage, node))?.remove(&secret);
+                ensure!(first == Some(slot(hour).day()), "{} has {first:?}", node.node().name);
+                Ok(())
+            })
+            .await;
+        }
+    };
+    pass_through(&stage, [20, 40, 52]).await;
+    until_disks_open_from(57).await;
+    pass_through(&stage, [60]).await;
+    assert_eq!(stage.counted(short, hours(2, 56)).await, stage.acknowledged(hours(2, 56)));
+    until_disks_open_from(97).await;
+    crate::triple::wipe(nodes(&stage)[0]);
+    cut_power(nodes(&stage)[1..].to_vec());
+    stage.recover().await;
+    until_disks_open_from(97).await;
+    pass_through(&stage, [80, 100]).await;
+    assert_eq!(stage.counted(long, hours(2, 96)).await, stage.acknowledged(hours(2, 96)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

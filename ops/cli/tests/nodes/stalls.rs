@@ -17,7 +17,7 @@ async fn save_nonsense(stage: &Stage, header: Header) {
     save_section(stage, header, "nonsense".into()).await;
 }
 
-async fn save_section(stage: &Stage, header: Header, sealed: transport::Bytes) {
+pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Bytes) {
     let (segment, writer) = (SegmentId { first_slot: header.slot, nonce: [7; 16] }, ProcessId(7));
     let first = Batch::first(segment, Ballot::first(writer));
     let section = Section { header, digests: vec![Digest([0; 16])], sealed };

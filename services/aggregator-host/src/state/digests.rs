@@ -104,21 +104,3 @@ impl SlotDigests {
         Some((name, page.into()))
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use protocol::Verdict;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "Some(Closed)")]
-    fn known_issue_rc70_an_upload_is_called_saved_though_another_batch_of_its_hour_had_a_spent_token() {
-        let (key, slot, mut all) = (PublicKey([0; 32]), Slot(0), Digests::default());
-        let [honest, other, cheats] = [1, 2, 3].map(|byte| Digest([byte; 16]));
-        all.add(key, slot, 1, vec![honest]);
-        all.add(key, slot, 1, vec![other, cheats]);
-        let list = digests::List::new(all.of(key, slot, 2).unwrap().newest, 2);
-        assert_eq!(list.prove(honest.prefix()).verdict(honest), Some(Verdict::Saved));
-    }
-}

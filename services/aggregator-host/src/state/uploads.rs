@@ -8,7 +8,7 @@ use std::{
 
 use aggregator::{
     Request,
-    api::{Counted, Sealed},
+    api::{Counted, FirstUses, Sealed},
 };
 use bytes::Bytes;
 use digests::Digest;
@@ -21,8 +21,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::State;
 
 /// The digests of the uploads that a batch has to count. It comes last in a command, where earlier releases ignore it.
-#[derive(Clone, Default, Serialize)]
-pub(crate) struct BatchDigests(BTreeMap<(PublicKey, Slot), Vec<Digest>>);
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct BatchDigests(
+    #[serde(deserialize_with = "if_present")] BTreeMap<(PublicKey, Slot), Vec<Digest>>,
+);
 
 impl BatchDigests {
     /// `outcomes` are as the enclave gave them when it opened the `uploads`.
@@ -37,12 +39,13 @@ impl BatchDigests {
     }
 }
 
-impl<'de> Deserialize<'de> for BatchDigests {
-    /// An earlier release's command has none.
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self(BTreeMap::deserialize(deserializer).unwrap_or_default()))
-    }
+/// The last field of a message, which an earlier release leaves out.
+fn if_present<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
+
+#[derive(Deserialize)]
+struct CountAnswer(Counted, #[serde(deserialize_with = "if_present")] FirstUses);
 
 impl State {
     /// The request that opens `uploads`, unless the group has only just begun.
@@ -105,14 +108,21 @@ impl State {
             && self.sealing_keys.include(records.key)
             && keys.iter().all(|key| self.keys.contains_key(key));
         let Some(inside) = self.inside.as_mut().filter(|_| may_count) else { return Ok(None) };
-        let Counted { verdicts, new_uploads, summary } = inside.call(Request::Count(inside.id, records))?;
+        let CountAnswer(Counted { verdicts, new_uploads, summary }, first_uses) =
+            inside.call(Request::Count(inside.id, records))?;
         inside.summary = summary;
+        let mut first_uses = first_uses.into_iter();
         for (key, slot, count) in new_uploads {
+            let ranks = first_uses.next();
             self.counted_uploads += count as u64;
             self.keys.entry(key).and_modify(|key| *key.uploads.entry(slot).or_default() += count);
-            if let Some(digests) = digests.0.get_mut(&(key, slot)).filter(|_| count > 0) {
-                self.digests.add(key, slot, count, mem::take(digests));
-            }
+            let Some(all) = digests.0.get_mut(&(key, slot)).filter(|_| count > 0) else { continue };
+            let listed = match ranks {
+                Some(ranks) => ranks.into_iter().map(|rank| all.get(rank).copied()).collect(),
+                // An earlier release's build does not say which it has counted.
+                None => Some(mem::take(all)),
+            };
+            listed.into_iter().for_each(|listed| self.digests.add(key, slot, count, listed));
         }
         self.history.step();
         Ok(Some(verdicts))

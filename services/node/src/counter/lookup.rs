@@ -52,7 +52,12 @@ impl Archive for Node {
         Ok(read(&self.log.borrow().catalog))
     }
 
-    async fn digests(&self, key: PublicKey, slot: Slot, _: u64) -> Result<Option<Vec<Digest>>, Setback> {
+    async fn digests(
+        &self,
+        key: PublicKey,
+        slot: Slot,
+        _: u64,
+    ) -> Result<Option<(Vec<Digest>, u64)>, Setback> {
         let stores = Stores { node: self, timeout: TIMEOUT };
         let Some(name) = self.read_log(|log| root_at(log, log.key(&key)?.0, slot))? else { return Ok(None) };
         let root = checkpoints::root(stores, name).await?;
@@ -62,7 +67,9 @@ impl Archive for Node {
             let Some(page) = stores.get(name.shard, &part.file(name.shard)).await? else { return Ok(None) };
             digests.extend(page.as_chunks().0.iter().copied().map(Digest));
         }
-        Ok(Some(digests))
+        // The close's number leaves out tokens' second uses, and the uploads to the shard's other keys.
+        let saved = digests.len() as u64;
+        Ok(Some((digests, saved)))
     }
 }
 

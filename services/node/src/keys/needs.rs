@@ -102,12 +102,5 @@ fn is_closed(catalog: &Catalog, key: &KeyTerms) -> bool {
 
 /// Whether the keys of `day` have expired, all that were offered are closed, and no release needs their counts.
 pub(super) fn is_finished(catalog: &Catalog, day: Day) -> bool {
-    let offers = || catalog.offers_during(day.slots());
-    let needs_counts = |job: &Hash| {
-        let logged = &catalog.jobs()[job];
-        logged.job.schedule_during(day.slots()).iter().any(|it| catalog.standing(logged, it).needs_counts())
-    };
-    day.slots().end <= Slot::first_not_overdue(catalog.position().time())
-        && offers().flat_map(|offer| offer.keys()).all(|key| is_closed(catalog, key))
-        && !BTreeSet::from_iter(offers().flat_map(|offer| &offer.offer().jobs)).into_iter().any(needs_counts)
+    aggregator::days_awaiting_counts(catalog, day).next().is_none()
 }

@@ -1,10 +1,14 @@
 //! An enclave's chores: reading the log, getting a fresh time and any key that it lacks, and erasing what nothing needs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use aggregator::Request;
+use aggregator::{Request, api::SealingKeyId};
+use enclave_host::is_unknown_request;
 use futures_util::{StreamExt, future::join_all, stream};
-use protocol::{Entry, Slot};
+use protocol::{Day, Entry, Slot};
 use segment::NodeId;
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +33,7 @@ pub(super) async fn run(node: &Node, build: &Build) {
         log_nonces(node, build),
         keep_synced(build),
         spend_days(node, build),
+        erase_released_counts(node, build),
     );
 }
 
@@ -179,6 +184,19 @@ async fn spend_days(node: &Node, build: &Build) {
         if let Ok(unstored) = node.unstored_releases().await {
             let log = node.log.borrow();
             build.holdings.send_modify(|it| it.needs.spend(&log.catalog, days, &unstored));
+        }
+        sleep(node.silence() / 6).await;
+    }
+}
+
+/// The enclave decides which, by its own log. Its keyring on the disk must then lose their secrets too.
+async fn erase_released_counts(node: &Node, build: &Build) {
+    let (mut synced, mut log_size) = (BTreeMap::<SealingKeyId, Day>::new(), build.log_size.subscribe());
+    while log_size.changed().await.is_ok() {
+        match build.enclave.call(Request::EraseReleasedCounts).await {
+            Ok(left) if left != synced && build.file.rewrite().await.is_ok() => synced = left,
+            Err(why) if is_unknown_request(&why) => return,
+            _ => {}
         }
         sleep(node.silence() / 6).await;
     }

@@ -46,6 +46,7 @@ pub struct Records {
     storage_secret: Secret,
     /// For each upload: its id, its token's nullifier if the offer needs one, and its record.
     pub bytes: Bytes,
+    ranks: Vec<usize>,
 }
 
 /// A chunk, as a partial aggregate or a snapshot names it.

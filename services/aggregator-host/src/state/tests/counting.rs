@@ -16,14 +16,14 @@ use super::{
 const CHUNK: u128 = 64 * 4682;
 
 #[test]
-fn raft_carries_an_uploads_id_digest_and_record_and_none_of_its_encapsulation() {
+fn raft_carries_an_uploads_id_digest_rank_and_record_and_none_of_its_encapsulation() {
     let (world, [group], _) = World::collecting(job(DENSE));
     let uploads: Vec<_> = (0..2).map(|_| world.upload(&group, 0, &[(0, 1)])).collect();
     let bytes = |uploads| protocol::encode(&group.open(uploads).0).len();
     let record = world.record(&world.header(&group, 0), &[(0, 1)]);
     assert_eq!(
         bytes(&uploads[..]) - bytes(&uploads[..1]),
-        size_of::<UploadId>() + size_of::<digests::Digest>() + record.len()
+        size_of::<UploadId>() + size_of::<digests::Digest>() + 1 + record.len()
     );
 }
 

@@ -6,8 +6,10 @@ use aws_lc_rs::{
     rsa::{KeyPair, KeySize},
     signature::{KeyPair as _, RSA_PSS_SHA384},
 };
+use digests::{Digest, List};
 use protocol::{
-    Day, Hash, IssuerKey, Job, ReleaseStatus, TokenTerms, encode, pick, token_challenge, token_lot,
+    Day, Hash, IssuerKey, Job, ReleaseStatus, TokenTerms, Upload, Verdict, encode, pick, token_challenge,
+    token_lot,
 };
 
 use super::{
@@ -205,4 +207,37 @@ fn a17_with_tokens_too_no_size_shows_what_was_counted() {
         (sizes, files.collect::<Vec<_>>())
     });
     assert_eq!(silent, talkative);
+}
+
+/// What a phone that inquires is told of `upload`, once its slot has closed with so many `uploads`.
+fn listed_verdict(group: &Group, upload: &Sealed, uploads: u64) -> Option<Verdict> {
+    let (header, digest) = (Upload::parse(&upload.bytes).unwrap().header, Digest::of(&upload.bytes));
+    let list = List::new(group.state.digests.of(header.key, header.slot, uploads).unwrap().newest, uploads);
+    list.prove(digest.prefix()).verdict(digest)
+}
+
+#[test]
+fn rc70_a_slots_list_has_just_the_uploads_that_counted_though_their_batch_had_spent_tokens() {
+    let (mut world, mut groups, _) = World::collecting::<1>(job(DENSE));
+    let issuer = Issuer::guarding(&mut world, &mut groups);
+    let tokens = [(); 4].map(|()| issuer.token(&world, TODAY, 0));
+    let upload = |world: &World, group: &Group, (hour, token): (u32, usize)| {
+        spend(world, group, hour, 1, &tokens[token])
+    };
+    let [first, reuse, later] = [(0, 0), (0, 0), (1, 1)].map(|it| upload(&world, &groups[0], it));
+    let tokenless = spend(&world, &groups[0], 0, 1, &[]);
+    // The enclave sorts a batch by its offers, so one of the two comes out of order.
+    let keys: Vec<_> = world.catalog.current_offer(slot(0)).unwrap().offer().key_ids().copied().collect();
+    reoffer(&mut world, &keys, &mut groups);
+    let [mut group] = groups;
+    let [second, late_reuse, third] = [(0, 2), (0, 2), (0, 3)].map(|it| upload(&world, &group, it));
+    let batch = [&tokenless, &second, &later, &first, &first, &late_reuse, &reuse, &third].map(Clone::clone);
+    assert_eq!(group.send_all(&batch), [Refused, Saved, Saved, Saved, Saved, Refused, Refused, Saved]);
+    let group = group.copy();
+    assert_eq!([&first, &second, &third].map(|it| listed_verdict(&group, it, 3)), [Some(Verdict::Saved); 3]);
+    assert_eq!(
+        [&reuse, &late_reuse, &tokenless].map(|it| listed_verdict(&group, it, 3)),
+        [Some(Verdict::Refused); 3]
+    );
+    assert_eq!(listed_verdict(&group, &later, 1), Some(Verdict::Saved));
 }
