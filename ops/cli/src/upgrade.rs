@@ -17,9 +17,9 @@ pub struct Args {
     /// The source commit from which auditors can build the same bytes
     #[arg(long)]
     commit: String,
-    /// How the groups that succeed Raft groups save uploads: raft or segments
-    #[arg(long, default_value = "raft")]
-    core: Core,
+    /// How the groups that succeed Raft groups save uploads: raft or segments. Nodes stay nodes [default: raft]
+    #[arg(long)]
+    core: Option<Core>,
     #[command(flatten)]
     when: group::When,
     #[command(flatten)]
@@ -35,6 +35,10 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
         build.display()
     );
     let (publisher, survey) = (target.client(Role::Publisher)?, &mut Survey::of(&folder.open()?).await?);
+    if core == Some(Core::Raft) {
+        survey.require_a_raft_group()?;
+    }
+    let core = core.unwrap_or(Core::Raft);
     survey.require_runnable(&binary, core)?;
     let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit, core).await?;
     say!("Build {measurement} is logged.");

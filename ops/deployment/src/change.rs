@@ -21,7 +21,7 @@ use transport::Bytes;
 use crate::{
     Binaries, Core, Group, Machine, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
-    survey::{follow_to_the_end, persist},
+    survey::{follow_to_the_end, lacks_group, persist},
     triples::{require_runs_on_nodes, triples_of},
 };
 
@@ -77,8 +77,8 @@ impl Survey {
                 if core == Core::Segments && like.core() == Core::Raft {
                     require_runs_on_nodes(&binary)?;
                 }
-                if core == Core::Segments && self.config.document.triples.is_empty() {
-                    self.deployment.ready_keepers(&editing).await?;
+                if core == Core::Segments {
+                    self.make_way_for_a_triple(&editing).await?;
                 }
                 let id = self.claim_id(&editing, &at).await?;
                 if core == Core::Segments {
@@ -405,7 +405,10 @@ impl Survey {
     /// The group `id` of the topology.
     pub fn group(&self, id: GroupId) -> Result<Group> {
         let group = self.groups()?.into_iter().find(|group| group.id == id);
-        group.with_context(|| format!("there is no group {id}; `tally group list` shows them"))
+        group.with_context(|| match self.config.document.groups.contains_key(&id) {
+            true => lacks_group(id),
+            false => format!("there is no group {id}; `tally group list` shows them"),
+        })
     }
 
     /// Fails if one of `groups` runs, and all that would be left are down. If their drain `is_hurried`, one that waits for a later
@@ -478,7 +481,7 @@ impl Survey {
         Ok(Upgrade { new, old, core })
     }
 
-    fn undrained_groups(&self) -> Result<Vec<Group>> {
+    pub(crate) fn undrained_groups(&self) -> Result<Vec<Group>> {
         Ok(self.groups()?.into_iter().filter(|group| !self.config.drained.contains(&group.id)).collect())
     }
 
@@ -526,8 +529,8 @@ impl Survey {
         }
         for group in places.iter().skip(new.len()) {
             let core = if group.core() == Core::Segments { Core::Segments } else { core };
-            if core == Core::Segments && self.config.document.triples.is_empty() {
-                self.deployment.ready_keepers(editing).await?;
+            if core == Core::Segments {
+                self.make_way_for_a_triple(editing).await?;
             }
             let id = self.claim_id(editing, &group.addresses()).await?;
             self.finish_adding(id)?;
@@ -535,6 +538,24 @@ impl Survey {
         }
         self.list_groups().await?;
         self.upgrade_to(build, core)
+    }
+
+    /// The last triple leaves its segments open when it is finished, and may then be stopped. A new one would wait for their stores,
+    /// and lose its own first hours without them. The ledger seals them when the old one is removed.
+    async fn make_way_for_a_triple(&mut self, editing: &Editing) -> Result<()> {
+        let triples = BTreeSet::from_iter(self.config.document.triples.keys().copied());
+        if triples.is_empty() {
+            return self.deployment.ready_keepers(editing).await;
+        }
+        if triples.is_subset(&self.config.drained) {
+            for group in triples {
+                ensure!(
+                    self.phase(group).await? != Phase::Finished,
+                    "new nodes would wait for the stores of group {group}, which is finished; run `tally group remove {group}` first"
+                );
+            }
+        }
+        Ok(())
     }
 
     fn was_ever_offered(&self, group: GroupId) -> bool {

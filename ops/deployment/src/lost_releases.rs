@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use front::api::{self, ReleaseStanding};
 use ledger_client::{Ledger, given_up};
-use protocol::ReleaseEntry;
+use protocol::{GroupId, ReleaseEntry};
 
 use crate::{
     Operator, Role, Service, Survey,
@@ -62,7 +62,12 @@ impl Survey {
 
     async fn its_group_lacks(&self, entry: &ReleaseEntry) -> Result<bool> {
         let group = self.catalog.drafter(entry).map(|key| key.group);
-        match group.filter(|group| !self.config.drained.contains(group) || self.group(*group).is_ok()) {
+        let may_run = |group: &GroupId| {
+            !self.config.drained.contains(group)
+                || self.config.document.groups.contains_key(group)
+                || self.group(*group).is_ok()
+        };
+        match group.filter(may_run) {
             Some(group) => self.has_handed_over(group, entry).await,
             None => Ok(true),
         }

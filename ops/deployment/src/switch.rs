@@ -13,6 +13,17 @@ impl Survey {
         if is_for_nodes { require_runs_on_nodes(binary) } else { Ok(()) }
     }
 
+    /// Fails if only nodes serve, since an upgrade gives those no successors.
+    pub fn require_a_raft_group(&self) -> Result<()> {
+        let groups = self.undrained_groups()?;
+        ensure!(
+            groups.is_empty() || groups.iter().any(|group| group.core() == Core::Raft),
+            "an upgrade leaves nodes as nodes, and there is no Raft group. To go back to Raft, run `tally group add --core raft`, \
+             and then drain the others. Nothing was changed"
+        );
+        Ok(())
+    }
+
     /// Whether some shard that is not drained has yet to be [switched](Self::switch_shards) to `build`.
     pub fn has_shards_to_switch(&self, build: Hash) -> bool {
         let (document, day) = (&self.config.document, self.first_unsettled_day());

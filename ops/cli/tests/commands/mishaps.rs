@@ -650,6 +650,7 @@ async fn a_copy_of_the_folder_that_lacks_a_group_says_so_and_makes_no_group() {
         stage.wait_for(&format!("{line} --dir copy/tally-local"), "topology lacks group 1");
     }
     stage.site.fails("status --dir copy/tally-local", "topology lacks group 1");
+    stage.site.fails("group drain 1 --dir copy/tally-local", "`tally group rebuild 1`");
 }
 
 #[tokio::test(flavor = "multi_thread")]

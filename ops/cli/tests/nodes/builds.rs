@@ -109,3 +109,12 @@ async fn op54_an_upgrade_to_nodes_with_the_serving_build_makes_nodes() {
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_that_asks_for_raft_where_only_nodes_serve_is_refused_and_names_the_way() {
+    let stage = Stage::on_nodes().await;
+    fs::write(stage.folder.path().join("new"), another_build()).unwrap();
+    let refusal = stage.tally("upgrade new --commit two --core raft").unwrap_err();
+    assert!(refusal.contains("tally group add --core raft"), "{refusal}");
+    assert_eq!(stage.log().await.unwrap().builds().len(), 1);
+}

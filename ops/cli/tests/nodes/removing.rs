@@ -58,11 +58,17 @@ async fn ph3_a_shard_stays_for_as_long_as_it_owes_verdicts() {
     a_group_stays_until_its_last_key_has_expired(|one| with_nodes(two_groups(one))).await;
 }
 
-async fn with_its_only_triple_removed() -> Stage {
+async fn with_its_only_triple_finished() -> Stage {
     let stage = Stage::shaped(Options::default(), false, raft_and_nodes).await;
     stage.save_some().await;
     give(&stage, "group drain 1").await;
     live_through(&stage, [20, 40, 60, 72]).await;
+    until_phase(&stage, Phase::Finished).await;
+    stage
+}
+
+async fn with_its_only_triple_removed() -> Stage {
+    let stage = with_its_only_triple_finished().await;
     give(&stage, "group remove 1").await;
     stage
 }
@@ -74,7 +80,21 @@ async fn op3_the_only_triple_is_removed_beside_a_raft_group() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rc52_nodes_that_are_added_after_the_last_triple_was_removed_lose_nothing() {
-    let stage = with_its_only_triple_removed().await;
+    add_nodes_after_the_last_have_stopped(with_its_only_triple_removed().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rc52_nor_do_those_that_are_asked_for_after_it_was_only_stopped() {
+    let stage = with_its_only_triple_finished().await;
+    cut_power(stage.all(Role::Aggregator)[3..].to_vec());
+    let mut survey = eventually("a survey", async || Survey::of(stage.cluster.deployment()).await).await;
+    let refusal = survey.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("`tally group remove 1` first"), "{refusal}");
+    give(&stage, "group remove 1").await;
+    add_nodes_after_the_last_have_stopped(stage).await;
+}
+
+async fn add_nodes_after_the_last_have_stopped(stage: Stage) {
     cut_power(stage.all(Role::Aggregator)[3..].to_vec());
     stage.all(Role::Witness).iter().for_each(|witness| witness.restart().unwrap());
     let job = stage.publish(&job(74, 1, 1)).await;
