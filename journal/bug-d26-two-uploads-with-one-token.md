@@ -15,3 +15,7 @@ It is open, and was known from the design. [A reading of the requirements](limit
 | No receipt until the slot is counted | Phones would wait two hours |
 
 None was built. A deployment that needs this can use the default core.
+
+**The two histories.** Two triples are cut off from each other, and the second gets an upload with the token T. In one history the first has just said `saved` to another upload with T, and in the other to one with another token.
+The keepers hold an end for the first triple's segment, which is a hash, and the ledger has nothing of that batch. So the second triple can learn nothing that tells the two apart. It must say `saved` in the latter, since a triple goes on alone, and so it does in the former.
+Only something that both reach, and that holds every token, removes the likeness. That is the second option above.

@@ -12,3 +12,12 @@ Taking neither would lose the rest of the day for every honest phone, to stop on
 **A second reading.** The only store that is promised to outlive a group's disks is the log. It could hold each closed hour's tokens, but at the required load that is 260 million a day, for ever, at every phone's auditor and in every role's memory.
 A hash of them would not do, since the new group must tell of each token whether it is among them. A filter would refuse some honest tokens, which D26 forbids.
 So there are three ways: that log, no uploads for the rest of the day, which breaks D9, or this bug, which D26 states as its limit. No release counts a token twice, and no phone's budget is exceeded.
+
+**The two histories.** In each, one upload counts in the first hour, which is released. Every disk of the group is then lost, and an upload with the token T arrives.
+
+| | The first upload's token | The right answer |
+|---|---|---|
+| 1 | T | `refused` |
+| 2 | Another | `saved` |
+
+The log, the keepers and the release hold only hashes, counts and noisy totals, and the issuer never saw either token. Nothing that is left can be tested against T, so the group must give both the same answer.

@@ -15,3 +15,13 @@ If all four keepers answer, a wrong seal would take three old keepers and an old
 The argument needs a batch that only A and B have. Could a writer avoid that? If each batch were on all three stores, any two would do for a seal, and the silent node would not matter.
 But receipts must go on with C down, and with the ledger down too. The writer must then acknowledge on A and B, and has only those two and the keepers to tell that it does so. After the restore, only B remembers.
 So the sealer cannot know that every batch reached all three. To seal and mark the hour `unverified` would drop uploads that the promise covers, since only one store has forgotten. One of three must give way: receipts without a node and the ledger, that promise, or releases without B. The last costs only time.
+
+## The two histories
+Every process has restarted, B is silent, and A, C and all four keepers show the same end. [No keeper's lineage](bug-nd70-keepers-that-restart-unnoticed.md) reaches a process that the segment names.
+
+| | Before the restart | The right answer |
+|---|---|---|
+| 1 | Nothing was written beyond that end, and the power failed | Seal there |
+| 2 | The ledger and C stopped. One more batch was acknowledged on A and B. Then A and the keepers were put back to just before it | Seal beyond it, since most stores are good |
+
+Only B's disk differs. A writer could log that it is about to do without C, but in the second history the ledger is down, and receipts must go on.

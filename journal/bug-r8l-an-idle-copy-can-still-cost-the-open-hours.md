@@ -43,5 +43,16 @@ A first version asked that the kept log's last commit be in that generation, and
 
 **Tests.** `r8l_an_idle_copy_does_not_win_by_an_upload_that_was_never_committed`, which was the expected failure, and `r8l_nor_does_it_win_*`. **Cost.** None.
 
-**What is left.** No later leader may have replaced that upload, because the group's next cold start did without the machine that had it. The disks are then just as if the upload had been acknowledged on two, and the other of those had been put back.
-So the disk is believed. `known_issue_r8l_*` shows that.
+## What is left
+No later leader may have replaced that upload, because the group's next cold start did without the machine that had it. `known_issue_r8l_*` shows that the copy's disk is then believed. These two histories leave the same disks:
+
+| | The upload | That cold start | The right answer |
+|---|---|---|---|
+| 1 | Reached one machine, and got no receipt | Followed a power cut of the group and its keepers | Release the upload's hour |
+| 2 | Reached two, and got a receipt | Followed a restore of the second machine and the keepers, from just before the upload | Report it lost |
+
+So no rule is right in both, and some loss must be reported. That shows nothing about later hours, or about a cold start whose keepers had run throughout, and would have shown it a receipt.
+
+**An attempt for the later hours.** `decide` was made to keep the log that a majority of whole disks vouch for, if that has vital entries of a later generation than the copy's last, and to report the copy's entry as a loss of its own generation.
+That would cost only the hours that had begun by the next cold start. It took five lines, and the case above then kept the group's log. But `no_mix_of_rival_disks_hides_*` failed at its fifth seed, on five disks.
+The new rule passes over the most advanced log although that holds an acknowledged entry which the kept log lacks. The loss was still reported, but no rule has ever chosen to drop such an entry, and that test forbids it. The change was taken back.

@@ -15,6 +15,18 @@ None of these is fixed. `known_issue_jo7_` in the witness's `network` shows the 
 | KD17, JN20 | A host that lies gets `refused` for a counted upload, and the phone carries its events | **B3, in effect.** No upload counts twice, but its events do, and one replica's host is a minority. No crash or partition causes it, and each upload is charged in full, so B4 holds |
 | JO8 | One broken host can log a `close` or a `release` for any group | **B1, if a host that is taken over counts as a lost replica.** Saved hours are then reported lost. No number is wrong, and no budget is exceeded |
 
+### What JO8 would take
+It is not impossible, and no fix was built. These were weighed.
+
+| Option | Verdict |
+|---|---|
+| A token for each group, which the ledger checks against a close's key | It needs one more rotation of every deployment's tokens. A host could still lose its own group's hours, and on nodes every host closes every shard |
+| The enclave quotes each close | A host can start an enclave on an empty disk, which says with truth that it has nothing |
+| The ledger logs a close only when most of the group's hosts say the same | This stops a false close. Hosts of earlier releases could then close nothing, and nodes would each have to count every slot |
+
+Even the last leaves B1 broken by that host, since it can get a receipt from a copy of its enclave for an upload that it then drops. To stop that, a receipt must wait for most of the group's enclaves, and phones must be able to check it.
+That is replication against liars, and a third core. The requirements ask for replicas that are lost, and the threat model lets a host drop uploads.
+
 ## Limits that break none
 | Ids | Limit | Why |
 |---|---|---|
