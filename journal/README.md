@@ -800,7 +800,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [FL12: the tour of `outside` stuck on a busy machine](bug-fl12-the-tour-stuck-on-a-busy-machine.md)
 - [OP72: replacing a node's machine needs the ledger that only that command can move](bug-op72-the-ledger-that-only-it-can-move.md)
 - [OP75: no rotation once a relay's folder had been handed away](bug-op75-a-relays-folder-was-handed-away.md)
-- [RC72: a retired job's later releases are said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
+- [RC72: a retired job's later releases were said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
+- [CS40 to CS42: open pages went stale, and a difference had two sets of ends](bug-cs40-open-pages-went-stale.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
 - [FL14: a test wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)
 - [FL13: an outage left less than an hour to retry in](bug-fl13-less-than-an-hour-of-grace.md)

@@ -8,6 +8,6 @@
 
 **Fix.** At `tally console` the command takes a front from `fronts.txt`. Only an open list holds updates up. Small numbers keep two digits. After a failure the controls go back, and the choice is tried again.
 
-**Test.** "the command that Transparency gives passes an honest log", which runs it, and "an open page follows the job's cost, and says when it cannot".
+**Test.** "the command that Transparency gives passes an honest log", which runs it. `lives.test.js` has the other three on a real deployment: "open pages follow a job's cost, though a list has the focus", "a small epsilon has its digits" and "a filter that could not be fetched".
 
 **Cost.** None.

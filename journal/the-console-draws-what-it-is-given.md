@@ -19,3 +19,8 @@ A served report also has its caveats in words, so the page has no list of their 
 `console_results.rs` compares the chart, the tables and the CSV with `tally release`, for every number of four jobs under every set of filters.
 
 Most of those faults at first had tests only against a made-up API. `console_lives.rs` now plays five days on a real deployment, in which jobs renew, are retired and change their questions, and repeats the steps of each in Chromium.
+
+**The last copies.** The page still knew the grace, which releases are of which length, which of those are short, and the limits beyond which a job has no measures. It had only two of those five limits.
+A listed release now has `due`, `lengths` and `short_of`, and a job's report has its `measures`. `tally console` works these out from the verified job, and does not take the front's word.
+
+The first test of agreement had one release, and looked at one row of one model. It now has two releases of each of seven jobs, and checks every point, cell and difference of each view.

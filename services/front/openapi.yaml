@@ -726,6 +726,7 @@ components:
           required: [epsilon, delta]
           properties: { epsilon: { type: number }, delta: { type: number } }
         job: { $ref: "#/components/schemas/Job" }
+        measures: { type: array, items: { type: object, required: [name] }, description: Those that each of its releases has }
 
     ReleaseSummary:
       type: object
@@ -736,6 +737,9 @@ components:
         share: { $ref: "#/components/schemas/Fraction" }
         standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large, unattested] }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
+        due: { $ref: "#/components/schemas/U64", description: "When it should come out, in Unix seconds" }
+        lengths: { type: array, items: { $ref: "#/components/schemas/U32" }, description: The `hours` of the exports that hold it }
+        short_of: { type: array, items: { $ref: "#/components/schemas/U32" }, description: "Those of them that it falls short of, because its job ended" }
     ReleaseReport:
       description: >-
         Its numbers are about the uploads that were counted in its slots. They leave out phones

@@ -73,7 +73,7 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   assert.deepEqual([first.trim(), second.trim()], [inWords(old), inWords(young)]);
   const value = young.value - old.value;
   const [below, above] = [Math.hypot(young.value - young.low, old.high - old.value), Math.hypot(young.high - young.value, old.value - old.low)];
-  assert.ok(change.includes(inWords({ value, low: value - below, high: value + above })), change);
+  assert.ok(change.includes(inWords({ value, low: Math.floor(value - below), high: Math.ceil(value + above) })), change);
 
   await page.getByText("As a table").click();
   const byModel = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}?by=model_version`);

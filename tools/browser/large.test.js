@@ -59,13 +59,18 @@ function presented(job, report, query) {
   return { caveats: [], ...report, dimensions, rows: by(dimensions), differences };
 }
 
+/** As a front lists these releases, which are of `length` hours unless they are cut short. */
+const listed = (all, length = 6) =>
+  all.map((it) => ({ due: 3600 * (it.slots.end + 1), lengths: [length], short_of: it.slots.end - it.slots.start < length ? [length] : [], ...it }));
+
 /** Has the API answer with the made-up `job`, and with its `report` for each release. */
 async function serve(page, job, report, summary = { id: "large", name: "large" }) {
+  const { measures } = report(START);
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
-  await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job, running_cost: summary.cost } }));
-  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: releases }));
+  await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job, measures, running_cost: summary.cost } }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: listed(releases) }));
   const earlier = { ...job, slots: { start: START, end: START + 6 * 80 } };
-  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier } }));
+  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier, measures } }));
   await page.route("**/api/jobs/*/releases/*/*", (route) => {
     const { pathname, searchParams } = new URL(route.request().url());
     return route.fulfill({ json: presented(job, report(pathname.split("/").at(-2)), searchParams) });
@@ -194,7 +199,7 @@ browse("a term's last week is marked if it is short", async (page) => {
   const weekly = { ...job, slots: { start: START, end: START + 8 * 24 }, releases: [{ length: 168 }] };
   await serve(page, weekly, report);
   const week = (start, end) => ({ job: "large", slots: { start, end }, standing: "released" });
-  const json = [week(START, START + 168), week(START + 168, START + 192)];
+  const json = listed([week(START, START + 168), week(START + 168, START + 192)], 168);
   await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json }));
   await page.goto(link);
   await see(page, "short, 24 h");
@@ -325,7 +330,7 @@ browse("an open page follows the job's cost, and says when it cannot", async (pa
 
 browse("a retired job's releases end with the last that it collected for", async (page) => {
   await serve(page, job, report, { id: "large", name: "large", state: "retired" });
-  const json = releases.slice(80, 84).map((it, at) => ({ ...it, ...(at < 2 ? { hours_missed: 0 } : { hours_missed: 6, standing: "open" }) }));
+  const json = listed(releases).slice(80, 84).map((it, at) => ({ ...it, ...(at < 2 ? { hours_missed: 0 } : { hours_missed: 6, standing: "open" }) }));
   await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
@@ -351,7 +356,7 @@ browse("a job by event_date keeps its clauses, its due time, and its counts wher
   const byDay = { ...job, question, dimensions, releases: [{ length: 24 }], notes: '{"limit":1}' };
   await serve(page, byDay, report);
   const json = ["released", "open"].map((standing, at) => ({ job: "large", slots: { start: START + 24 * at, end: START + 24 * at + 24 }, standing }));
-  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: json.map((it) => ({ ...it, job: "earlier" })) }));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: listed(json, 24).map((it) => ({ ...it, job: "earlier" })) }));
   await page.route("**/api/jobs/large/sum?*", (route) => route.fulfill({ status: 400, json: { detail: "jobs of this name asked different questions" } }));
   await page.route("**/api/jobs/earlier/sum?*", (route) => {
     const query = new URL(route.request().url()).searchParams;

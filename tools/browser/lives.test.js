@@ -93,7 +93,26 @@ on("first day", "a trial has the decimals of a rounded number, and does not call
   assert.doesNotMatch(await trial.innerText(), /largest/);
 });
 
-on("second day", "an open page follows its job's cost, though a list has the focus", async (page) => {
+on("first day", "a filter that could not be fetched does not stand above other numbers, and is tried again", async (page) => {
+  await open(page, "regions", { count: "n" });
+  const [region, names] = [page.getByLabel("region", { exact: true }), page.locator(".breakdown tbody th")];
+  await page.context().setOffline(true);
+  await region.selectOption("BR");
+  await see(page.getByRole("alert"), "What follows is out of date");
+  await page.locator('[aria-busy="false"]').waitFor();
+  assert.deepEqual([await region.inputValue(), await names.allInnerTexts()], ["", ["IN", "BR"]]);
+  await page.context().setOffline(false);
+  await page.getByRole("alert").waitFor({ state: "detached" });
+  assert.deepEqual([await region.inputValue(), await names.allInnerTexts()], ["BR", ["BR"]]);
+});
+
+on("second day", "open pages follow a job's cost, though a list has the focus", async (page) => {
+  const [jobs, record] = [await page.context().browser().newPage(), await page.context().browser().newPage()];
+  for (const [other, path] of [[jobs, "jobs"], [record, "transparency"]]) {
+    other.setDefaultTimeout(PATIENCE_MS);
+    await visit(other, path);
+  }
+  await record.getByText("The signed text").click();
   await open(page, "weekly");
   const before = await cost("weekly");
   await see(page, `at most ε ${before}.`);
@@ -102,13 +121,27 @@ on("second day", "an open page follows its job's cost, though a list has the foc
   const signal = AbortSignal.timeout(2 * PATIENCE_MS);
   while ((await api("jobs/weekly")).summary.releases_charged < 3) await setTimeout(200, null, { signal });
   assert.ok((await cost("weekly")) > before);
-  await see(page, `at most ε ${await cost("weekly")}.`);
+  const entry = record.getByRole("listitem").filter({ has: record.getByRole("heading", { name: /^weekly/ }) });
+  for (const place of [page, rowOf(jobs, /^weekly/), entry]) await see(place, `at most ε ${await cost("weekly")}.`);
+  await see(jobs, "3 of 21 charged");
+  assert.ok(await record.getByText("The signed text").evaluate((it) => it === document.activeElement && it.parentElement.open));
 });
 
-on("retired", "a retired job has a next release for as long as one is to come", async (page) => {
-  await visit(page, "jobs", (jobs) => jobs.some(({ job, summary }) => job.name === "weekly" && summary.state === "retired"));
-  await see(rowOf(page, /^weekly/), /^in 1\d hours/);
+on("noon", "an open page counts down to its release, though its job stands as it did", async (page) => {
+  await open(page, "weekly", { at: START + 48 });
+  await see(page, "Expect it in 13 hours");
+  await writeFile(process.env.OPENED, "");
+  await see(page, "Expect it in 12 hours");
+});
+
+on("retired", "an open list of jobs shows a retirement, and a next release for as long as one is to come", async (page) => {
+  await visit(page, "jobs");
+  await see(rowOf(page, /^weekly/), /^running$/);
+  tally("job", "retire", "weekly");
   await see(rowOf(page, /^weekly/), /^retired$/);
+  await see(rowOf(page, /^weekly/), /^in 1\d hours/);
+  await page.context().setOffline(true);
+  await see(page.getByRole("alert"), "What follows is out of date");
 });
 
 on("last day", "then it has none, and its results end with the last release that it collected for", async (page) => {
@@ -119,6 +152,13 @@ on("last day", "then it has none, and its results end with the last release that
   await see(page, "It is retired.");
   const options = await page.locator("#at option").allInnerTexts();
   assert.ok(options.length === 3 && !String(options).includes("pending"), String(options));
+});
+
+on("last day", "a name that has asked two questions links each of its jobs to that job's own results", async (page) => {
+  await visit(page, "jobs");
+  await rowOf(page, /^dated.*by event date and region/).getByRole("link").click();
+  await see(page.locator(".lead"), "by event date and region");
+  await see(page.locator(".breakdown"), /^BR$/);
 });
 
 on("last day", "a job that renews itself says so, with the cost of all its terms", async (page) => {

@@ -1,4 +1,4 @@
-// The jobs of `ops/cli/tests/commands/console_results.rs`. Each has one release.
+// The jobs of `ops/cli/tests/commands/console_results.rs`. The page opens on the later of each one's two releases.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";

@@ -20,7 +20,7 @@ use privacy::{Budget, PrivacyError};
 use protocol::{CheckedJob, CostError, Hash, Job, JobError, ServerCost, Slot, Slots, Trust};
 
 pub use crate::{
-    missed::{earliest_start, hours_missed, missed_slots, needs_dating},
+    missed::{earliest_start, hours_missed, missed_slots, needs_dating, never_offered_from, was_offered},
     renewal::{
         by_seniority, can_renew, check_with_renewals, coming_terms, is_retired, next_term, renewals_due,
         renewing, term_to_resume, terms_of,

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use protocol::{Catalog, CheckedJob, CheckedOffer, Entry, GRACE_SECONDS, Hash, Offer, Slot, Slots};
-use question::Question;
+use protocol::{
+    Catalog, CheckedJob, CheckedOffer, Entry, GRACE_SECONDS, Hash, Offer, Slot, Slots, Withdrawal,
+};
+use question::{Notes, Question};
 
 use crate::{expected_limits, size::check_offer};
 
@@ -14,6 +16,24 @@ const NOTICE_SECONDS: u64 = 600;
 /// The first slot in which a job that is created at the witnessed time `now` will be on offer from start to end.
 pub fn earliest_start(now: u64) -> Slot {
     Slot::at(now.saturating_add(NOTICE_SECONDS)).plus(1)
+}
+
+/// Whether any offer for some of `slots` names `job`, even one that was replaced.
+pub fn was_offered(catalog: &Catalog, job: Hash, slots: Slots) -> bool {
+    catalog.offers_during(slots).any(|it| it.offer().jobs.contains(&job))
+}
+
+/// If the log has the retirement of `job`, the slot from which no offer that is still to be logged can name it.
+///
+/// An offer that was planned just before the retirement can be logged after it. It is for that day or the next, and the ledger
+/// refuses it if any other offer has got ahead of it.
+pub fn never_offered_from(catalog: &Catalog, job: &CheckedJob) -> Option<Slot> {
+    let ids = [job.id()].into_iter().chain(Notes::of(job).renewal_of);
+    let retired_at =
+        ids.filter_map(|id| catalog.index_of(&Entry::Withdrawal(Withdrawal::Retired(id)).id())).min()?;
+    let unplanned = Slot::at(catalog.position().time()).day().slots().end.plus(24);
+    let mut offers = catalog.offers_during(Slots { start: Slot(0), end: unplanned }).rev();
+    Some(if offers.any(|it| catalog.index_of(&it.id()) > Some(retired_at)) { Slot(0) } else { unplanned })
 }
 
 /// The offers for `slot` among the log's first `size` entries, latest first.

@@ -179,7 +179,7 @@ fn list(jobs: &[JobSummary]) {
     say!("{}", table(heading, shown.map(row)));
 }
 
-fn show(JobReport { summary, job, running_cost }: &JobReport) {
+fn show(JobReport { summary, job, running_cost, .. }: &JobReport) {
     say!("id         {}", summary.id);
     say!(
         "state      {}, {} of {} releases made",

@@ -333,8 +333,10 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>, is_retired: bool) 
         let out = releases.iter().filter(|release| release.standing == ReleaseStanding::Released);
         let latest = out
             .max_by_key(|it| (!is_retired || it.hours_missed < it.slots.len(), it.slots.end, it.slots.start));
-        return latest
-            .context("none of this job's releases is out; add --wait to wait for the first, or see where each stands with `tally release list`");
+        return latest.context(match releases.iter().all(|it| it.standing.is_final()) {
+            true => "none of this job's releases is out, and none will be; `tally release list` says why",
+            false => "none of this job's releases is out; add --wait to wait for the first, or see where each stands with `tally release list`",
+        });
     };
     let release = number.checked_sub(1).and_then(|index| releases.get(index));
     release.with_context(|| format!("this job's releases are numbered 1 to {}", releases.len()))

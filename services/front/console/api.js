@@ -1,6 +1,7 @@
 // The front's JSON API. `services/front/src/api.rs` describes its documents.
 
 const TIMEOUT_MS = 30_000;
+const REFRESH_MS = 3000;
 
 /** Whether this is `tally console`. Fronts speak only HTTPS. */
 export const isLocalConsole = location.protocol === "http:" && ["127.0.0.1", "localhost"].includes(location.hostname);
@@ -34,6 +35,15 @@ export const get = async (path, token = session.token) => (await call(path, toke
 export const getFile = async (path) => (await call(path, session.token, {})).blob();
 
 export const post = async (path, json) => (await call(path, session.token, { method: "POST", body: json })).json();
+
+/** Calls `ask` every few seconds while the tab is in sight, until `signal` says that the page has been left. */
+export async function keepAsking(signal, ask) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+    if (signal.aborted) return;
+    if (!document.hidden) await ask();
+  }
+}
 
 async function call(path, token, request) {
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };

@@ -1,16 +1,14 @@
 // How a job stands, as several pages show it.
 
 import { aside, badge, h } from "./dom.js";
-import { HOUR, number } from "./words.js";
+import { number } from "./words.js";
 
-/** An upload may arrive this long after its hour has ended. */
-const GRACE = HOUR;
 const TONES = { running: "good", scheduled: "waiting" };
 
 export const stateBadge = ({ state }) => badge(TONES[state] ?? "plain", state);
 
-/** When the numbers for these slots should come out, in Unix seconds. */
-export const due = (slots) => slots.end * HOUR + GRACE;
+/** The job of a report, with the measures that the front works out for it. */
+export const jobOf = ({ job, measures = [] }) => ({ ...job, measures });
 
 export function budget({ spending }) {
   if (!spending) return badge("bad", "no noise");

@@ -22,7 +22,7 @@ use std::{
 use privacy::Fraction;
 use protocol::{CohortKey, Hash, Job, Slot, Slots};
 use query::{Caveat, Interval, coverage::Census};
-use question::{Measure, Value, domain_name};
+use question::{Measure, Notes, Value, domain_name};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
@@ -41,7 +41,7 @@ pub use configuration::Role;
 pub use console::*;
 pub use export::{Export, Format, Table};
 pub use lists::move_long_lists_out;
-pub use presented::Presented;
+pub use presented::{Presented, PresentedSummary};
 pub(crate) use prometheus::Samples;
 pub use selection::{RELEASES_ON_A_PAGE, Selection, SumQuery, page_start, summed_by};
 pub use verified_log::VerifiedLog;
@@ -134,6 +134,15 @@ pub struct JobReport {
     pub job: Job,
     /// What all the jobs that were asked about have spent together: for a name, every one that has had it.
     pub running_cost: Option<privacy::Budget>,
+    /// The [measures](ReleaseReport::measures) that each of its releases has.
+    #[serde(default)]
+    pub measures: Vec<Measure>,
+}
+
+impl JobReport {
+    pub(crate) fn new(summary: JobSummary, job: Job, running_cost: Option<privacy::Budget>) -> Self {
+        Self { measures: Notes::of(&job).shown_measures(), summary, job, running_cost }
+    }
 }
 
 /// One line about a scheduled release.

@@ -34,6 +34,7 @@ const FILES: &[(&str, &[u8])] = files![
     "icon.svg",
     "index.html",
     "job.js",
+    "live.js",
     "main.js",
     "oidc.js",
     "pages/health.js",

@@ -12,7 +12,7 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, Presented, Query, ReleaseSummary, Selection, SumQuery, UnknownShare,
+    Client, Error, Format, JobReport, Presented, PresentedSummary, Query, Selection, SumQuery, UnknownShare,
     VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
@@ -80,14 +80,15 @@ async fn releases(
     State(reader): State<Arc<Reader>>,
     Path(series): Path<String>,
     RawQuery(query): RawQuery,
-) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
+) -> Result<Json<Vec<PresentedSummary>>, Problem> {
     let from = page_start(&query.unwrap_or_default())?;
     let verify = async {
         let verifying = reader.verifying().await?;
-        match from {
-            Some(from) => verifying.releases_from(&series, from).await,
-            None => verifying.releases(&series).await,
-        }
+        let releases = match from {
+            Some(from) => verifying.releases_from(&series, from).await?,
+            None => verifying.releases(&series).await?,
+        };
+        Ok(verifying.presented(releases).await)
     };
     verify.await.map(Json).map_err(as_problem)
 }

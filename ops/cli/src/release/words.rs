@@ -61,11 +61,7 @@ impl Comparison {
         let (is_any_beyond, is_shown) = (is_any_beyond(report), |at: &usize| !report.columns[*at].is_part);
         let is_of_lower_bounds = differences.iter().flat_map(|it| &it.of_lower_bounds).any(is_shown);
         let line = |row: &Difference| {
-            let count = |at: usize| {
-                let Interval { value, low, high } = row.estimates[at];
-                let whole = Interval { value, low: low.floor(), high: high.ceil() + 0.0 };
-                output::with_margin(whole, |it| format!("{it:+}"))
-            };
+            let count = |at: usize| output::with_margin(row.estimates[at], |it| format!("{it:+}"));
             let measures = report.measures.iter().zip(&row.measures).map(|(it, found)| {
                 measure(&it.formula, *found, "+") + star(found.is_some() && is_partial(&row.lacks))
             });

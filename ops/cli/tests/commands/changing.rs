@@ -3,11 +3,15 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use deployment::{Binaries, Deployment, Loopback, Shape, Topology};
+use front::api::{ReleaseStanding, ReleaseSummary, Role};
 use platform::ClockPlan;
 use protocol::{Catalog, Day, Hash, Slot};
 use rustix::process::{Signal, kill_process};
 
-use crate::site::{Site, TALLY, eventually, has_row};
+use crate::{
+    running::persist,
+    site::{Site, TALLY, eventually, has_row},
+};
 
 const DAY: Day = Day(21_915);
 
@@ -266,18 +270,64 @@ fn known_issue_op72_a_server_with_a_node_moves_although_the_whole_ledger_was_los
 }
 
 #[test]
-#[should_panic(expected = "is still said to come")]
-fn known_issue_rc72_a_retired_jobs_later_releases_are_not_collected_before_they_are_due() {
+fn rc72_a_retired_jobs_later_releases_are_not_collected_before_they_are_due() {
     let site = Site::empty();
     set_day(&site, 0);
     site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
-    fs::write(site.path("what-people-did.sql"), WEEKLY).unwrap();
-    let _up = site.up();
-    for line in ["build publish --commit one", "job create what-people-did.sql", "job retire what-people-did"]
-    {
-        site.ok(line);
+    for (name, start) in [("running", "2030-01-02"), ("later", "2030-01-03")] {
+        let options = format!("epsilon = 1, days = 14, start = '{start}'");
+        let sql =
+            format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM check_ins");
+        fs::write(site.path(&format!("{name}.sql")), sql).unwrap();
     }
-    let releases = site.ok("release list what-people-did");
-    let last = releases.lines().rfind(|line| has_row(line, "1d")).unwrap();
-    assert!(!has_row(last, "1d open"), "{last} is still said to come");
+    let _up = site.up();
+    site.ok("build publish --commit one");
+    for name in ["running", "later"] {
+        site.ok(&format!("job create {name}.sql"));
+    }
+    let standings = |name: &str| -> Result<Vec<ReleaseStanding>, String> {
+        let listed = site.run(&format!("release list {name} --json"))?;
+        Ok(serde_json::from_str::<Vec<ReleaseSummary>>(&listed)
+            .unwrap()
+            .iter()
+            .map(|it| it.standing)
+            .collect())
+    };
+    let wait_for = |name, expected: &[ReleaseStanding]| {
+        eventually(|| {
+            standings(name).and_then(|all| (all == expected).then(String::new).ok_or(format!("{all:?}")))
+        })
+    };
+    let (mut expected, deployment) = ([ReleaseStanding::Open; 14], site.deployment());
+    wait_for("later", &expected);
+
+    // No offer has named it, so none follows its retirement.
+    site.ok("job retire later");
+    expected.fill(ReleaseStanding::NotCollected);
+    wait_for("later", &expected);
+    eventually(|| {
+        site.run("release get later --wait")
+            .err()
+            .filter(|why| why.contains("none will be"))
+            .ok_or("".to_owned())
+    });
+
+    // Phones may have seen the offer that names it for tomorrow.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (ledger, trust) = (deployment.ledger().unwrap(), deployment.trust().unwrap());
+        let (api, mut catalog) = (deployment.api(Role::Reader).unwrap(), Catalog::new(trust.clone().into()));
+        let job = persist(async || api.job("running").await).await.summary;
+        while !catalog.current_offer(job.slots.start).is_some_and(|it| it.offer().jobs.contains(&job.id)) {
+            catalog.advance(
+                persist(async || ledger.follow(catalog.position().clone(), &trust.ledger).await).await.0,
+            );
+        }
+    });
+    site.ok("job retire running");
+    expected[0] = ReleaseStanding::Open;
+    wait_for("running", &expected);
+    set_day(&site, 1);
+    wait_for_row(&site, "release list running", "1d open 1");
+    wait_for("running", &expected);
+    site.fails("release get running 2 --wait", "never offered");
 }

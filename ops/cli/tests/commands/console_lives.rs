@@ -104,25 +104,32 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
             in_a_browser("lives.test.js", &settings);
         })
     };
+    let leave_open = async |step| {
+        let watching = browse(step);
+        persist(async || {
+            (fs::remove_file(&opened).is_ok() || watching.is_finished())
+                .then_some(())
+                .ok_or("no page is open")
+        })
+        .await;
+        watching
+    };
     let retire = async |name: &str| _ = persist(async || stage.api.retire_job(name).await).await;
 
     check_in(&stage, 0, daily).await;
     end(&stage, 0).await;
     browse("first day").await.unwrap();
 
-    let watching = browse("second day");
-    persist(async || {
-        (fs::exists(&opened).unwrap() || watching.is_finished()).then_some(()).ok_or("no page is open")
-    })
-    .await;
+    let watching = leave_open("second day").await;
     check_in(&stage, 1, daily).await;
     end(&stage, 1).await;
     watching.await.unwrap();
 
     check_in(&stage, 2, daily).await;
-    for name in ["weekly", "dated"] {
-        retire(name).await;
-    }
+    let watching = leave_open("noon").await;
+    stage.advance_to(START.plus(61)).await;
+    watching.await.unwrap();
+    retire("dated").await;
     browse("retired").await.unwrap();
     let other = "event_date, region, COUNT(*) AS n FROM warnings GROUP BY ALL";
     let other = create(&stage, "dated", "days = 1, start = '2030-01-04'", other).await;

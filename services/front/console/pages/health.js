@@ -1,11 +1,10 @@
 // Every replica, as this front sees it. The page keeps itself up to date.
 
-import { get } from "../api.js";
+import { get, keepAsking } from "../api.js";
 import { aside, badge, card, h, heading, message, page, redraw, table } from "../dom.js";
 import { count, number, short, time } from "../words.js";
 import { cosigning } from "./transparency.js";
 
-const REFRESH_MS = 2000;
 const TONES = { leader: "good", follower: "good", catching_up: "waiting", cut_off: "bad", down: "bad" };
 
 export async function health({ signal }) {
@@ -24,16 +23,12 @@ export async function health({ signal }) {
     announce(...judge(health, sets));
     redraw(details, sets.map(replicaSet), witnesses(health));
   }
-  async function keepLooking() {
-    if (signal.aborted) return;
-    await look().catch((error) => {
-      announce("bad", `${error.message} What follows is out of date.`);
-      details.classList.add("stale");
-    });
-    setTimeout(keepLooking, REFRESH_MS);
+  function fail(error) {
+    announce("bad", `${error.message} What follows is out of date.`);
+    details.classList.add("stale");
   }
   await look();
-  setTimeout(keepLooking, REFRESH_MS);
+  keepAsking(signal, () => look().catch(fail));
   return page(heading("Health", "The cluster as this front sees it, refreshed every few seconds."), verdict, details);
 }
 

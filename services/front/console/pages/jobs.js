@@ -2,11 +2,14 @@
 
 import { get } from "../api.js";
 import { aside, h, heading, notice, page, table } from "../dom.js";
-import { about, budget, stateBadge } from "../job.js";
+import { about, budget, jobOf, stateBadge } from "../job.js";
+import { live } from "../live.js";
 import { isComparable } from "../results/totals.js";
 import { dates, number, question, time, wait } from "../words.js";
 
-export async function jobs({ query }) {
+export const jobs = ({ query, signal }) => live(() => draw(query), signal);
+
+async function draw(query) {
   // The public record has every job whole, but would not notice a token that has stopped working.
   const [{ witnessed_time: now }, { jobs }] = await Promise.all([get("time"), get("transparency")]);
   const create = h("a", { class: "button primary", href: "#/new" }, "New job");
@@ -48,10 +51,11 @@ export async function jobs({ query }) {
   );
 }
 
-function row({ summary, job, running_cost: cost }, jobs, now) {
+function row(report, jobs, now) {
+  const [{ summary, running_cost: cost }, job] = [report, jobOf(report)];
   const next = summary.next_release;
   // A name leads to only one of its questions.
-  const isShared = jobs.some((other) => other.job.name === job.name && !isComparable(other.job, job));
+  const isShared = jobs.some((other) => other.job.name === job.name && !isComparable(jobOf(other), job));
   return [
     [h("a", { href: `#/results/${isShared ? summary.id : encodeURIComponent(job.name)}` }, job.name), aside(question(job)), about(summary, cost)],
     [stateBadge(summary), aside(dates(job.slots))],

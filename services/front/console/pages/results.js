@@ -1,8 +1,8 @@
 // One job's releases. Every choice is kept in the address, so a view can be shared.
 
-import { get, getFile } from "../api.js";
+import { get, getFile, keepAsking } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
-import { about, due } from "../job.js";
+import { about } from "../job.js";
 import { chart } from "../results/chart.js";
 import { hasClauses, result } from "../results/result.js";
 import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/states.js";
@@ -11,8 +11,6 @@ import { difference, isSampled, size, total } from "../results/totals.js";
 import { isProvisional, load } from "../results/view.js";
 import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
-/** How often the page asks whether another release is out. */
-const POLL_MS = 4000;
 /** The owner of the jobs that a front logs for itself. */
 const OWN_JOBS = "tally";
 /** If more values than this have nothing released, one line stands for them all. */
@@ -68,29 +66,24 @@ export async function results({ id, query, signal }) {
   const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
 
   const stateIn = (jobs) => JSON.stringify(jobs.filter(({ name }) => name === report.job.name));
-  let [seen, isPolling] = [stateIn(jobs), false];
+  let seen = stateIn(jobs);
   async function showWhatIsNew() {
     // Drawing again would close a list that someone has open.
-    if (document.hidden || (CSS.supports("selector(:open)") && body.querySelector("select:open"))) return;
-    const state = stateIn(await get("jobs"));
-    if (state === seen && !drawn.releases.some((it) => it.standing === "pending" || isProvisional(it.report))) return;
+    if (CSS.supports("selector(:open)") && body.querySelector("select:open")) return;
+    const [state, { witnessed_time: now }] = await Promise.all([get("jobs").then(stateIn), get("time")]);
+    const isUnderWay = ({ standing, due, report }) => standing === "pending" || (standing === "open" && due <= now) || isProvisional(report);
+    const { standing, due } = drawn.release;
+    const isWaitStale = standing === "open" && wait(due - now) !== wait(due - drawn.now);
+    if (state === seen && !isWaitStale && !drawn.releases.some(isUnderWay)) return;
     current = await get(`jobs/${id}`);
     // Another job has taken the name, so the whole page is out of date.
     if (current.summary.id !== report.summary.id) return signal.aborted || dispatchEvent(new HashChangeEvent("hashchange"));
     await draw();
     seen = state;
   }
-  async function poll() {
-    if (isPolling) return;
-    isPolling = true;
-    await showWhatIsNew().catch(fail);
-    isPolling = false;
-  }
 
   await draw();
-  const polling = setInterval(poll, POLL_MS);
-  if (signal.aborted) clearInterval(polling);
-  signal.addEventListener("abort", () => clearInterval(polling));
+  keepAsking(signal, () => showWhatIsNew().catch(fail));
   const names = [...new Set(jobs.map(({ name }) => name))];
   const link = (name) =>
     h(
@@ -354,9 +347,9 @@ function bounds(job, { column, measure }) {
   return (from === "check_ins" || isSampled(job) ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`) + ends;
 }
 
-function whyNot({ release: { job, standing, slots, instalment = slots }, now }) {
+function whyNot({ release: { job, standing, due }, now }) {
   const { name, meaning } = describe(standing);
-  const when = standing === "open" ? ` Expect it ${wait(due(instalment) - now)}, at ${time(due(instalment))} UTC.` : "";
+  const when = standing === "open" ? ` Expect it ${wait(due - now)}, at ${time(due)} UTC.` : "";
   const other = standing === "other_job" && h("a", { class: "button", href: `#/results/${job}` }, "See that job");
   return notice("h3", `This release is ${name}`, meaning + when, other);
 }

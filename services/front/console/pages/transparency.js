@@ -3,9 +3,12 @@
 import { get, isLocalConsole } from "../api.js";
 import { aside, badge, card, fact, facts, h, heading, page, table } from "../dom.js";
 import { budget, stateBadge } from "../job.js";
+import { live } from "../live.js";
 import { count, dates, HOUR, number, question, short, terms, time, year } from "../words.js";
 
-export async function transparency() {
+export const transparency = ({ signal }) => live(draw, signal);
+
+async function draw() {
   const record = await get("transparency", null);
   const { checkpoint, witnesses } = record;
   const signed = witnesses.filter((witness) => witness.cosigned_at !== null).length;

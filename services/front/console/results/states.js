@@ -40,7 +40,7 @@ const MARKS = {
     "In those hours phones were not offered the job, or declined it. The counts lack them, and are not scaled up.",
   ],
   short: [
-    ({ slots, length }) => length > slots.end - slots.start && slots.end - slots.start,
+    ({ slots, isShort }) => isShort && slots.end - slots.start,
     "The job or its term ended, so this release covers fewer hours than the others.",
   ],
 };

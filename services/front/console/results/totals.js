@@ -21,18 +21,14 @@ export const keptBy = (job, wanted) => job.dimensions.filter((_, at) => wanted[a
 
 /** What can be charted: the job's rates, its other measures, its counts, its uploads, and its counts for each 1,000 of one `denominator`. */
 export function metrics(job, denominator) {
-  const { measures: written = [], derived = [], parts = [] } = parsed(job.notes);
-  // As in `notes.rs`, a job that was logged with more than SQL can ask for has no measures.
-  const fitting = written.length > 48 || written.some(({ percentile }) => percentile?.buckets.length > 16) ? [] : written;
-  const measures = fitting
-    .filter(({ name }) => !parts.includes(name))
-    .map((measure) => ({ name: measure.name + (measure.hourly ? "_per_1000" : ""), measure, isRate: isRate(measure) }));
+  const { parts = [] } = parsed(job.notes);
+  const measures = job.measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) }));
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 })).filter(({ name }) => !parts.includes(name));
   const uploads = { name: "uploads", column: 0 };
   const own = [
     ...measures.filter((it) => it.isRate),
-    ...derived.map(([name, arithmetic]) => ({ name, measure: { name, arithmetic } })),
-    ...measures.filter((it) => !it.isRate),
+    ...measures.filter((it) => it.measure.arithmetic),
+    ...measures.filter((it) => !it.isRate && !it.measure.arithmetic),
     ...counts,
     uploads,
   ];
@@ -41,12 +37,6 @@ export function metrics(job, denominator) {
   const perThousand = ({ name, column }, rate) => ({ name: unused(`${name}_per_1000`), words: `${spaced(name)} per 1,000 ${unit}`, unit, denominator, column, rate });
   return [...own, ...(unit ? (job.counters.length > 0 ? counts : [uploads]).map(perThousand) : [])];
 }
-
-/** Whether this release of the job is one of those of `length` hours. The last of them may be cut short. */
-export const isOfLength = ({ slots: life, releases }, { slots: { start, end } }, length) =>
-  releases.some((kind) => kind.length === length) &&
-  (start - life.start) % length === 0 &&
-  end === Math.min(start + length, life.end);
 
 /** Whether two jobs of one name ask the same question with the same bounds, so that they can share a chart. */
 export function isComparable(first, second) {

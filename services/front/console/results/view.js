@@ -1,10 +1,11 @@
 // What the address asks to see of a job: its choices made whole with defaults, and the releases that they need.
 
 import { get } from "../api.js";
+import { jobOf } from "../job.js";
 import { HOUR } from "../words.js";
 import { asDay, dateColumn, isByDay, undated, withoutDate } from "./days.js";
 import { withEveryRow } from "./result.js";
-import { isComparable, isOfLength, isSampled, keptBy, metrics, releasedValues, total, valuesOf } from "./totals.js";
+import { isComparable, isSampled, keptBy, metrics, releasedValues, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
 /** The API gives a job's list in parts of at least so many releases, but for the last. */
@@ -13,16 +14,17 @@ const MODEL = "model_version";
 const COLOURS = ["var(--newer)", "var(--older)"];
 
 /** `series` is a name or an id, as in a path. `fetched` keeps the answers that will not change. */
-export async function load(series, { summary, job: logged }, query, fetched) {
+export async function load(series, current, query, fetched) {
+  const [{ summary }, logged] = [current, jobOf(current)];
   const job = withoutDate(logged);
   const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), listed(series, 0)]);
   const jobs = new Map([[summary.id, logged]]);
   for (const id of new Set(schedule.map((release) => release.job))) {
-    if (!jobs.has(id)) jobs.set(id, (await once(fetched, `jobs/${id}`)).job);
+    if (!jobs.has(id)) jobs.set(id, jobOf(await once(fetched, `jobs/${id}`)));
   }
   const lengths = job.releases.map(({ length }) => length);
   const length = lengths.find((length) => String(length) === query.get("every")) ?? lengths[0];
-  const ofLength = schedule.filter((release) => isOfLength(jobs.get(release.job), release, length));
+  const ofLength = schedule.filter((release) => release.lengths.includes(length));
   const { back, pages, shown } = onePage(begun(ofLength, summary, now).map((it) => (isByDay(job) ? asDay(it) : it)), query);
   const read = reader(series, logged, schedule, fetched);
   const withReport = async (release) => {
@@ -32,7 +34,7 @@ export async function load(series, { summary, job: logged }, query, fetched) {
     const report = await read(release);
     // It has no rows because nobody was asked, and not because too few answered.
     const isEmpty = (release.instalment ? release : report).hours_missed >= end - start && report.rows.length + report.totals.length === 0;
-    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length, sums: {} };
+    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, isShort: release.short_of.includes(length), sums: {} };
   };
   const releases = await Promise.all(shown.map(withReport));
   const chosen = choices(job, releases, query);

@@ -13,7 +13,7 @@ use super::{LabelledRow, Lack, ReleaseReport};
 pub struct Difference {
     /// Those that the two have in the other dimensions. A subtotal has fewer.
     pub labels: Vec<Value>,
-    /// One for each column.
+    /// One for each column, in whole numbers.
     pub estimates: Vec<Interval>,
     /// The places of those that are of a lower bound, so that the truth may be larger or smaller.
     pub of_lower_bounds: Vec<usize>,
@@ -60,7 +60,7 @@ impl Difference {
         Self {
             labels,
             of_lower_bounds: lower_bounds.map(|(at, _)| at).collect(),
-            estimates: counts.map(|(old, new)| new.interval().minus(old.interval())).collect(),
+            estimates: counts.map(|(old, new)| whole(new.interval().minus(old.interval()))).collect(),
             measures: measures
                 .zip(formulas)
                 .map(|((old, new), it)| Some(less((*new)?, (*old)?, &it.formula)))
@@ -74,6 +74,11 @@ impl Difference {
                 .reduce(u64::saturating_add),
         }
     }
+}
+
+/// Rounded outwards, here, so that whoever shows it has the same ends, and the same verdict on whether it holds zero.
+fn whole(Interval { value, low, high }: Interval) -> Interval {
+    Interval { value, low: low.floor(), high: high.ceil() + 0.0 }
 }
 
 /// Where a percentile lies in its bucket is no matter of chance, so two can be at opposite ends in every release. A report does

@@ -2,12 +2,37 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use protocol::{GRACE_SECONDS, Job};
 use query::{Caveat, Interval};
 use question::{Formula, Term, Value};
 use serde::Serialize;
 use transport::Problem;
 
-use super::{Difference, Lack, ReleaseReport};
+use super::{Difference, Lack, ReleaseReport, ReleaseSummary, Selection};
+
+/// One line of a job's list of releases.
+#[derive(Serialize)]
+pub struct PresentedSummary {
+    #[serde(flatten)]
+    summary: ReleaseSummary,
+    /// In Unix seconds.
+    due: u64,
+    /// The `hours` of the exports that hold it. A job's last release can be in several.
+    lengths: Vec<u32>,
+    /// Those of them that it falls short of, because its job ended.
+    short_of: Vec<u32>,
+}
+
+impl PresentedSummary {
+    pub(crate) fn new(job: &Job, summary: ReleaseSummary) -> Self {
+        let holds = |hours: &u32| {
+            Selection { hours: Some(*hours), ..Selection::default() }.includes(job, summary.slots)
+        };
+        let lengths: Vec<_> = job.releases.iter().map(|kind| kind.length).filter(holds).collect();
+        let short_of = lengths.iter().copied().filter(|hours| summary.slots.len() < *hours).collect();
+        Self { summary, due: summary.slots.end.time() + GRACE_SECONDS, lengths, short_of }
+    }
+}
 
 /// A release, or a sum of releases.
 #[derive(Serialize)]

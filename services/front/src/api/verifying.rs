@@ -24,8 +24,8 @@ use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, Export, JobReport, JobSummary, Logged, Query, ReleaseReport, ReleaseStanding,
-    ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
+    Client, Error, Export, JobReport, JobSummary, Logged, PresentedSummary, Query, ReleaseReport,
+    ReleaseStanding, ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
 };
 use crate::engineers::held_back;
 
@@ -132,6 +132,13 @@ impl VerifyingClient {
     /// One page of those.
     pub async fn releases_from(&self, series: &str, from: Slot) -> Result<Vec<ReleaseSummary>, Error> {
         self.of_series(series, self.client.releases_from(series, from).await?).await
+    }
+
+    /// Those `releases` as a page is given them. What they gain follows from the logged jobs.
+    pub async fn presented(&self, releases: Vec<ReleaseSummary>) -> Vec<PresentedSummary> {
+        let catalog = self.log.catalog().await;
+        let present = |it: ReleaseSummary| Some(PresentedSummary::new(&catalog.jobs().get(&it.job)?.job, it));
+        releases.into_iter().filter_map(present).collect()
     }
 
     async fn of_series(
@@ -324,7 +331,7 @@ impl JobReport {
         let Notes { owner, description, .. } = Notes::of(&job);
         let summary =
             JobSummary { name: job.name.clone(), slots: job.slots, owner, description, ..self.summary };
-        Ok(Self { summary, job, ..self })
+        Ok(Self::new(summary, job, self.running_cost))
     }
 
     /// This answer to creating `query`, verified, if its job is what that SQL compiles to under `schema`. The front

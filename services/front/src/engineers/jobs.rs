@@ -114,7 +114,7 @@ impl Shared {
             let running_cost =
                 admission::spending::running_cost(terms.iter().filter_map(|term| term.spending));
             terms.retain(|term| term.id == logged.job.id());
-            Ok(Json(JobReport { summary: terms.remove(0), job: Job::clone(&logged.job), running_cost }))
+            Ok(Json(JobReport::new(terms.remove(0), Job::clone(&logged.job), running_cost)))
         })
     }
 
@@ -163,9 +163,11 @@ fn next_release(catalog: &Catalog, job: &CheckedJob, is_retired: bool) -> Option
         let start = Slot(open.0 - (open.0 - job.slots.start.0) % length);
         Slots::starting(start, length).within(job.slots)
     };
-    let was_offered = |slots| catalog.offers_during(slots).any(|it| it.offer().jobs.contains(&job.id()));
     let coming = job.releases.iter().filter(|_| open < job.slots.end).map(|kind| around(kind.length));
-    coming.filter(|slots| !is_retired || was_offered(*slots)).map(|it| it.end.time() + GRACE_SECONDS).min()
+    coming
+        .filter(|slots| !is_retired || admission::was_offered(catalog, job.id(), *slots))
+        .map(|it| it.end.time() + GRACE_SECONDS)
+        .min()
 }
 
 /// The length of the job's schedule, without the cost of making it. Kinds whose last releases coincide share one.

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, ledger_down, report::label_rows, room::Room, series::Listed};
-use crate::api::{Context, Logged, ReleaseReport, ReleaseStanding, ReleaseSummary, page_start, summed_by};
+use crate::api::{Context, Logged, PresentedSummary, ReleaseReport, ReleaseStanding, page_start, summed_by};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -39,7 +39,7 @@ pub(super) async fn list(
     State(shared): State<Shared>,
     Path(job): Path<String>,
     RawQuery(query): RawQuery,
-) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
+) -> Result<Json<Vec<PresentedSummary>>, Problem> {
     let (reader, from) = (shared.clone(), page_start(&query.unwrap_or_default())?);
     let schedule = compute(move || {
         reader.read_series(&job, |_, series| {
@@ -48,10 +48,11 @@ pub(super) async fn list(
     });
     let shared = &shared;
     let summarise = |release: Listed| async move {
-        Ok(release.summary(match charged(release.standing.clone()) {
+        let standing = match charged(release.standing.clone()) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
-        }))
+        };
+        Ok(PresentedSummary::new(&release.job, release.summary(standing)))
     };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }

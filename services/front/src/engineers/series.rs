@@ -1,9 +1,9 @@
 //! What a path's `{job}` stands for. An id is one job. A name is a *series*: every job that has had the name, one
 //! after another, with one list of releases. No I/O.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use admission::hours_missed;
+use admission::{hours_missed, never_offered_from, was_offered};
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, ReleaseStatus, Scheduled, Slot, Slots};
 use transport::Problem;
 
@@ -13,7 +13,8 @@ use crate::api::{RELEASES_ON_A_PAGE, ReleaseStanding, ReleaseSummary};
 pub(super) struct Series<'a> {
     catalog: &'a Catalog,
     pub jobs: Vec<&'a LoggedJob>,
-    retired: BTreeSet<Hash>,
+    /// Each with the slot from which no further offer can name it, once the log shows that.
+    retired: BTreeMap<Hash, Option<Slot>>,
 }
 
 /// One release of a series.
@@ -45,7 +46,8 @@ impl<'a> Series<'a> {
                 all.filter(|logged| logged.job.name == id_or_name).collect()
             }
         };
-        let retired = jobs.iter().filter(|it| is_retired(&it.job)).map(|it| it.job.id()).collect();
+        let retired = jobs.iter().filter(|it| is_retired(&it.job));
+        let retired = retired.map(|it| (it.job.id(), never_offered_from(catalog, &it.job))).collect();
         (!jobs.is_empty()).then_some(Self { catalog, jobs, retired })
     }
 
@@ -54,7 +56,7 @@ impl<'a> Series<'a> {
         let live = self
             .jobs
             .iter()
-            .filter(|it| it.job.slots.end > self.now() && !self.retired.contains(&it.job.id()));
+            .filter(|it| it.job.slots.end > self.now() && !self.retired.contains_key(&it.job.id()));
         live.min_by_key(|logged| logged.job.slots.start).or(self.jobs.last()).expect("a series has a job")
     }
 
@@ -94,7 +96,7 @@ impl<'a> Series<'a> {
             // A job that was retired early may have given its place to another. From then on, its releases are
             // left out unless they hold something.
             let successors = self.jobs[at + 1..].iter().map(|it| it.job.slots.start);
-            let replaced_at = successors.min().filter(|_| self.retired.contains(&logged.job.id()));
+            let replaced_at = successors.min().filter(|_| self.retired.contains_key(&logged.job.id()));
             let end = replaced_at.map_or(logged.job.slots.end, |slot| slot.max(self.now().plus(1)));
             let schedule = logged.job.schedule_during(Slots { end, ..logged.job.slots }).into_iter();
             all.extend(
@@ -114,8 +116,19 @@ impl<'a> Series<'a> {
             slots: release.slots,
             share: release.share,
             hours_missed: hours_missed(self.catalog, &logged.job.id(), release.slots),
-            standing: self.catalog.standing(logged, release),
+            standing: match self.catalog.standing(logged, release) {
+                ReleaseStatus::Open if self.is_called_off(logged.job.id(), release.slots) => {
+                    ReleaseStatus::NotCollected
+                }
+                standing => standing,
+            },
         }
+    }
+
+    /// Whether `job` was retired before any offer for `slots` named it.
+    fn is_called_off(&self, job: Hash, slots: Slots) -> bool {
+        self.retired.get(&job).copied().flatten().is_some_and(|from| from <= slots.start)
+            && !was_offered(self.catalog, job, slots)
     }
 
     fn has_uploads(&self, release: &Listed) -> bool {

@@ -116,10 +116,12 @@ impl Shared {
         jobs.iter().for_each(|job| spent.entry(&job.name).or_default().extend(job.spending));
         let costs: BTreeMap<_, _> =
             spent.into_iter().map(|(name, all)| (name, running_cost(all.into_iter()))).collect();
-        let report = |summary: &JobSummary| JobReport {
-            job: Job::clone(&catalog.jobs()[&summary.id].job),
-            summary: summary.clone(),
-            running_cost: costs[&summary.name],
+        let report = |summary: &JobSummary| {
+            JobReport::new(
+                summary.clone(),
+                Job::clone(&catalog.jobs()[&summary.id].job),
+                costs[&summary.name],
+            )
         };
         PublicRecord {
             endorsers: Endorser::all(catalog, endorsers, today),
