@@ -171,7 +171,8 @@ Where a later decision replaced part of a page, this index says so.
 - [Checking from outside](checking-from-outside.md)
 - [Checking the promises after 0.1](promise-checks.md), and [before it](promise-checks-of-0.1.md)
 - [An independent check under faults](an-independent-fault-check.md)
-- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by [the page on reliability](../docs/reliability.md).
+- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by the next.
+- [The fault check of `1fee673`](the-fault-check-of-1fee673.md)
 - [A keyring that is older than its log](a-keyring-older-than-its-log.md)
 - [Earlier fault runs](earlier-fault-runs.md)
 

@@ -1,6 +1,6 @@
 # A keyring that is older than its log
 
-After the aggregator was [split](an-enclave-without-io.md), an independent check aimed its faults at what was new. [The page on reliability](../docs/reliability.md)
+After the aggregator was [split](an-enclave-without-io.md), an independent check aimed its faults at what was new. [Its page](the-fault-check-of-1fee673.md)
 has its last round. This page has what the first round found, on `3c3d74f`.
 
 ## The problem

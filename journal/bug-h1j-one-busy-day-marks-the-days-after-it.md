@@ -1,6 +1,6 @@
 # H1j: one busy day marks the ordinary days after it
 
-This bug is open, and the log cannot tell it from an outage.
+**This bug is gone** with the marks for uneven hours, which [measured coverage](measuring-coverage.md) replaced. Its test and `fleet_since` went with them. The rest of this page is from before that.
 
 **How it showed.** In a model of 60 days, 6% more phones uploaded on one day of each week. Every daily release from the first peak on was marked, and so was every hour, which withholds the estimates for each hour.
 A single such day did the same. A weekly peak of 4% marked nothing. Weekends that were 8% lower marked four days of each week.

@@ -1,6 +1,6 @@
 # H1q: an outage that came every day became the fleet's rhythm
 
-This bug is fixed for an outage that begins once the fleet has had three days alike. For an earlier one, or one that worsens slowly, it is open: the numbers have a caveat, but a healthy fleet can have that too.
+**This bug is gone** with the marks for uneven hours, which [measured coverage](measuring-coverage.md) replaced. Their tests went with them. The rest of this page is from before that, when it was fixed only for an outage that began once the fleet had had three days alike.
 
 **How it showed.** With [H1o](bug-h1o-a-daily-pile-became-usual.md) fixed, an outage moved uploads from one hour into the next on twelve days running. From the sixth of them, neither hour had a mark.
 
@@ -51,4 +51,4 @@ To trust one day is the attempt above. Two were tried as well: a deployment that
 
 For an outage that has come every day since the first, no fix is possible. Any log whose days are all alike can come from a fleet with that rhythm and no outage, or from one with another rhythm and a daily outage.
 A mark follows from the log alone, so both get the same one, and that is the caveat. The same goes for an outage that worsens slowly, and a rhythm that drifts with the seasons.
-The tester found this argument sound. It does not cover an outage that begins on the second or third day, as in the test that is expected to fail. That case is open because the attempts failed.
+The tester found this argument sound. It does not cover an outage that begins on the second or third day, as in the test that is expected to fail. That case stayed unfixed because the attempts failed.

@@ -15,6 +15,6 @@ These came from a reading of the documents and the journal of `0a02a54c`. Each o
 
 Three that were listed with these are no bugs.
 
-- **H8c.** A value that an app's schema lacks is NULL, and counts as it would in SQL. The phone has no other value that it may send.
-- **H14b.** Two selected counts share the job's bound on cohorts. Both are then bounded counts, which is what the job asked for.
+- **H8c.** A value that an app's schema lacks is NULL, and counts as it would in SQL. The phone has no other value that it may send. The app is told, in `recordingErrors()`. Once the schema has the value, older jobs are marked as outgrown, and newer ones for older apps.
+- **H14b.** Two selected counts share the job's bound on cohorts. Both are then bounded counts, which is what the job asked for, and they have the caveat `bounded`.
 - **JN23.** A slot that closes during an outage that probes missed refuses the late uploads, and phones carry their events. `a_late_verdict_decides_` in `phone` shows that. Grace is promised only for outages that probes meet. Apps of 0.1 carry nothing.

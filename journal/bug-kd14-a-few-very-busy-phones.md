@@ -11,6 +11,6 @@ and the half-width in the fleet with spam groups from 6.5% to 8.5%. It was not k
 by at most a 29th of a standard deviation, whatever it saw. So if a calm cohort's upper end is under some bound 95 times in 100, it is under it at least 90 times with ten more phones, however many events those have. A mark that is rare on calm fleets is as rare on that one (JN4).
 Always allowing for the upper end of `cut` would hold up to five times the wide cap, and adds about 24,000 to every row, where a small one has 2,700 now. That was reckoned, and not built.
 
-**JN7** listed other intervals that held too seldom. Since [each cohort has its own](intervals-for-each-cohort.md), a new installation's missing narrow counts cannot move an upper end. The power law's misses are this bug.
+**JN7** listed other intervals that held too seldom. Since [each cohort has its own](intervals-for-each-cohort.md), a new installation's missing narrow counts cannot move an upper end (`new_installations_widen_intervals_and_lower_no_count`). Rates over 28 days on *clumps*, which held 84% in NumPy, must hold 93% in `a_rate_over_28_days_is_much_sharper_than_over_one`. The power law's misses are this bug.
 
 **Tests.** `known_issue_kd14_…` and `known_issue_jn5_…`, which are expected to fail.

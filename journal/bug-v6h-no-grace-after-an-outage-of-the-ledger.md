@@ -14,4 +14,4 @@ A shorter standstill leaves phones at least 49 minutes, and they retry within 15
 
 ## The attempt to break it
 
-An independent tester found that replicas which keep restarting never notice the standstill. That is [V6j](bug-v6j-restarts-hide-a-standstill.md), which is open.
+An independent tester found that replicas which keep restarting never notice the standstill. That is [V6j](bug-v6j-restarts-hide-a-standstill.md), which [probes](probes.md) have since fixed. They replaced this fix too.

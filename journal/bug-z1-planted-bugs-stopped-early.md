@@ -22,7 +22,7 @@ It now names `noisy-totals`, which it broke in 72 of 93 cases.
 
 ## The full run
 
-Every patch has since been run, in batches side by side. [The list of batches](../docs/accidents.md#the-last-full-run) gives their commits. No control failed.
+Every patch has since been run, in batches side by side. [The list of batches](planted-bugs.md#the-full-run-at-d87dfae) gives their commits. No control failed.
 
 **One was missed.** With `receipt-before-fsync` planted, the workload `power-cuts` broke no promise. By our reading, [the watermark](bug-k2-a-rollback-went-unseen.md) hides the bug there: a receipt now waits for the witnesses' syncs,
 and that workload hangs their disks together with the aggregators'. The patch is unchanged. Its new workload, `group-power-cuts`, cuts the power of the aggregators alone. The group then finds that it lacks what the witnesses hold,

@@ -43,7 +43,7 @@ Each was settled by the stronger statement, if the code keeps it.
 | 3 | Phones that run once a day | The stronger: they check in daily (`ph32_`). Tokens outlast a reinstall only with a vault, since nothing else survives it |
 | 4 | The configuration's format | 2 |
 | 5 | Charged numbers that were lost | The stronger: the release ends as `lost` on both cores. Both need `tally release give-up` |
-| 6 | Stock witnesses beside ours | The weaker: `check_counts` refuses a mix. The one test of a mix shows only that the protocol is the same |
+| 6 | Stock witnesses beside ours | Both, for different deployments: `tally init` refuses a mix, and the ledger still serves one from 0.1, with one other witness |
 | 7 | 95% intervals | The stronger, over all cohorts: 97% to 99% hold. In large cohorts under a power law 89% do, which is an open bug, and no lower promise |
 | 8 | An upload to a retired build | The stronger: a phone keeps it until it has a verdict. Its loss was the bug JO3 |
 | 9 | A relay's token | It has none. `relay_tokens` is read only so that old files open |

@@ -42,3 +42,19 @@ through it: the head and checkpoints are written and renamed by other calls, and
 has. In the first run of the F8 test the command came just before one aggregator was listening. It exited with 0,
 and the group then waited until the test gave up, two minutes later. The command now fails unless it has told all, and
 takes several names for when more than one machine is lost. The test now stages that case on purpose.
+
+## The full run at `d87dfae`
+The 114 patches that existed at `d87dfae` were run in batches, each after its control had passed. Every one was caught, in each way that its header named.
+Patches that were added or regenerated since are not in this table.
+
+| Commit | What was run | Result |
+|---|---|---|
+| `aaf2622` | The tests of 81 patches | All caught |
+| `48cd847` | The tests of seven new patches, and the ten workloads | All caught but `receipt-before-fsync`, which now has [another workload](bug-z1-planted-bugs-stopped-early.md#the-full-run) |
+| `6225480` | The seeds of all 28 patches that name any | All caught |
+| `e41508c` | Again, the seeds of the issuer's three patches and of those that undo R1 to R5 | All caught |
+| `a1956da` | The tests of eight patches that were new or had been moved | All caught |
+| `d87dfae` | `receipt-before-fsync` with its new workload, and the tests of two more such patches | All caught |
+
+Later runs, with the patches as they then were, tried 69 tests outside `cli` at `f5cecdc1`, and 53 other tests and workloads at `0e77e194`. All were caught but
+[`receipt-before-fsync`](bug-z1b-a-second-commit-hid-a-planted-bug.md), by its workload. The simulator's seeds were not run again.

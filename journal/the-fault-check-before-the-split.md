@@ -1,6 +1,6 @@
 # The fault check before the split
 
-This was the page on reliability until [the present one](../docs/reliability.md) replaced it. Its figures are from before the aggregator was
+This was the page on reliability until [a later check](the-fault-check-of-1fee673.md) replaced it. Its figures are from before the aggregator was
 [split into an enclave and a host](an-enclave-without-io.md).
 
 A fault may cost time, but never a right answer. This page describes one check of that, on a release build of `b857bea`, by someone
