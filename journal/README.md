@@ -804,5 +804,5 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RC72: a retired job's later releases were said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
 - [CS40 to CS42: open pages went stale, and a difference had two sets of ends](bug-cs40-open-pages-went-stale.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
-- [FL14: a test wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)
+- [FL14: tests wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)
 - [FL13: an outage left less than an hour to retry in](bug-fl13-less-than-an-hour-of-grace.md)
