@@ -23,7 +23,8 @@ pub fn judge(evidence: &Evidence, fates: &[Fate], findings: &mut Findings) {
             } else if earlier.attempts > 0 && earlier.refused_ms.is_none() {
                 Some("was sent, and never refused")
             } else {
-                (uploads_with[place] > MOST_UPLOADS).then_some("had its events in three uploads that left already")
+                (uploads_with[place] > MOST_UPLOADS)
+                    .then_some("had its events in three uploads that left already")
             };
             findings.case_during(
                 Span(earlier.at_ms, upload.at_ms),

@@ -29,6 +29,9 @@ function update(old, fresh) {
   if (old instanceof HTMLDetailsElement && fresh instanceof HTMLDetailsElement) fresh.open = old.open;
   if (!old.cloneNode().isEqualNode(fresh.cloneNode())) return old.replaceWith(fresh);
   const [before, after] = [[...old.childNodes], [...fresh.childNodes]];
-  after.forEach((child, at) => (at < before.length ? update(before[at], child) : old.appendChild(child)));
-  before.slice(after.length).forEach((child) => child.remove());
+  for (const [at, child] of after.entries()) {
+    if (at < before.length) update(before[at], child);
+    else old.appendChild(child);
+  }
+  for (const child of before.slice(after.length)) child.remove();
 }

@@ -5,6 +5,7 @@ use std::fs;
 use futures_util::future::join_all;
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone, Warning};
 use protocol::Hash;
+use tokio::task::JoinHandle;
 
 use crate::{
     admission::{START, Stage},
@@ -104,15 +105,9 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
             in_a_browser("lives.test.js", &settings);
         })
     };
-    let leave_open = async |step| {
-        let watching = browse(step);
-        persist(async || {
-            (fs::remove_file(&opened).is_ok() || watching.is_finished())
-                .then_some(())
-                .ok_or("no page is open")
-        })
-        .await;
-        watching
+    let until_open = async |watching: &JoinHandle<()>| {
+        let is_open = || fs::remove_file(&opened).is_ok() || watching.is_finished();
+        persist(async || is_open().then_some(()).ok_or("no page is open")).await;
     };
     let retire = async |name: &str| _ = persist(async || stage.api.retire_job(name).await).await;
 
@@ -120,13 +115,15 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
     end(&stage, 0).await;
     browse("first day").await.unwrap();
 
-    let watching = leave_open("second day").await;
+    let watching = browse("second day");
+    until_open(&watching).await;
     check_in(&stage, 1, daily).await;
     end(&stage, 1).await;
     watching.await.unwrap();
 
     check_in(&stage, 2, daily).await;
-    let watching = leave_open("noon").await;
+    let watching = browse("noon");
+    until_open(&watching).await;
     stage.advance_to(START.plus(61)).await;
     watching.await.unwrap();
     retire("dated").await;
