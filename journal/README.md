@@ -781,6 +781,12 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PV8: with typical noise and long releases, busy phones held whole answers back](bug-pv8-long-releases-hold-answers-back.md)
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [A hint in place of trials (PH8, PH30, PH52)](a-hint-in-place-of-trials.md)
+- [PH6b: an update of both the SDK and the schema put the old rows in a denominator](bug-ph6b-rows-of-an-earlier-sdk.md)
+- [KD3b: an action that the user came back to was never sent](bug-kd3b-an-action-that-came-back.md)
+- [AP16c: an attached model that had no room was downloaded every day](bug-ap16c-an-attached-model-came-daily.md)
+- [PV8b: an updated phone held a whole answer back a month later](bug-pv8b-narrow-charges-from-before-an-update.md)
+- [PH70: after the upgrade, an opt-out or a reinstall cost a phone its token](bug-ph70-a-token-of-the-earlier-issuer.md)
+- [PH72: with no home, the vault moved with the app's data](bug-ph72-the-vault-moved-with-its-folder.md)
 - [JN19: days without a launch were left out of rates](bug-jn19-days-without-a-launch.md)
 - [AP70, AP16b: making room deleted a model that the app needed](bug-ap70-a-model-was-deleted-in-vain.md)
 - [AP52b: a run with no network used up the day's retries](bug-ap52b-a-run-without-a-network-took-the-retries.md)

@@ -21,4 +21,4 @@ The argument holds: the two phones have the same disk and the same clock.
 The vault notices a folder that was moved aside and back. A computer whose home could not be written had no vault, so it now keeps one beside the folder. Whoever can move the folder can nearly always write there.
 It does not use a place that other users can write, such as `/tmp`, since they could supply a vault of their own and read the secrets. `k4c_with_no_home_` in `sdk` failed without this.
 
-An independent test then moved the folder's parent, and the vault went with it (PH72). Whatever place we pick can be moved too, and once all that a phone can write has gone back, that is the snapshot again. `known_issue_ph72_` in `sdk` shows it.
+An independent test then moved the folder's parent, and the vault went with it ([PH72](bug-ph72-the-vault-moved-with-its-folder.md)), so it is now kept higher up.

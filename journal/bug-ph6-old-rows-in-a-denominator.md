@@ -10,4 +10,4 @@
 
 **Test.** `ph6_` in `phone`.
 
-**Cost, and what is left.** Rows that format 2 stored are taken to be of the schema with which they are first opened.
+**Cost, and what is left.** Rows that format 2 stored were taken to be of the schema with which they were first opened, which was [PH6b](bug-ph6b-rows-of-an-earlier-sdk.md).

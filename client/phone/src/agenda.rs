@@ -37,6 +37,8 @@ pub(crate) struct Answered<'a> {
     pub cursor: Cursor,
     pub reads_domains: bool,
     pub least_schema: u32,
+    /// The columns that it reads, and that every row of the app's present schema has.
+    pub required: Vec<String>,
     /// A test job without noise has none.
     pub tariff: Option<Tariff>,
 }
@@ -82,6 +84,7 @@ impl<'a> Agenda<'a> {
                     cursor: Cursor::of(question, job, config),
                     reads_domains,
                     least_schema: least_schema(job, question, config, state),
+                    required: required_columns(job, question, config),
                     tariff: tariff.transpose()?,
                 });
                 Ok(question)
@@ -133,4 +136,10 @@ fn least_schema(job: &CheckedJob, question: &Question, config: &Config, state: &
     let Some(schema) = config.schema() else { return 0 };
     let too_old = state.outlines.iter().filter(|outline| !outline.can_answer(job, question, schema));
     too_old.map(|outline| outline.size.saturating_add(1)).max().unwrap_or(0)
+}
+
+fn required_columns(job: &CheckedJob, question: &Question, config: &Config) -> Vec<String> {
+    let read = question.columns(job);
+    let required = config.schema().into_iter().flat_map(|schema| schema.required_columns(&question.from));
+    required.filter(|it| read.contains(it.name.as_str())).map(|it| it.name.clone()).collect()
 }

@@ -20,9 +20,8 @@ pub(crate) fn record(
     cutoff: &Cutoff<'_>,
 ) -> (Zeroizing<Vec<u8>>, bool) {
     let (mut sections, mut coins) = (Vec::new(), coins());
-    for Answered { section, job, question, cursor, least_schema, .. } in &agenda.answered {
-        let in_time =
-            tables.rows(*cursor, &question.from, *least_schema).take_while(|_| !cutoff.has_passed());
+    for item @ Answered { section, job, question, .. } in &agenda.answered {
+        let in_time = tables.rows(item).take_while(|_| !cutoff.has_passed());
         sections.push((*section, question.cells(job, in_time, &*verified.known, &mut coins)));
     }
     let is_in_time = !cutoff.has_passed();

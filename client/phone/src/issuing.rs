@@ -3,6 +3,9 @@
 //! A phone may not know which account is signed in, and two accounts must never send the same request. So each request is made from
 //! a new [`Secret`]. If the issuer says that the account has had its token, its [`Hint`] tells which of the device's earlier secrets
 //! gave that request. No other is tried, since it may be another account's.
+//!
+//! No hint names a request that an earlier issuer signed. The SDK of that time had one secret, and sent the same request for every
+//! account. So that one is tried, but only for the runs that such an SDK can have fetched.
 
 use hint::{Conflict, Hint};
 use protocol::{Day, IssuerKey, OfferError, TokenRequest};
@@ -29,6 +32,8 @@ struct Ask {
     drawn: Option<Secret>,
     /// The device's other secrets for that run.
     earlier: Vec<Secret>,
+    /// The one of them to try if no hint names any.
+    old: Option<Secret>,
 }
 
 impl TokenOrder {
@@ -93,8 +98,10 @@ impl<S: Storage> Phone<S> {
             }
             if let Progress::Asked(blinding) = progress {
                 let earlier = vault.secrets_for(run).filter(|it| Some(*it) != recovery.secret_of(run));
-                let earlier = earlier.cloned().collect();
-                order.asks.push(Ask { run, blinding: blinding.clone(), drawn, earlier });
+                let earlier: Vec<_> = earlier.cloned().collect();
+                let old =
+                    earlier.iter().find(|it| it.run.is_none() && Some(run) <= vault.last_old_run).cloned();
+                order.asks.push(Ask { run, blinding: blinding.clone(), drawn, earlier, old });
             }
         }
         // Commit point. The issuer signs one request for a run, so only these bytes may ever leave. It is written even if
@@ -112,7 +119,7 @@ impl<S: Storage> Phone<S> {
     ) -> Result<TokenOrder, Refusal> {
         let (mut tokens, mut recovery) = (self.state.tokens.clone(), self.state.recovery.clone());
         let (mut asks, mut refusal, mut refused) = (Vec::new(), order.refusal, Vec::new());
-        for (Ask { run, blinding, drawn, earlier }, response) in order.asks.into_iter().zip(responses) {
+        for (Ask { run, blinding, drawn, earlier, old }, response) in order.asks.into_iter().zip(responses) {
             let Some((key, progress @ Progress::Asked(_))) = tokens.get_mut(&run) else { continue };
             let Some(response) = response else {
                 refusal = refusal.or(Some(Refusal::Unissued));
@@ -127,11 +134,13 @@ impl<S: Storage> Phone<S> {
                 continue;
             };
             refused.extend(drawn);
-            if let Some((blinding, secret)) = conflict.hint.and_then(|it| self.hinted(it, earlier, key, run))
-            {
+            let hinted = conflict.hint.and_then(|it| self.hinted(it, earlier, key, run));
+            let of_old =
+                |it: Secret| Some((Blinding::derive(&it.bytes, key, self.config.digest(), run)?, it));
+            if let Some((blinding, secret)) = hinted.or_else(|| old.and_then(of_old)) {
                 *progress = Progress::Asked(blinding.clone());
                 recovery.iter_mut().for_each(|own| own.set_secret(run, &secret.bytes));
-                asks.push(Ask { run, blinding, drawn: None, earlier: Vec::new() });
+                asks.push(Ask { run, blinding, drawn: None, earlier: Vec::new(), old: None });
             } else {
                 // It is never sent again, since another account may be signed in by then.
                 (*progress, refusal) = (Progress::Due(Day(0)), refusal.or(Some(Refusal::Unissued)));

@@ -97,6 +97,27 @@ impl Meter {
         Self { wiped_on: last_day.max(self.clock).max(self.wiped_on), ..Self::default() }
     }
 
+    /// Format 2 dated a narrow charge by its section. This dates each no earlier than the last day of its release, as is done now.
+    pub(crate) fn redated(mut self) -> Self {
+        for place in 0..self.accounts.len() {
+            let Account { job, releases, .. } = &self.accounts[place];
+            let releases =
+                releases.iter().map(|it| (it.release.start.day().0, it.release.days_touched() - 1));
+            let (last_day, longest) = releases.fold((0, 0), |(last, most), (first, later_days)| {
+                (last.max(first + later_days), most.max(later_days))
+            });
+            let narrow = narrow_account(*job);
+            for account in self.accounts.iter_mut().filter(|it| it.job == narrow) {
+                account
+                    .recent
+                    .0
+                    .iter_mut()
+                    .for_each(|(day, _)| day.0 = last_day.clamp(day.0, day.0 + longest));
+            }
+        }
+        self
+    }
+
     /// Says on which day the next upload is sealed by the phone's own clock.
     pub fn read_clock(&mut self, day: Day) {
         self.clock = Some(day);
@@ -249,4 +270,47 @@ impl Recent {
 /// Whether `day` is one of the 28 that end with `today`.
 fn is_recent(day: Day, today: Day) -> bool {
     today.0 < day.0.saturating_add(METER_DAYS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many whole answers busy phones hold back in the later releases of a long job, if their meters go through `update` in its first.
+    fn held_back_after(update: fn(Meter) -> Meter) -> usize {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, noise = 'typical', days = 60, releases = '20d')
+            COUNT(*) AS n FROM warnings";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let job = job.check_for(false).unwrap();
+        let (narrow, mut held_back) = (narrow_account(job.id()), 0);
+        for (count, updated) in (18..=26).flat_map(|count| (1..20).map(move |updated| (count, updated))) {
+            let mut meter = Meter::default();
+            for day in 0..60 {
+                if day == updated {
+                    meter = update(meter);
+                }
+                let mut tariff = Tariff::of(&job, Slot(24 * day)).unwrap();
+                // Format 2 gave the narrow counters their whole share of the pace, and dated a charge by its section.
+                if let Rationed::Narrow { budget, pace } = &mut tariff.rationed
+                    && day < updated
+                {
+                    *pace = *budget * 28 / 60;
+                }
+                let counts = vec![count, count, (count > job.counters[0].cap).into()];
+                let sent =
+                    meter.admit(&tariff, &mut vec![Cell { cohort: 0.into(), counts }], &Limits::for_tests());
+                if day < updated && sent == Admitted::Whole {
+                    meter.open_account(narrow, job.slots.end).recent.0.last_mut().unwrap().0 = Day(day);
+                }
+                held_back += usize::from(day >= 20 && matches!(sent, Admitted::Nothing(_)));
+            }
+        }
+        held_back
+    }
+
+    #[test]
+    fn pv8b_narrow_charges_from_before_an_update_are_remembered_from_the_end_of_their_release() {
+        assert!(held_back_after(|meter| meter) > 0);
+        assert_eq!(held_back_after(Meter::redated), 0);
+    }
 }

@@ -95,7 +95,7 @@ impl From<State2> for State {
             rows: old.rows.into(),
             names_domains,
             tokens,
-            meter,
+            meter: meter.redated(),
             is_meter_in_doubt: old.is_meter_in_doubt,
             recovery: old.recovery.map(recovery),
             follows_another: old.follows_another,

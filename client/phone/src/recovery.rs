@@ -129,6 +129,10 @@ impl<S: Storage> Phone<S> {
         let mut vault = kept.clone();
         vault.claim_place(place, Claim { by: own.name, day: self.state.last_day });
         vault.keep_secrets(&own.secrets, self.secrets_of_use());
+        if let Some(head) = self.head.as_ref().filter(|_| vault.last_old_run.is_none()) {
+            let day = vault.last_day().max(Some(Slot::at(head.time).day()));
+            vault.last_old_run = day.and_then(|day| self.run_length().runs_offered(day).last());
+        }
         change(&mut vault, &own);
         if vault != kept {
             File::Secret.write(&mut self.storage, File::Secret.frame(&vault))?;

@@ -80,8 +80,8 @@ pub(crate) struct Row {
     first_upload: Option<Slot>,
     /// As [`Rows::schema`] was when it was recorded.
     pub schema: u32,
-    /// What each of [`Cursor::SETTLED`] has counted it with, in uploads that have ended, oldest first. Each has a kind of
-    /// action more than the last. Format 3 kept an `Option`, which is encoded as a list is.
+    /// What each of [`Cursor::SETTLED`] has counted it with, in uploads that have ended, oldest first. No two
+    /// are the same. Format 3 kept an `Option`, which is encoded as a list is.
     told: [Vec<Reaction>; 2],
     /// What the pending upload counts it with.
     telling: Option<Reaction>,
@@ -125,10 +125,10 @@ impl Row {
     }
 
     fn after(mut self, actions: Option<Vec<Action>>) -> Self {
-        let before = self.actions;
-        actions.into_iter().flatten().for_each(|action| self.actions.add(action, &mut self.event));
-        // Only an action of a new kind, so that none is counted twice.
-        if self.actions != before && self.takes_late_actions() {
+        let Some(actions) = actions else { return self };
+        let before = self.actions.reaction(&self.event);
+        actions.into_iter().for_each(|action| self.actions.add(action, &mut self.event));
+        if self.actions.reaction(&self.event) != before && self.takes_late_actions() {
             Cursor::SETTLED.iter().for_each(|cursor| self.waiting |= cursor.bit());
         }
         self
@@ -284,6 +284,11 @@ impl Rows {
         hours.chain(self.coverage.first_attempt()).any(|hour| hour.day() < day)
     }
 
+    /// One for each row.
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.rows.iter().map(|row| &row.event)
+    }
+
     pub fn events_mut(&mut self) -> impl Iterator<Item = &mut Event> {
         self.rows.iter_mut().map(|row| &mut row.event)
     }
@@ -313,7 +318,7 @@ impl Rows {
         self.rows.retain(|row| row.waiting != 0 || row.takes_late_actions());
         for row in &mut self.rows {
             for (cursor, told) in Cursor::SETTLED.iter().zip(&mut row.told) {
-                told.extend(row.telling.filter(|_| row.sealed & cursor.bit() != 0));
+                told.extend(row.telling.filter(|it| row.sealed & cursor.bit() != 0 && !told.contains(it)));
             }
             (row.sealed, row.first_upload) = (0, None);
         }

@@ -170,6 +170,11 @@ impl Schema {
         })
     }
 
+    /// Those of them that the app must give in every row.
+    pub(crate) fn required_columns<'a>(&'a self, table: &str) -> impl Iterator<Item = &'a Column> {
+        self.columns(table).filter(|column| !column.optional && !column.is_built_in)
+    }
+
     /// What this schema adds to an `earlier` one, in words. It fails if anything of that one is gone or has changed its
     /// meaning, because jobs that are running and apps that are installed still rely on it.
     pub fn additions_to(&self, earlier: &Self) -> Result<Vec<String>, SchemaError> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
-    Change, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
+    Change, Column, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
     change_log::{BLOCK_BYTES, FreeBlocks, LOG_BYTES},
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
@@ -105,6 +105,7 @@ impl State {
             state.apply(changes, config);
             // They were counted when they were first dropped.
             state.rows.dropped = 0;
+            state.infer_schema(config);
             state.receipt = file.get(free.end() + BLOCK_BYTES..).and_then(<[u8]>::first_chunk).copied();
             state.has_tail = state.receipt.is_some();
             free
@@ -157,6 +158,20 @@ impl State {
             file[free.end()..][..tail.len()].copy_from_slice(&tail);
         }
         (Bytes::from_owner(file), free)
+    }
+
+    /// Formats 1 and 2 noted no schema. It was smaller than the app's if all of a table's rows lack a column that is required.
+    fn infer_schema(&mut self, config: &Config) {
+        let Some(schema) = config.schema().filter(|_| self.outlines.is_empty()) else { return };
+        let has_grown = |table: &str| {
+            let rows = || self.rows.events().filter(|event| event.table == table);
+            let is_new = |column: &Column| rows().all(|event| event.columns.get(&column.name).is_none());
+            rows().next().is_some() && schema.required_columns(table).any(is_new)
+        };
+        if schema.table_names().any(has_grown) {
+            self.rows.set_schema(Outline::of(schema).size - 1);
+            self.old_apps_day = self.rows.last_day_run();
+        }
     }
 
     /// Notes the app's schema. Returns whether it had another before.

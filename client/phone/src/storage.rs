@@ -135,7 +135,8 @@ impl File {
     pub(crate) fn format(self) -> u8 {
         match self {
             Self::State => 4,
-            Self::Entries | Self::Secret => 2,
+            Self::Secret => 3,
+            Self::Entries => 2,
             _ => 1,
         }
     }

@@ -7,6 +7,7 @@ use question::{CHECK_INS, Value};
 
 use crate::{
     Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
+    agenda::Answered,
     coverage::{Covered, EVENT_DATE, HOURS_COVERED, MAX_DAYS_AGO, Moment, SCHEMA_SIZE, day_column},
     event::Actions,
     map_of,
@@ -17,8 +18,12 @@ use crate::{
 static ZERO: Value = Value::Integer(0);
 static ONE: Value = Value::Integer(1);
 
-/// Each table's rows for each cursor, oldest first.
-pub(crate) struct Tables<'a>(BTreeMap<(Cursor, &'a str), Vec<Row<'a>>>);
+pub(crate) struct Tables<'a> {
+    /// Each table's rows for each cursor, oldest first.
+    rows: BTreeMap<(Cursor, &'a str), Vec<Row<'a>>>,
+    /// The size of the smallest schema of which the state has an outline.
+    least_outlined: u32,
+}
 
 /// One thing that a job may count.
 pub(crate) enum Row<'a> {
@@ -78,14 +83,18 @@ impl<'a> Tables<'a> {
             tables
                 .insert((cursor, CHECK_INS), vec![Row::CheckIn { columns: &state.columns, seen, coverage }]);
         }
-        Self(tables)
+        Self { rows: tables, least_outlined: state.outlines.first().map_or(0, |it| it.size) }
     }
 
-    /// Without the rows of apps whose schemas were smaller than `least_schema`.
-    pub fn rows(&self, cursor: Cursor, table: &'a str, least_schema: u32) -> impl Iterator<Item = &Row<'a>> {
-        let is_too_old =
-            move |row: &Row<'_>| matches!(row, Row::Event { row, .. } if row.schema < least_schema);
-        self.0.get(&(cursor, table)).into_iter().flatten().filter(move |row| !is_too_old(row))
+    /// Without the rows of apps that would have skipped the job. Where no outline says so, only the row itself can.
+    pub fn rows(&self, item: &'a Answered<'a>) -> impl Iterator<Item = &Row<'a>> {
+        let is_too_old = move |row: &rows::Row| {
+            let lacks = |column: &String| row.event.columns.get(column).is_none();
+            row.schema < item.least_schema
+                || row.schema < self.least_outlined && item.required.iter().any(lacks)
+        };
+        let rows = self.rows.get(&(item.cursor, &item.question.from)).into_iter().flatten();
+        rows.filter(move |row| !matches!(row, Row::Event { row, .. } if is_too_old(row)))
     }
 }
 

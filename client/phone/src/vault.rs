@@ -35,17 +35,24 @@ pub(crate) struct Vault {
     secrets: Vec<(Secret, Option<Claim>)>,
     /// Who holds each place, and the last day that any holder used.
     places: Vec<(Place, Claim)>,
+    /// The last run for which an SDK that had one secret for every run can have made a request.
+    pub last_old_run: Option<Day>,
 }
 
 impl Vault {
     /// One that is damaged is empty. Format 1 knew of one place, which is taken to be `here`.
     pub fn from_file(file: &[u8], here: Place) -> Result<Self, StorageError> {
         let Some(body) = unless_damaged(File::Secret.open_frame(file))? else { return Ok(Self::default()) };
-        File::Secret.decode(body).or_else(|_| {
+        let format_2 = || {
+            let (secrets, places) = File::Secret.decode(body)?;
+            Ok(Self { secrets, places, last_old_run: None })
+        };
+        File::Secret.decode(body).or_else(|_| format_2()).or_else(|_: StorageError| {
             let (bytes, claim): (_, Claim) = File::Secret.decode(body)?;
             Ok(Self {
                 secrets: vec![(Secret { bytes, run: None }, Some(claim))],
                 places: vec![(here, claim)],
+                last_old_run: None,
             })
         })
     }

@@ -19,6 +19,8 @@ use crate::{
 const PREFIX: &str = "model-";
 /// An empty file for each version that the app has asked for by its number.
 const PINNED: &str = "pinned-";
+/// An empty file for each attached model's file that has come, whether or not there was room to keep it.
+const FETCHED: &str = "fetched-";
 const VERSION_COLUMN: &str = "model_version";
 /// The largest blob that a ledger stores.
 const MAX_FILE_BYTES: usize = 64 << 20;
@@ -81,16 +83,17 @@ impl Tally {
         let wanted = offered.iter().find(|model| version == Some(model.version));
         let Some(wanted) = wanted else { return Ok(None) };
         // Files that the offer no longer names can never be loaded, and the new ones may need their room.
-        let kept: BTreeSet<_> =
-            offered.iter().chain(&attached).flat_map(|model| model.files.values()).map(file_name).collect();
-        self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
+        let named = offered.iter().chain(&attached).flat_map(|model| model.files.values());
+        let kept: BTreeSet<_> = named.flat_map(|hash| [file_name(hash), fetched_name(hash)]).collect();
+        let is_ours = |name: &str| name.starts_with(PREFIX) || name.starts_with(FETCHED);
+        self.folder.remove(|name| is_ours(name) && !kept.contains(name))?;
         let pins = self.folder.names(|name| name.starts_with(PINNED))?;
         let pinned = offered.iter().filter(|it| !is_apps_call && pins.contains(&pin_name(it.version)));
         let needed = pinned.chain([wanted]).flat_map(|model| model.files.values()).map(file_name).collect();
         self.download_whole(session, wanted, &needed)?;
         // Only so that its requests are those of an app that can run them. So a failure is no error.
         let mut others = attached.iter().flat_map(|model| &model.files);
-        others.try_for_each(|(name, hash)| self.download(session, name, hash)).ok();
+        others.try_for_each(|(name, hash)| self.download_once(session, name, hash)).ok();
         Ok(Some(wanted.version))
     }
 
@@ -160,9 +163,15 @@ impl Tally {
         Ok(())
     }
 
-    fn download(&self, session: &Session, name: &str, hash: &Hash) -> Result<(), TallyError> {
-        let Some(file) = self.fetch_unless_held(session, name, hash)? else { return Ok(()) };
-        Ok(self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?)
+    /// A file that does not fit, or that later makes way, would only be thrown away again.
+    fn download_once(&self, session: &Session, name: &str, hash: &Hash) -> Result<(), TallyError> {
+        if self.folder.path.join(fetched_name(hash)).exists() {
+            return Ok(());
+        }
+        if let Some(file) = self.fetch_unless_held(session, name, hash)? {
+            self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file).ok();
+        }
+        Ok(self.folder.replace(&fetched_name(hash), &[])?)
     }
 
     fn fetch_unless_held(
@@ -191,6 +200,10 @@ fn manifests(phone: &Phone<Folder>) -> Vec<protocol::Model> {
 
 fn pin_name(version: u32) -> String {
     format!("{PINNED}{version}")
+}
+
+fn fetched_name(hash: &Hash) -> String {
+    format!("{FETCHED}{hash}")
 }
 
 /// Files go by their hashes, so no name that the operator chose becomes a path.

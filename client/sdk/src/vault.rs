@@ -15,6 +15,7 @@ use std::{
 
 use phone::{File, Storage};
 use protocol::Hash;
+use rustix::fs::{Access, access};
 use uniffi::UnexpectedUniFFICallbackError;
 
 use crate::folder::Folder;
@@ -61,14 +62,21 @@ pub(crate) fn vault_in_home(folder: &mut Folder, given: &str) -> io::Result<Opti
     default_for(env::home_dir().as_deref(), folder, given)
 }
 
-/// Without a home, it is beside the folder, unless other users could put one of their own there.
+/// Without a home, it is as far above the folder as it can be, so that whoever can move a folder around Tally's does not move it too.
+/// It stays on that disk, and below any folder in which other users could put one of their own.
 fn default_for(home: Option<&Path>, folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
-    if let Some(vault) = home.map_or(Ok(None), |home| vault_under(home, folder, given))? {
-        return Ok(Some(vault));
+    let (path, disk) = (folder.path.clone(), folder.path.metadata()?.dev());
+    let is_private = |path: &&Path| {
+        path.metadata().is_ok_and(|it| it.mode() & 0o022 == 0 && it.dev() == disk)
+            && access(*path, Access::WRITE_OK).is_ok()
+    };
+    let above = Vec::from_iter(path.ancestors().skip(1).take_while(is_private));
+    for place in home.into_iter().chain(above.into_iter().rev()) {
+        if let Some(vault) = vault_under(place, folder, given)? {
+            return Ok(Some(vault));
+        }
     }
-    let is_private = |path: &PathBuf| path.metadata().is_ok_and(|it| it.mode() & 0o022 == 0);
-    let parent = folder.path.parent().map(Path::to_owned).filter(is_private);
-    parent.map_or(Ok(None), |parent| vault_under(&parent, folder, given))
+    Ok(None)
 }
 
 /// It is named by the folder's path, which is the same after a reinstall. A folder that is moved keeps the vault that it had, so
@@ -204,8 +212,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the vault went back with the folder")]
-    fn known_issue_ph72_with_no_home_a_folder_whose_parent_is_moved_aside_and_back_keeps_the_newer_vault() {
+    fn ph72_with_no_home_a_folder_whose_parent_is_moved_aside_and_back_keeps_the_newer_vault() {
         let disk = tempfile::tempdir().unwrap();
         let [data, aside] = ["data", "aside"].map(|name| disk.path().join(name));
         let vault = || {

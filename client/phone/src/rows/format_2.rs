@@ -25,10 +25,12 @@ impl From<Rows2> for Rows {
 
 impl From<Row2> for Row {
     fn from(Row2(id, times, twins, event, actions, waiting, sealed, first_upload): Row2) -> Self {
-        // It may have been counted with any of its actions so far.
         let telling = Some(actions.reaction(&event));
-        let told = Cursor::SETTLED
-            .map(|cursor| Vec::from_iter(telling.filter(|_| (waiting | sealed) & cursor.bit() == 0)));
+        // It may have been counted with any of its actions so far.
+        let told = Cursor::SETTLED.map(|cursor| match (waiting | sealed) & cursor.bit() {
+            0 => actions.possible_reactions(&event),
+            _ => Vec::new(),
+        });
         Self { id, times, twins, event, actions, waiting, sealed, first_upload, schema: 0, told, telling }
     }
 }

@@ -236,6 +236,20 @@ fn ph40_a_warning_that_leaves_a_filter_and_comes_back_is_not_counted_again() {
 }
 
 #[test]
+fn kd3b_an_action_that_the_user_comes_back_to_counts_once() {
+    use Action::{Blocked, Trusted};
+    let mut world = World::new([with_action("trusted")]);
+    let mut phone = world.phone();
+    let warning = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+    let told = [&[Trusted, Blocked][..], &[Trusted], &[Blocked], &[Trusted]].map(|actions| {
+        phone.apply(actions.iter().map(|action| Change::Act(warning, *action)).collect()).unwrap();
+        world.pass(24);
+        counts(&mut world, &mut phone)[0]
+    });
+    assert_eq!(told, [0, 1, 0, 0]);
+}
+
+#[test]
 fn ph41_a_late_action_adds_nothing_to_a_rate_of_first_rows_nor_to_a_second_bucket() {
     let is = |action| Expr::column("action").is_one_of(&[action]);
     let first = |expr: Expr| Expr::First(1, expr.into());

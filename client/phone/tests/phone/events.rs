@@ -469,3 +469,48 @@ fn ph6_rows_from_before_an_update_count_only_for_the_jobs_that_the_old_app_could
         }
     }
 }
+
+/// What a job on `column` and a job on all rows are told, and whether the check-in passes for an older app's. The phone holds
+/// two warnings with the columns `earlier`, from an SDK that noted no schema, and one from after its update.
+fn told_after_an_update_of_the_sdk(column: &str, earlier: Columns) -> Vec<u64> {
+    let schema: phone::Schema = "column = [{name='n', of='warnings', from=0, to=99}, \
+        {name='surface', of='warnings', from=0, to=1}, {name='sender', of='warnings', from=0, to=1, optional=true}]"
+        .parse()
+        .unwrap();
+    let reading = Question::of(phone::WARNINGS).selecting("some", Expr::column(column));
+    let is_older = Expr::column(phone::coverage::SCHEMA_SIZE).between(None, Some(schema.size() - 1));
+    let mut world = World::new([
+        job_with("reading", |job| {
+            job.question = reading.text();
+            job.counters.push(protocol::Counter { name: "some".into(), cap: 5 });
+        }),
+        job_with("all", |_| ()),
+        job_with("older", |job| {
+            (job.question, job.dimensions, job.max_cohorts) =
+                (Question::of(CHECK_INS).filtered(is_older).text(), Vec::new(), 1)
+        }),
+    ]);
+    let mut phone = world.phone();
+    phone.record_events(vec![phone::Event::new(phone::WARNINGS, earlier); 2]).unwrap();
+    let open = |storage| Phone::open(world.config().with_schema(schema.clone()), storage).unwrap();
+    let mut phone = open(phone.into_storage());
+    let columns = Columns::default().integer("n", 1).integer("surface", 1).integer("sender", 1);
+    phone.record(phone::Event::new(phone::WARNINGS, columns)).unwrap();
+    let mut phone = open(phone.into_storage());
+    world.collect(&mut phone).iter().map(|cells| cells.iter().map(|(_, counts)| counts[0]).sum()).collect()
+}
+
+#[test]
+fn ph6b_rows_of_an_earlier_sdk_that_all_lack_a_required_column_count_for_no_job_that_reads_it() {
+    let earlier = Columns::default().integer("n", 1);
+    assert_eq!(told_after_an_update_of_the_sdk("surface", earlier.clone()), [1, 3, 1]);
+    assert_eq!(told_after_an_update_of_the_sdk("n", earlier.clone()), [3, 3, 1]);
+    assert_eq!(told_after_an_update_of_the_sdk("surface", earlier.integer("surface", 0)), [3, 3, 0]);
+}
+
+#[test]
+#[should_panic(expected = "they are in the denominator")]
+fn known_issue_ph6c_rows_of_an_earlier_sdk_count_for_no_job_that_reads_an_optional_column_which_is_newer() {
+    let earlier = Columns::default().integer("n", 1).integer("surface", 0);
+    assert_eq!(told_after_an_update_of_the_sdk("sender", earlier)[0], 1, "they are in the denominator");
+}

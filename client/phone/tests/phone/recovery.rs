@@ -318,20 +318,68 @@ fn ap2_two_folders_with_one_vault_upload_once_a_day_for_each_account() {
     }
 }
 
-/// Its one secret gave the request for every run.
 #[test]
 fn a_vault_of_format_1_gives_a_reinstalled_app_its_token_and_the_day_on_which_that_was_used() {
-    let (mut world, vault) = (with_long_runs([job("a")]), Vault::default());
-    let (secret, today) = ([7; 32], Slot::at(world.time).day());
-    let blinding = Blinding::derive(&secret, &world.offer.issuers[0], &world.trust.digest(), today).unwrap();
-    world.issuer.as_mut().unwrap().answer(today, &blinding.request());
-    let body = protocol::encode(&(secret, [8u8; 16], Some(today)));
-    vault.borrow_mut().write(File::Secret, crate::formats::framed(File::Secret, 1, &body)).unwrap();
+    let mut world = with_long_runs([job("a")]);
+    let (vault, request) = with_vault_of_format_1(&world);
+    let (today, request) = (Slot::at(world.time).day(), request(&world));
+    world.issuer.as_mut().unwrap().answer(today, &request);
     let mut app = install_at(1, world.config(), &vault);
     fetch(&mut world, &mut app).unwrap();
     assert_eq!(world.refusal(&mut app), "day-used");
     world.pass(24);
     world.collect(&mut app);
+}
+
+/// A device with a vault of format 1, whose one secret gave the request for every run.
+fn with_vault_of_format_1(world: &World) -> (Vault, impl Fn(&World) -> Bytes + use<>) {
+    let (vault, secret) = (Vault::default(), [7; 32]);
+    let body = protocol::encode(&(secret, [8u8; 16], Some(Slot::at(world.time).day())));
+    vault.borrow_mut().write(File::Secret, crate::formats::framed(File::Secret, 1, &body)).unwrap();
+    let request = move |world: &World| {
+        let run = RunLength::DEFAULT.run_of(Slot::at(world.time).day());
+        Blinding::derive(&secret, &world.offer.issuers[0], &world.trust.digest(), run).unwrap().request()
+    };
+    (vault, request)
+}
+
+#[test]
+fn ph70_a_token_that_the_last_release_fetched_is_recovered_though_no_hint_names_it() {
+    for is_named in [false, true] {
+        let mut world = with_long_runs([job("a")]);
+        let (vault, request) = with_vault_of_format_1(&world);
+        let (today, request) = (Slot::at(world.time).day(), request(&world));
+        world.issuer.as_mut().unwrap().answer(today, &request);
+        let mut app = install_at(1, world.config(), &vault);
+        is_named.then(|| app.name_account("alice"));
+        for _ in 0..2 {
+            // An earlier issuer's line gives a hint that names nothing.
+            let outcome = world.fetch_tokens_via(&mut app, |_, response| {
+                let of_nothing = || conflict_with(&[&request[..3], &[7; 256]].concat());
+                response.map(|body| if body == conflict_with(&request) { of_nothing() } else { body })
+            });
+            outcome.unwrap();
+            world.pass(24);
+            world.collect(&mut app);
+            app.opt_out().and_then(|()| app.opt_in()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn ph70_the_last_releases_secret_is_tried_only_for_the_runs_that_it_can_have_fetched() {
+    let mut world = with_long_runs([]);
+    let (vault, request) = with_vault_of_format_1(&world);
+    let is_tried = [(); 3].map(|()| {
+        let [mut elsewhere, mut app] = [&Vault::default(), &vault].map(|vault| install(&world, vault));
+        world.issuer = Some(Default::default());
+        fetch(&mut world, &mut elsewhere).unwrap();
+        assert_eq!(fetch(&mut world, &mut app), Err("unissued"));
+        let request = Some(request(&world));
+        world.pass((24 * RunLength::DEFAULT.days()).into());
+        world.requests.iter().any(|it| it.body == request)
+    });
+    assert_eq!(is_tried, [true, true, false]);
 }
 
 /// Whether an account whose issuer gives every request the 409 `of` another account's is made to send that very request.
@@ -365,7 +413,7 @@ fn known_issue_ph8_an_issuer_cannot_test_a_guess_that_two_unnamed_accounts_share
 
 #[test]
 #[should_panic(expected = "the token is not recovered")]
-fn known_issue_ph70_a_reinstalled_app_recovers_a_token_that_an_earlier_issuer_signed() {
+fn known_issue_ph70b_an_app_that_was_updated_before_the_issuer_recovers_the_token_that_it_fetched_then() {
     let (mut world, vault) = (with_long_runs([]), Vault::default());
     let mut apps = [(); 2].map(|()| install(&world, &vault));
     fetch(&mut world, &mut apps[0]).unwrap();

@@ -261,6 +261,30 @@ fn ap16b_the_daily_work_never_deletes_a_model_that_the_app_asks_for_by_its_versi
 }
 
 #[test]
+fn ap16c_an_attached_model_that_is_not_kept_is_downloaded_only_once() {
+    // It fits at first, and then makes way for the second model. Or it never fits.
+    for attached_bytes in [1 << 20, 5 << 20] {
+        let (mut life, attached) = (Life::new(), vec![9; attached_bytes]);
+        fs::write(life.path("app.quota"), (15 << 19).to_string()).unwrap();
+        for day in 1..=4 {
+            if day <= 2 {
+                let world = &mut lock(&life.servers).world;
+                let model = world.log_model(day, &vec![day as u8; (2 * day as usize + 1) << 19]);
+                world.offer.models.push(model);
+                if day == 1 {
+                    let candidate = world.log_model(9, &attached);
+                    let job = world.log_future_job("rollout", &[candidate]);
+                    world.offer.jobs.push(job);
+                }
+            }
+            life.run_at(at(day.into(), 8));
+        }
+        assert_eq!(life.open().load_model(None).unwrap().version, 2);
+        assert_eq!(life.times_of(&format!("/v1/blobs/{}", protocol::Hash::of(&attached))).len(), 1);
+    }
+}
+
+#[test]
 fn ap52b_a_run_with_no_network_does_not_use_up_the_retries_of_the_days_first_check_in() {
     let (mut life, mut views) = (Life::new(), 0..);
     life.befall("/", Some(NoConnection));
