@@ -187,6 +187,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A cold start consults the witnesses](a-cold-start-consults-the-witnesses.md)
 - [What a row lacks](what-a-row-lacks.md)
 - [Phones that do not answer](phones-that-do-not-answer.md)
+- [Counting respondents](counting-respondents.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
 ## Bugs

@@ -1,6 +1,6 @@
 # AN70 to AN75: what the census cannot tell
 
-An independent test of `c0738741` found these in and around [the rule for silent phones](phones-that-do-not-answer.md). All are open, and each takes only plain use. Each has a script, which `make known-issues` plays.
+An independent test of `c0738741` found these in and around [the rule for silent phones](phones-that-do-not-answer.md). Each took only plain use.
 
 | Id | How it showed | Cause |
 |---|---|---|
@@ -11,7 +11,17 @@ An independent test of `c0738741` found these in and around [the rule for silent
 | AN75 | All apps got a new column before its first job was made. Running jobs then said "at least" | The census from the day before that job already counts those apps as others |
 | AN74 | `COUNT(*) * score` read 42,143 for 84,000 in a sum, without its mark | No column is known never to be negative, whatever its range |
 
-AN70 and AN75 came with that rule. We kept it: "at least" before a whole count is weak but true, and the counts that it replaced were short with no mark.
+**Cause.** All but AN74 have one. The front took a census of other hours, other phones or several schemas together, and guessed the rest. That had been patched three times.
 
-**No fix has been tried.** To ask the census for every job that depends on apps would mend AN71 alone, and would mark for good each such job in a deployment that measures no coverage.
-The others have one cause. A census counts older and newer apps together, and new installations with wiped ones, and the front guesses which is which. That has been patched three times, so the census itself must tell them apart.
+**Fix.** It now [counts the respondents](counting-respondents.md) of each schema, in the release's own hours, and with a job as old as the one that it measures. That page has the options and the costs. Every job that has a count which can be whole goes by that rule, and so do those on `check_ins`.
+For AN74, a column is never negative if the job's range for it is not, and the schema has added no values to it.
+
+**Tests.** `respondents::an70_…` to `an75_…` in `commands`, and `an74_…` in `engineers/report.rs`.
+
+## Four more, which were suspected
+| Suspicion | Finding |
+|---|---|
+| A job with bounds that reads `was_reported` says that every SDK can answer | True: version 0.1 lacks the column, and skips it. Such a job now has `coverage` measure that share. The test is `respondents::a_job_with_bounds_…` |
+| A day by `event_date` allows only for late phone-days, and late actions come with none | True. A job that reads actions now allows for all that the thresholds can hide, which raises a region's upper end by about 9,000 uploads' worth at epsilon 1. The test is `a_day_allows_for_the_late_actions_…` |
+| `0a02a54c`'s SDK sends no late actions, and counts as able to answer | True, and it is [KD3](bug-kd3-late-actions.md) on those phones. One whose user acts late sends the same as one whose user never does, and no column tells its SDK from today's. KD3's row says so now |
+| A sum over releases that are not out says "at least" | That is right. It happens only for hours that were asked for, or that lie before one which is out, and their uploads are missing from it. `lacks::a_sum_lacks_the_hours_…` has both cases |

@@ -17,6 +17,7 @@ They are marked now, and so is a right job of such a form, as with `hours_ago BE
 
 We then said that no rule could find the rest, since `COALESCE(SUM(confidence), -1)` and `link_domain = '\x65xample.com'` became the very jobs that `SUM(confidence)` and `'x65xample.com'` rightly do. That shows only that no rule is exact. Both have a form: a sum of values that can be NULL, and a name with the remains of an escape. They are marked too, and so is every right `SUM` of a declared column that `0a02a54c` compiled.
 
-**Still open,** as `known_issue_an32_…`: a dropped `COALESCE` or `IS NULL` on the sum of a test, such as `SUM(confidence > 700)`. That is the very job of a `COUNTIF`, so the only rule marks nearly every logged job. It reads 0, and not the constant, in a cohort where no row has the column.
+The last was a dropped `COALESCE` or `IS NULL` on the sum of a test, such as `SUM(confidence > 700)`. It reads 0, and not the constant, in a cohort where no row has the column. That is the very job of a `COUNTIF`, and we said that the only rule would mark nearly every logged job.
+But the test must be one that can be NULL, and the schema says which columns are optional. So a reader that has the schema marks those jobs alone. The cost is a false mark on each right `COUNTIF` of an optional column, such as a domain, that names no revision. That includes a newer job whose column has become optional since.
 
 Creating a logged job again still finds it, since the revision is left out of that comparison. `lib/query/tests/revision.rs` checks both on 21 jobs that `0a02a54c` compiled.

@@ -23,14 +23,13 @@ Some phones check in and skip a job: their SDK or their schema is too old, or th
 
 Quotients, estimates for each hour and counts per 1,000 are widened too, which they had not all been. The first bar was 4 standard deviations, and a healthy fleet in an existing test passed it by chance.
 
-**Old apps.** A census counts the apps whose schema differs from its own, newer ones too. So it bounds the old apps of any job whose schema is no newer. Once the log has a job for a newer schema, the census of the day before that job is asked too, since apps are not downgraded. If no census measured a new enough schema, and the log shows an older one, every row lacks phones. None of this depends on the present schema.
-A counter of older apps alone would have changed the logged job, and could not show a reader that a front hides a newer schema.
+**Old apps.** A census counts the apps whose schema differs from its own, newer ones too. So it bounds the old apps of any job whose schema is no newer. If it shows some, [the respondents](counting-respondents.md) of each schema are asked. If nothing measured a new enough schema, and the log shows an older one, every row lacks phones. None of this depends on the present schema.
+At first the census from before the schema grew was asked instead, which [failed both ways](bug-an70-an75-what-the-census-cannot-tell.md).
 
 ## Results
 `unmarked_intervals_and_lower_bounds_hold_on_any_fleet` draws 1,000 weeks. It judges counts, quotients, arithmetic and counts per 1,000, in releases, sums and days, and apart in the rows that have silent phones. Those have up to 21 warnings each, where the test had limited them to twice the fleet's rate.
 Of its 28 kinds of claim, the worst holds 96.3% of the time. That is 5.7 standard errors over the bar of 93.7%, so other seeds would fail under once in a million.
 
 ## What it costs
-- **Large fleets say "at least" far more often.** Over about 700 silent check-ins a day are shown, and a fleet's new installations alone can be more. The mark is true, and counts per 1,000 phone-days stay unmarked unless old apps are the cause. A counter of first days would narrow it, and `coverage` has none left.
+- **Large fleets say "at least" far more often.** Over about 700 silent check-ins a day are shown, and a fleet's new installations alone can be more. The mark is true, and counts per 1,000 phone-days stay unmarked unless old apps are the cause. [No counter of first days can narrow it](counting-respondents.md#new-installations).
 - In a fleet with no silent phones, the noise of the census still raises each upper end, by about 1,200 for a typical count at epsilon 1, whose small cohorts had 2,700. That is reckoned.
-- A running job says "at least" while apps move to a schema for which no job has been made yet.

@@ -38,7 +38,7 @@ pub struct Notes {
     /// The job that this one follows, if the ledger logged it as a renewal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renewal_of: Option<Hash>,
-    /// The size of the schema that the job was made for, if its phones also answer the job that measures coverage.
+    /// The size of the schema that the job was made for, if old apps or SDKs can keep rows from a count that is otherwise whole.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub schema_size: Option<i64>,
     /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
@@ -199,7 +199,8 @@ impl Notes {
     /// These notes, fresh from the compiler, with what their SQL leaves open taken from those of a `logged` job.
     pub fn logged_as(self, logged: Self) -> Self {
         let owner = if self.owner.is_empty() { logged.owner } else { self.owner };
-        Self { owner, renewal_of: logged.renewal_of, compiler: logged.compiler, ..self }
+        let schema_size = logged.schema_size.and(self.schema_size);
+        Self { owner, renewal_of: logged.renewal_of, compiler: logged.compiler, schema_size, ..self }
     }
 
     /// The measures that a release shows: those that were selected, and then the derived numbers.

@@ -83,7 +83,7 @@ pub enum Caveat {
 impl Caveat {
     /// Those that follow from `job` alone.
     pub fn of(job: &Job) -> Vec<Self> {
-        if crate::coverage::is_measured_by(job) {
+        if crate::coverage::is_measuring(job) {
             return Vec::new();
         }
         let (notes, columns) = (Notes::of(job), Self::bounded_columns(job));
@@ -115,7 +115,7 @@ impl Caveat {
     /// For each column of `job`, whether its bounds make it only a lower bound.
     pub fn bounded_columns(job: &Job) -> Vec<bool> {
         let Ok(question) = job.question.parse::<Question>() else { return vec![true; job.columns()] };
-        if crate::coverage::is_measured_by(job) {
+        if crate::coverage::is_measuring(job) {
             return vec![false; job.columns()];
         }
         let (notes, is_of_events) = (Notes::of(job), question.from != CHECK_INS);
@@ -132,6 +132,12 @@ impl Caveat {
             }
         };
         [uploads].into_iter().chain((1..).zip(&job.counters).map(is_cut)).collect()
+    }
+
+    /// Whether any count of `job` is free of its bounds, and so is whole unless phones are missing from it.
+    pub fn can_be_whole(job: &Job) -> bool {
+        let columns = Self::bounded_columns(job);
+        columns[usize::from(columns.len() > 1)..].contains(&false) && !crate::coverage::is_measuring(job)
     }
 
     /// For the release of `job` over `slots`, given all the jobs that are `logged`, itself among them. A job that
@@ -171,6 +177,12 @@ impl Caveat {
                 .is_ok_and(|it: Question| it.columns(job).iter().any(|it| schema.holds_domains(it)))
         };
         (job.is_opaque() || schema.is_some_and(reads)).then_some(Self::DomainsOff)
+    }
+
+    /// If only the `schema` shows that `job` [may be miscompiled](Self::MayBeMiscompiled).
+    pub fn miscompiled(job: &Job, schema: &Schema) -> Option<Self> {
+        use crate::revision::{may_be_miscompiled, may_sum_a_null_test};
+        (may_sum_a_null_test(job, schema) && !may_be_miscompiled(job)).then_some(Self::MayBeMiscompiled)
     }
 
     /// Whether any schema could outgrow the bounds of `job`.

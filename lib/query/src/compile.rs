@@ -6,7 +6,7 @@ use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
 use question::{CHECK_INS, Expr, Notes, Question};
 
 use crate::{
-    Schema, Values,
+    Caveat, Schema, Values,
     aggregate::has_settings,
     budget::Budget,
     error::{Result, SqlError},
@@ -135,9 +135,11 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         calibrate(job, table.name, noise, schema)
     };
     let hint = "change the options; docs/jobs.md lists their limits";
-    fitting(stamped(
-        calibrated.map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))?,
-    ))
+    let mut job = calibrated.map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))?;
+    if Caveat::can_be_whole(&job) && Caveat::depends_on_apps(&job) {
+        job.notes = Notes { schema_size: Some(schema.size()), ..Notes::of(&job) }.text();
+    }
+    fitting(stamped(job, schema))
 }
 
 /// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.

@@ -5,12 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use phone::coverage::{HOURS_COVERED, MAX_DAYS_AGO, MAX_HOURS_COVERED, SCHEMA_SIZE, day_column};
+use phone::{
+    Action,
+    coverage::{HOURS_COVERED, MAX_DAYS_AGO, MAX_HOURS_COVERED, SCHEMA_SIZE, day_column},
+};
 use privacy::{Budget, Fraction};
 use protocol::{CheckedJob, Counter, Dimension, Domain, Job, Release, ReleaseKind, Slot, Slots};
 use question::{CHECK_INS, Expr, Notes, Question, Sample, Value};
 
-use crate::{Interval, Schema, Total, Values, sampling::with_relative_noise};
+use crate::{Interval, Schema, Total, Values, respondents, sampling::with_relative_noise};
 
 /// The column of the phone by which coverage is measured, if the schema has it.
 pub const REGION: &str = "region";
@@ -20,7 +23,7 @@ const MAX_REGIONS_BYTES: usize = 8 << 10;
 const MAX_REGIONS: u64 = 2048;
 /// It takes 2% of what a phone allows.
 const BUDGET: Budget = Budget { epsilon: 0.62, delta: 1e-12 };
-const THRESHOLD: u64 = 100;
+pub(crate) const THRESHOLD: u64 = 100;
 const TERM_HOURS: u32 = 28 * 24;
 /// The parts of its ρ. The counters of one kind divide theirs equally.
 const FOR_UPLOADS: f64 = 0.35;
@@ -114,7 +117,22 @@ pub fn is_measured_by(job: &Job) -> bool {
     })
 }
 
+/// Whether `job` measures it, or counts [respondents].
+pub fn is_measuring(job: &Job) -> bool {
+    is_measured_by(job) || respondents::tells_apart(job, None)
+}
+
 /// Whether some phones may be too old to answer `job`. They are the ones that skip the measuring job.
+pub fn needs_newer_sdk(job: &Job) -> bool {
+    let is_newer = |column: &&str| {
+        Action::EVER.iter().any(|it| it.0 == *column)
+            || counters(0).any(|(_, adds, _)| adds.columns().any(|it| it == *column))
+    };
+    let reads_newer = |it: Question| it.columns(job).iter().any(is_newer);
+    matters_to(job) || job.question.parse().is_ok_and(reads_newer) && !is_measuring(job)
+}
+
+/// Whether the phones that answer `job` are those whose phone-days are measured.
 pub fn matters_to(job: &Job) -> bool {
     job.question
         .parse()
@@ -240,8 +258,8 @@ fn is_sure(count: &Total) -> bool {
     count.value > SURE * count.variance.sqrt()
 }
 
-/// Noise that takes a count beyond none or all shows no more than a count of exactly that would.
-fn share(count: Interval, all: f64) -> Option<Interval> {
+/// `count` as a share of `all`. Noise that takes it beyond none or all shows no more than a count of exactly that would.
+pub fn share(count: Interval, all: f64) -> Option<Interval> {
     let beyond = count.value - count.value.min(all).max(0.0);
     let [value, low, high] =
         [count.value, count.low, count.high].map(|it| ((it - beyond) / all).clamp(0.0, 1.0));
@@ -249,7 +267,7 @@ fn share(count: Interval, all: f64) -> Option<Interval> {
 }
 
 /// An SDK from before questions had a `sample` skips it.
-fn of_every_check_in() -> Question {
+pub(crate) fn of_every_check_in() -> Question {
     Question { sample: Some(Sample::default()), ..Question::of(CHECK_INS) }
 }
 

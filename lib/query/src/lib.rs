@@ -46,6 +46,7 @@ mod options;
 mod paired;
 mod parse;
 mod plan;
+pub mod respondents;
 mod revision;
 mod sampling;
 mod scalar;

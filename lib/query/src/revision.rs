@@ -13,13 +13,17 @@ use question::{
     Question, Term, Value,
 };
 
-use crate::{coalesce::is_made_null, nulls::may_be_null};
+use crate::{
+    Schema,
+    coalesce::is_made_null,
+    nulls::{is_ever_null, may_be_null},
+};
 
 const REVISION: u32 = 2;
 
 /// `job`, naming this revision if it must.
-pub(crate) fn stamped(job: Job) -> Job {
-    match may_be_miscompiled(&job) {
+pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
+    match may_be_miscompiled(&job) || may_sum_a_null_test(&job, schema) {
         true => Job { notes: Notes { compiler: Some(REVISION), ..Notes::of(&job) }.text(), ..job },
         false => job,
     }
@@ -38,6 +42,20 @@ pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
                 || has_remains_of_an_escape(&question, &notes)
                 || sums_values_that_may_be_null(job, &question)
         })
+}
+
+/// A `COALESCE` of the sum of a test was dropped too, which leaves the very job of a `COUNTIF`. That matters only if the test
+/// can be NULL, and only the `schema` says which columns are optional.
+pub(crate) fn may_sum_a_null_test(job: &Job, schema: &Schema) -> bool {
+    let is_test = |it: &&Expr| {
+        matches!(it, Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_))
+    };
+    let sums_one = |question: Question| {
+        summed(job, &question)
+            .filter(is_test)
+            .any(|it| is_ever_null(it, schema.columns(&question.from), question.filter.as_ref()))
+    };
+    Notes::of(job).compiler.is_none() && job.question.parse().is_ok_and(sums_one)
 }
 
 /// A test inside an `IF` or an `IS NULL` takes up a NULL, so the whole term does not show it.
@@ -127,12 +145,17 @@ fn has_remains_of_an_escape(question: &Question, notes: &Notes) -> bool {
     )
 }
 
-/// A `COALESCE` of such a sum was dropped, and an `IS NULL` never held. A sum of a test cannot be told from a `COUNTIF`.
+/// A `COALESCE` of such a sum was dropped, and an `IS NULL` never held.
 fn sums_values_that_may_be_null(job: &Job, question: &Question) -> bool {
-    job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(|adds| {
-        let adds = if let Expr::First(_, inner) = adds { inner } else { adds };
+    summed(job, question).any(|adds| {
         matches!(adds, Expr::Column(_) | Expr::Case(_)) && may_be_null(adds, &|it| !is_built_in_number(it))
     })
+}
+
+/// What a row adds to each counter, if it is among those that are counted.
+fn summed<'a>(job: &'a Job, question: &'a Question) -> impl Iterator<Item = &'a Expr> {
+    let all = job.counters.iter().filter_map(|it| question.select.get(&it.name));
+    all.map(|adds| if let Expr::First(_, inner) = adds { inner } else { adds })
 }
 
 fn labels(notes: &Notes) -> impl Iterator<Item = &Expr> {

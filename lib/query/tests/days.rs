@@ -1,7 +1,7 @@
 //! What a job may ask about time, and what becomes of it when the schema grows.
 
 use protocol::{Job, Slot};
-use query::{Caveat, Schema, SqlError, coverage, days::ByDay};
+use query::{Caveat, Schema, SqlError, coverage, days::ByDay, respondents};
 
 fn compile(options: &str, rest: &str, schema: &str) -> Result<Job, SqlError> {
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {rest}");
@@ -75,6 +75,29 @@ fn coverage_is_measured_only_by_a_job_that_asks_exactly_that() {
     );
     let question = job.question.replace(r#"{"column":"day_2_covered"}"#, r#"{"column":"warnings_seen"}"#);
     assert!(!coverage::is_measured_by(&Job { question, ..job }));
+}
+
+#[test]
+fn a_new_installation_can_afford_the_count_of_respondents_for_any_job_and_it_has_no_caveats() {
+    let schema = Schema::EXAMPLE.parse().unwrap();
+    for (options, name, days) in [
+        ("", "respondents-1d", 28),
+        (", releases = '1w', days = 399", "respondents-1d", 399),
+        (", releases = '8h, 1d', renew = TRUE", "respondents-8h", 28),
+        (", start = '2030-01-01T09:00:00Z'", "respondents-3h", 28),
+    ] {
+        let measured = compile(options, "COUNT(*) FROM warnings WHERE score = 5", Schema::EXAMPLE).unwrap();
+        let job =
+            respondents::job_for(&measured, protocol::Day(0), &schema).unwrap().check_for(false).unwrap();
+        assert_eq!((job.name.as_str(), job.slots.days_touched()), (name, days));
+        assert!(
+            respondents::serves(&job, &measured)
+                && respondents::job_for(&job, protocol::Day(0), &schema).is_none()
+        );
+        assert!(Caveat::of(&job).is_empty() && Caveat::outgrown(&job, &schema).is_empty());
+        assert!(job.is_small() && phone::Limits::default().share_of_day(&job) < 0.0035);
+        assert!(phone::Tariff::of(&job, job.slots.start).unwrap().for_new_installation().is_some());
+    }
 }
 
 #[test]

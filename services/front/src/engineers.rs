@@ -20,6 +20,7 @@ mod room;
 mod schema;
 mod series;
 pub(crate) mod silent;
+mod sources;
 pub(crate) mod sql;
 pub(crate) mod sums;
 mod transparency;

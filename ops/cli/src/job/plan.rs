@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use front::api::{Client, JobState, JobSummary, NamedSql, Query, move_long_lists_out, why_refused_by_any};
 use platform::Clock;
 use protocol::Job;
-use query::{Fleet, Plan, Together, coverage};
+use query::{Fleet, Plan, Together, coverage, respondents};
 use serde::Serialize;
 
 use super::{print, show_question};
@@ -55,10 +55,18 @@ pub async fn run(
     if let Some(client) = &client {
         all.extend(others(&all, client).await?);
     }
-    let needs_it =
-        all[..paths.len()].iter().filter(|job| coverage::matters_to(job)).map(|job| job.slots.start).min();
+    let needs_it = all[..paths.len()]
+        .iter()
+        .filter(|job| coverage::needs_newer_sdk(job))
+        .map(|job| job.slots.start)
+        .min();
     let measuring = needs_it.filter(|_| !all.iter().any(coverage::is_term));
     all.extend(measuring.map(|start| coverage::job("coverage", start.day().slots().start, &schema)));
+    let before = all.len();
+    for at in 0..paths.len() {
+        let is_served = all.iter().any(|it| respondents::serves(it, &all[at]));
+        all.extend(respondents::job_for(&all[at], all[at].slots.start.day(), &schema).filter(|_| !is_served));
+    }
     let mut as_logged = all.clone();
     as_logged.iter_mut().for_each(|job| _ = move_long_lists_out(job));
     let plan = |at: usize| {
@@ -88,6 +96,9 @@ pub async fn run(
             say!(
                 "  One of them is the job coverage, which is logged with the first that needs it, and renews itself."
             );
+        }
+        for job in &all[before..] {
+            say!("  One of them is the job {}, which counts the phones that can answer.", job.name);
         }
     })?;
     // The verdict is that of the check which creates jobs. With no deployment, it runs here.

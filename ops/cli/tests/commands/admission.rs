@@ -134,7 +134,8 @@ async fn no_route_offers_a_job_that_phones_would_decline_and_declined_hours_are_
     log(&stage.site, &[Entry::Job(second.clone()), Entry::Job(small.clone())]).await;
     stage.advance_to(START).await;
     wait_until_offered(&stage.site, id(&small)).await;
-    assert_eq!(stage.offer().await.jobs, [id(&first), id(&small)]);
+    let respondents = persist(async || stage.api.job("respondents-2h").await).await.summary.id;
+    assert_eq!(stage.offer().await.jobs, [respondents, id(&first), id(&small)]);
     assert_eq!(stage.refusal(&job("late", 0.05)).await, "starts_in_past", "part of its first hour has gone");
 
     // He can also write an offer himself. Phones decline the job in it, and engineers are told so.
@@ -271,7 +272,9 @@ async fn two_fronts_that_race_for_the_last_room_admit_one_job() {
     let racers = stage.fronts().into_iter().cycle().take(6).enumerate().map(race);
     let refusals: Vec<_> = join_all(racers).await.into_iter().flatten().collect();
     assert_eq!(refusals, ["phones_would_refuse"; 5]);
-    assert_eq!(stage.api.jobs().await.unwrap().len(), 1, "those that lost were never logged");
+    let jobs = stage.api.jobs().await.unwrap();
+    let names = Vec::from_iter(jobs.iter().map(|it| it.name.split(' ').next().unwrap()));
+    assert_eq!(names, ["respondents-2h", "racer"], "those that lost were never logged");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -132,5 +132,6 @@ async fn sql_is_logged_once_and_only_if_phones_would_answer_it() {
     assert_eq!(first["job"]["releases"], planned["planned"]["job"]["releases"]);
     assert_eq!(create("epsilon = 1").await.unwrap()["summary"]["id"], first["summary"]["id"]);
     assert_eq!(create("epsilon = 2").await.unwrap_err(), "name_taken");
-    assert_eq!(site.deployment().api(Role::Reader).unwrap().jobs().await.unwrap().len(), 1);
+    let jobs = site.deployment().api(Role::Reader).unwrap().jobs().await.unwrap();
+    assert_eq!(Vec::from_iter(jobs.iter().map(|it| it.name.as_str())), ["respondents-1d", "regions"]);
 }

@@ -106,13 +106,13 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
         eventually(|| stage.site.run(&format!("job create {name}.sql")));
     }
     let jobs =
-        persist(async || stage.api.jobs().await.ok().filter(|it| it.len() >= 3).ok_or("a front is behind"))
+        persist(async || stage.api.jobs().await.ok().filter(|it| it.len() >= 4).ok_or("a front is behind"))
             .await;
     let names: Vec<_> = jobs.iter().map(|job| (job.name.as_str(), job.renews)).collect();
-    assert_eq!(names, [("coverage", true), ("did", false), ("other", false)]);
+    assert_eq!(names, [("coverage", true), ("respondents-1d", true), ("did", false), ("other", false)]);
 
     stage.advance_to(START).await;
-    wait_until_offered(&stage.site, jobs[2].id).await;
+    wait_until_offered(&stage.site, jobs[3].id).await;
     check_in(&stage, PHONES, Limits::default(), "ios", START).await;
     stage.advance_to(START.plus(26)).await;
     let report = in_every_form(&stage, Slots::starting(START, 24)).await;

@@ -1,6 +1,6 @@
 //! A result says what it lacks, from whole phones through real aggregators. No job has noise.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use deployment::{Options, Role};
 use front::api::{Denominator, Lack, ReleaseReport, ReleaseStanding};
@@ -25,7 +25,7 @@ pub async fn start() -> Stage {
 }
 
 /// Cohorts of fewer than three phones are withheld.
-async fn log(stage: &Stage, job: Job) -> Hash {
+pub async fn log(stage: &Stage, job: Job) -> Hash {
     let exact = Job { budget: None, k: 3, ..job }.calibrated().unwrap();
     persist(async || stage.api.create_job(&exact).await).await.summary.id
 }
@@ -35,13 +35,22 @@ pub async fn create(stage: &Stage, name: &str, options: &str, what: &str) -> Has
     log(stage, query::compile(name, &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap()).await
 }
 
+/// The same, after the job that counts its respondents, as a front logs that for a job with noise.
+pub async fn create_measured(stage: &Stage, name: &str, options: &str, what: &str) -> Hash {
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, {options}) {what}");
+    let schema = Schema::EXAMPLE.parse().unwrap();
+    let job = query::compile(name, &sql, &schema, START).unwrap();
+    log(stage, query::respondents::job_for(&job, START.day(), &schema).unwrap()).await;
+    log(stage, job).await
+}
+
 /// In `slot`, a new phone checks in for each of these numbers of `warnings`. With the default `limits` it skips every job.
 async fn check_in(stage: &Stage, slot: Slot, job: Hash, limits: Limits, platform: &str, warnings: &[usize]) {
     check_in_with(Schema::EXAMPLE, stage, slot, job, limits, platform, warnings).await;
 }
 
 /// The same, from apps that have this `schema`.
-async fn check_in_with(
+pub async fn check_in_with(
     schema: &str,
     stage: &Stage,
     slot: Slot,
@@ -76,6 +85,10 @@ async fn check_in_with(
 /// Moves the clock past `end`, and waits until both fronts have settled every release of these jobs that ends by then.
 pub async fn settle(stage: &Stage, end: Slot, names: &[&str]) {
     stage.advance_to(end.plus(2)).await;
+    // What a release lacks is pending until those that measure it are out.
+    let jobs = persist(async || stage.api.jobs().await).await;
+    let measuring = jobs.iter().filter(|it| it.owner == "tally").map(|it| it.name.as_str());
+    let names: BTreeSet<_> = names.iter().copied().chain(measuring).collect();
     for (front, name) in stage.fronts().iter().flat_map(|front| names.iter().map(move |name| (front, name))) {
         persist(async || {
             let releases = front.releases(name).await?;
@@ -94,7 +107,7 @@ pub fn read(stage: &Stage, command: &str) -> ReleaseReport {
 }
 
 /// The first row's first count, whether it is a lower bound, and what the row lacks.
-fn first(report: &ReleaseReport) -> (i64, bool, Vec<Lack>) {
+pub fn first(report: &ReleaseReport) -> (i64, bool, Vec<Lack>) {
     let row = &report.rows[0];
     (row.estimates[1].value, row.estimates[1].at_least, row.lacks.iter().copied().collect())
 }
@@ -291,7 +304,7 @@ async fn a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown() {
 #[tokio::test(flavor = "multi_thread")]
 async fn during_a_rollout_a_new_job_lacks_the_old_apps_and_a_running_one_does_not_lack_the_new() {
     let (stage, what) = (start().await, "COUNT(*), COUNTIF(score < 7) FROM warnings");
-    let running = create(&stage, "running", "days = 2", what).await;
+    let running = create_measured(&stage, "running", "days = 2", what).await;
     check_in(&stage, START.plus(12), running, Limits::for_tests(), "ios", &[1; 3]).await;
     let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n");
     fs::write(stage.site.path("grown.toml"), &grown).unwrap();

@@ -46,6 +46,7 @@ mod readme;
 mod relaying;
 mod released;
 mod releases;
+mod respondents;
 mod restoring;
 mod revoking;
 mod roles;

@@ -33,12 +33,6 @@ macro_rules! known_issues {
 }
 
 known_issues! {
-    known_issue_an70: "answers/AN70.py",
-    known_issue_an71: "answers/AN71.py",
-    known_issue_an72: "answers/AN72.py",
-    known_issue_an73: "answers/AN73.py",
-    known_issue_an74: "answers/AN74.py",
-    known_issue_an75: "answers/AN75.py",
     known_issue_d26: "ledger/D26.py",
     known_issue_nd70: "ledger/ND70.py",
 }

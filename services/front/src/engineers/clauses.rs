@@ -3,7 +3,8 @@
 
 use std::{cmp::Ordering, mem::take};
 
-use query::{Interval, Released};
+use protocol::{Dimension, Domain, Job};
+use query::{Caveat, Interval, Released};
 use question::{Expr, Formula, Notes, Order, Term, Value};
 
 use crate::api::{Estimate, LabelledRow, ReleaseReport};
@@ -23,13 +24,22 @@ impl ReleaseReport {
 
     /// Makes the job's result from rows that have each of the `notes`' measures. A term that reads a dimension which the rows
     /// are added up over is not NULL there, so it is `summed` for a row's labels instead.
-    pub(super) fn apply(&mut self, notes: &Notes, summed: impl Fn(&Term, &[Value]) -> Option<Interval>) {
+    pub(super) fn apply(
+        &mut self,
+        job: &Job,
+        notes: &Notes,
+        summed: impl Fn(&Term, &[Value]) -> Option<Interval>,
+    ) {
         let is_summed =
             |term: &&Term| term.dimensions().any(|it| !self.dimensions.iter().any(|kept| kept == it));
         let across: Vec<_> = notes.terms().filter(is_summed).collect();
         self.measures = notes.shown_measures();
         let order = self.order(notes);
         self.is_ordered = !order.is_empty();
+        // Values that the schema has gained may be below those that the job lists.
+        let is_listed =
+            |it: &&Dimension| !self.caveats.contains(&Caveat::Unlisted { column: it.column.clone() });
+        let listed: Vec<_> = job.dimensions.iter().filter(is_listed).collect();
         let mut ranked = Vec::new();
         for mut row in take(&mut self.rows).into_iter().chain(take(&mut self.totals)) {
             let count = |at: usize| row.estimates.get(at).copied().map(Estimate::interval);
@@ -60,7 +70,7 @@ impl ReleaseReport {
                 measure: &|_| None,
             };
             let is_not_negative = |it: &Term| match is_summed(&it) {
-                true => matches!(it, Term::Label(expr) if is_never_negative(expr)),
+                true => matches!(it, Term::Label(expr) if is_never_negative(expr, &listed)),
                 false => weights.work_out(it).is_some_and(|it| it.value >= 0.0),
             };
             let is_low = |at: &usize| match &self.measures[*at].formula {
@@ -112,12 +122,15 @@ impl ReleaseReport {
     }
 }
 
-/// Whatever the cohort is.
-fn is_never_negative(weight: &Expr) -> bool {
+/// In any cohort of a job that has these `dimensions`.
+fn is_never_negative(weight: &Expr, dimensions: &[&Dimension]) -> bool {
     match weight {
         Expr::Value(value) => matches!(value, Value::Integer(0..)),
-        Expr::Case(cases) => cases.iter().all(|(_, it)| is_never_negative(it)),
-        Expr::Column(_) | Expr::First(..) => false,
+        Expr::Case(cases) => cases.iter().all(|(_, it)| is_never_negative(it, dimensions)),
+        Expr::Column(name) => dimensions
+            .iter()
+            .any(|it| it.column == *name && matches!(it.domain, Domain::Range { first: 0.., .. })),
+        Expr::First(..) => false,
         Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) | Expr::Clamp(..) => {
             true
         }

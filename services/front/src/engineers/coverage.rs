@@ -4,25 +4,20 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use privacy::METER_DAYS;
-
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Slot, Slots};
 use query::{
     Caveat, Interval, Schema, Total, backlog,
     coverage::{self, Census},
     days::awaits_actions,
+    respondents::Respondents,
 };
 use question::{Notes, Value};
 
 use super::{
-    releases::charged,
-    silent::{Cause, Silent},
+    silent::{Cause, Silent, is_likely, is_shown},
+    sources::{Needed, Source, Sources},
 };
 use crate::api::{Coverage, Denominator};
-
-/// An older measurement says too little about who can answer.
-const FRESH_HOURS: u32 = 7 * 24;
-/// A reader fetches and checks one more release for each.
-const MAX_GROWTHS: usize = 8;
 
 /// What a release's own numbers do not say.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -43,31 +38,26 @@ pub struct Logged {
     context: Context,
     /// One for each day of the release, if its counts can be given by the phone-day.
     days: Vec<Source>,
-    /// For each day that the release touches, the last that ends by then, so that its shares do not change with later days.
-    /// There are none unless every day has one.
-    shares: Vec<Source>,
-    /// One for the end of each 28 days of the job before. A phone whose meter was wiped in them answers nothing then. Later
-    /// it answers a newer term of the measuring job, but with an older SDK never this job.
-    earlier: Vec<Option<Source>>,
     /// Whether every day of the release is measured, but not all of those releases are charged yet.
     is_pending: bool,
-    /// The check-ins of each day that the release touches.
-    check_ins: Vec<u64>,
-    /// One for the day before the first job of each newer schema. No app had that schema yet.
-    before_growth: Vec<Source>,
-    /// Whether an earlier job was made for a smaller schema, so that there have been apps with one.
-    follows_older_schema: bool,
+    /// One for each day that the release touches.
+    parts: Vec<Part>,
+    /// See [`Sources::of_earlier_terms`].
+    earlier: Vec<Option<Source>>,
+    needed: Option<Needed>,
 }
 
-/// A charged release of a job that measures coverage.
-#[derive(Clone)]
-struct Source {
-    job: Arc<CheckedJob>,
-    entry: ReleaseEntry,
-    /// All the uploads of its hours, by the log.
-    uploads: u64,
-    /// Whether its numbers are gone, unless they were stored.
-    may_be_lost: bool,
+/// The hours of a release that are in one day.
+struct Part {
+    slots: Slots,
+    check_ins: u64,
+    /// The last release of coverage that ends by then, so that later days change nothing.
+    census: Option<Source>,
+    /// Whether one of these very hours is about to take its place.
+    awaits_census: bool,
+    respondents: Sources,
+    /// Whether the job is over 28 days old by then.
+    is_late: bool,
 }
 
 impl Logged {
@@ -76,6 +66,7 @@ impl Logged {
         let jobs = catalog.jobs().values().map(|logged| &*logged.job);
         let mut caveats = Vec::from_iter(Caveat::shared_limit(job, slots, jobs));
         caveats.extend(schema.into_iter().flat_map(|schema| Caveat::outgrown(job, schema)));
+        caveats.extend(schema.and_then(|schema| Caveat::miscompiled(job, schema)));
         caveats.extend(Caveat::domains_off(job, schema));
         caveats.extend(ledger_client::unverified::is_any_of(catalog, slots).then_some(Caveat::Unverified));
         let earlier = Slots::starting(
@@ -95,43 +86,48 @@ impl Logged {
             ..Coverage::default()
         };
         let context = Context { hours_missed: missed.len() as u32, caveats, can_answer: None, coverage };
-        if !coverage::matters_to(job) {
+        let has_days = coverage::matters_to(job);
+        if !coverage::needs_newer_sdk(job) && !Caveat::can_be_whole(job) {
             return Self { context, ..Self::default() };
         }
-        let (sources, coming) = Source::around(catalog, slots);
-        let of_day = |day: Slots| sources.iter().rfind(|it| it.entry.slots == day).cloned();
-        let latest = |day: u32, sources: &[Source]| {
-            let end = Day(day).slots().end.min(slots.end);
-            let ended = |it: &&Source| it.entry.slots.end <= end;
-            sources.iter().rfind(ended).filter(|it| end <= it.entry.slots.end.plus(FRESH_HOURS)).cloned()
-        };
+        let sources = Sources::of_coverage(catalog, slots);
+        let of_day = |day: Slots| sources.charged.iter().rfind(|it| it.entry.slots == day).cloned();
         let whole = || slots.iter().step_by(24).map(|start| Slots::starting(start, 24));
         let days = whole().map(of_day).collect::<Option<Vec<_>>>();
+        let is_pending =
+            days.is_none() && whole().all(|day| sources.coming.contains_key(&day) || of_day(day).is_some());
         let touched = slots.start.day().0..slots.start.day().0 + slots.days_touched();
-        let earlier = (job.slots.start.day().0 + METER_DAYS..touched.end).step_by(METER_DAYS as usize);
-        let last_before = |day: u32| latest(day, &Source::around(catalog, Day(day).slots()).0);
-        let (schemas, own) = (schemas_before(catalog, slots.end), Notes::of(job).schema_size);
-        let newer = schemas.iter().rev().take_while(|it| Some(*it.0) > own).take(MAX_GROWTHS);
+        let needed = Needed::by(catalog, job, slots.end);
+        let part = |day: u32| {
+            let (slots, is_late) =
+                (Day(day).slots().within(slots), day >= job.slots.start.day().0 + METER_DAYS);
+            let (size, since) = (needed.map(|it| it.size), is_late.then_some(job.slots.start));
+            let respondents = match needed {
+                Some(Needed { is_enough: false, .. }) => Sources::default(),
+                _ => Sources::of_respondents(catalog, slots, size, since),
+            };
+            let (check_ins, census) = (uploads_in(catalog, slots), sources.latest(slots.end));
+            let awaits_census = sources.coming.get(&slots) == Some(&true) && of_day(slots).is_none();
+            Part { slots, check_ins, census, awaits_census, respondents, is_late }
+        };
         Self {
             context,
-            shares: touched
-                .clone()
-                .map(|day| latest(day, &sources))
-                .collect::<Option<_>>()
-                .unwrap_or_default(),
-            check_ins: touched.map(|day| uploads_in(catalog, Day(day).slots().within(slots))).collect(),
-            before_growth: newer.filter_map(|(_, day)| last_before(day.0.checked_sub(1)?)).collect(),
-            follows_older_schema: schemas.keys().any(|size| Some(*size) < own),
-            is_pending: days.is_none() && whole().all(|day| coming.contains(&day) || of_day(day).is_some()),
-            days: days.unwrap_or_default(),
-            earlier: earlier.map(|day| last_before(day - 1)).collect(),
+            days: days.filter(|_| has_days).unwrap_or_default(),
+            is_pending: is_pending && has_days,
+            earlier: match has_days {
+                true => Sources::of_earlier_terms(catalog, job, Day(touched.end)),
+                false => Vec::new(),
+            },
+            parts: touched.map(part).collect(),
+            needed,
         }
     }
 
     /// The releases that [`with`](Self::with) wants.
     pub fn wanted(&self) -> Vec<ReleaseEntry> {
-        let sources = self.days.iter().chain(&self.shares).chain(self.earlier.iter().flatten());
-        let mut entries: Vec<_> = sources.chain(&self.before_growth).map(|it| it.entry).collect();
+        let parts = self.parts.iter().flat_map(|it| it.census.iter().chain(&it.respondents.charged));
+        let sources = self.days.iter().chain(parts).chain(self.earlier.iter().flatten());
+        let mut entries: Vec<_> = sources.map(|it| it.entry).collect();
         entries.sort_by_key(|it| (it.slots, it.job));
         entries.dedup();
         entries
@@ -140,77 +136,116 @@ impl Logged {
     /// Completed from those `releases`. If one is lacking, counts are lower bounds. They are given by the check-in only if
     /// their phone-days will never be known.
     pub fn with(self, releases: &[Release], job: &Job) -> Context {
-        let release = |Source { entry, .. }: &Source| {
-            releases.iter().find(|it| (it.job, it.slots) == (entry.job, entry.slots))
-        };
-        let census = |source: &Source| Census::of(&source.job, release(source)?);
-        let share = |source: &Source| census(source)?.share(source.uploads);
-        let Self {
-            mut context,
-            days,
-            shares,
-            earlier,
-            is_pending,
-            check_ins,
-            before_growth,
-            follows_older_schema,
-        } = self;
-        context.can_answer = least(shares.iter().map(share));
-        context.coverage.has_schema = least(shares.iter().map(|it| census(it)?.share_with_schema_of(job)));
-        let before = Vec::from_iter(before_growth.iter().filter_map(census));
+        let Self { mut context, days, mut is_pending, parts, earlier, needed } = self;
+        let found = Vec::from_iter(parts.iter().map(|it| it.measure(releases, job, needed)));
+        context.can_answer = least(found.iter().map(|it| it.can_answer));
+        context.coverage.has_schema = least(found.iter().map(|it| it.has_schema));
         let silent = &mut context.coverage.silent;
-        let size = Notes::of(job).schema_size.filter(|_| Caveat::depends_on_apps(job));
-        for (at, check_ins) in check_ins.into_iter().enumerate().filter(|it| it.1 > 0) {
-            let own = shares.get(at).and_then(census);
-            own.iter().for_each(|own| silent.add_skipping(Cause::Sdk, own, shares[at].uploads, check_ins));
-            if size.is_some_and(|it| !silent.add_old_apps(it, own.as_ref(), &before, check_ins)) {
-                silent.has_uncounted_apps |= follows_older_schema;
-            }
+        if coverage::matters_to(job) || Caveat::can_be_whole(job) {
+            *silent = Silent::sum(found.iter().map(|it| &it.silent));
         }
-        let less =
-            |left: Interval, it: &Option<Source>| Some(left.minus(coverage::ALL.minus(share(it.as_ref()?)?)));
-        if !earlier.iter().try_fold(coverage::ALL, less).is_some_and(coverage::is_nearly_all) {
-            context.caveats.push(Caveat::WipedMeters);
+        let maybe_wiped = found.iter().map(|it| it.maybe_wiped).fold(0, u64::saturating_add);
+        let earlier = Vec::from_iter(
+            earlier
+                .iter()
+                .filter(|_| maybe_wiped > 0)
+                .map(|it| it.as_ref().and_then(|source| Some((source.census(releases)?, source.uploads)))),
+        );
+        let less = |left: Interval, it: &Option<(Census, u64)>| {
+            let (census, uploads) = it.as_ref()?;
+            Some(left.minus(coverage::ALL.minus(census.share(*uploads)?)))
+        };
+        if earlier.iter().try_fold(coverage::ALL, less).is_some_and(coverage::is_nearly_all) {
+            for (census, uploads) in earlier.iter().flatten() {
+                silent.add_skipping(Cause::App, census, *uploads, maybe_wiped);
+            }
         } else {
-            for (census, source) in earlier.iter().flatten().filter_map(|it| Some((census(it)?, it))) {
-                silent.add_skipping(Cause::App, &census, source.uploads, context.coverage.check_ins);
-            }
+            context.caveats.push(Caveat::WipedMeters);
         }
-        if is_pending || days.iter().any(|it| release(it).is_none() && !it.may_be_lost) {
-            context.caveats.push(Caveat::CoveragePending);
+        is_pending |= days.iter().any(|it| it.among(releases).is_none() && !it.may_be_lost);
+        if is_pending {
             context.coverage.denominator = Denominator::PhoneDays;
         }
-        let days =
-            days.iter().map(|day| census(day).filter(|it| it.phone_days(None).is_some()).map(Arc::new));
+        if is_pending || found.iter().any(|it| it.is_pending) {
+            context.caveats.push(Caveat::CoveragePending);
+        }
+        let days = days
+            .iter()
+            .map(|day| day.census(releases).filter(|it| it.phone_days(None).is_some()).map(Arc::new));
         context.coverage.measure(days.collect::<Option<_>>().unwrap_or_default());
         context
     }
 }
 
-impl Source {
-    /// Those that end within `slots`, or not long before their start, in order. With them come the slots of those that are
-    /// still to be charged.
-    fn around(catalog: &Catalog, slots: Slots) -> (Vec<Self>, Vec<Slots>) {
-        let near = Slots { start: Slot(slots.start.0.saturating_sub(FRESH_HOURS)), ..slots };
-        let (mut sources, mut coming) = (Vec::new(), Vec::new());
-        let jobs = catalog.jobs().values().filter(|it| it.job.slots.overlaps(near));
-        for logged in jobs.filter(|it| coverage::is_measured_by(&it.job)) {
-            for release in logged.job.schedule_during(near).iter().filter(|it| it.slots.end <= slots.end) {
-                match charged(catalog.standing(logged, release)) {
-                    _ if admission::hours_missed(catalog, &logged.job.id(), release.slots) > 0 => {}
-                    Ok(entry) if !entry.is_too_large => sources.push(Self {
-                        job: logged.job.clone(),
-                        entry,
-                        uploads: uploads_in(catalog, entry.slots),
-                        may_be_lost: catalog.draft_is_lost(&entry),
-                    }),
-                    Err(standing) if !standing.is_final() => coming.push(release.slots),
-                    _ => {}
+/// What is known of the check-ins of a [`Part`].
+struct Found {
+    silent: Silent,
+    can_answer: Option<Interval>,
+    has_schema: Option<Interval>,
+    /// So many are from after the job's 28th day, and no job that is as old has counted their respondents.
+    maybe_wiped: u64,
+    /// Whether a release that measures it is needed, and is not at hand.
+    is_pending: bool,
+}
+
+impl Part {
+    /// A census of these very hours is enough if it shows one schema. Otherwise they go by their respondents, and only the
+    /// hours that have no such count go by the census's shares.
+    fn measure(&self, releases: &[Release], job: &Job, needed: Option<Needed>) -> Found {
+        let census = self.census.as_ref().and_then(|it| Some((it.census(releases)?, it.uploads)));
+        let own = census.as_ref().filter(|it| it.0.slots == self.slots);
+        let others =
+            census.as_ref().zip(needed).and_then(|(it, needed)| it.0.share_maybe_older_than(needed.size));
+        let is_enough =
+            own.is_some() && !self.is_late && (needed.is_none() || others.is_some_and(|it| !is_likely(it)));
+        let (mut counted, mut is_pending) = (Respondents::default(), false);
+        if !is_enough {
+            is_pending = !self.respondents.coming.is_empty();
+            for source in &self.respondents.charged {
+                match source.among(releases) {
+                    Some(release) => counted.add(&source.job, release, source.uploads),
+                    None => is_pending |= !source.may_be_lost,
                 }
             }
         }
-        sources.sort_by_key(|it| (it.entry.slots.end, it.job.counters.len()));
-        (sources, coming)
+        let (mut silent, rest) = (Silent::default(), self.check_ins.saturating_sub(counted.check_ins));
+        if counted.check_ins > 0 {
+            let all = counted.all_but(|size| needed.is_none_or(|it| size >= it.size));
+            let skipping = own.and_then(|(census, uploads)| census.share_skipping(*uploads));
+            let skipping = skipping.map(|it| it.scaled(-(counted.check_ins as f64)));
+            silent.add(Cause::App, self.slots, Total::sum([all].into_iter().chain(skipping)));
+        }
+        if let Some((census, uploads)) = &census {
+            silent.add_skipping(
+                Cause::Sdk,
+                census,
+                *uploads,
+                if own.is_some() { self.check_ins } else { rest },
+            );
+            others.iter().for_each(|it| silent.add(Cause::App, census.slots, it.scaled(rest as f64)));
+        }
+        silent.has_uncounted_apps =
+            is_pending || rest > 0 && others.is_none() && needed.is_some_and(|it| it.follows_older);
+
+        // A few hours' respondents are often too few to show either that nearly all have something, or that some lack it.
+        let share = |lacking: Total| {
+            let all = counted.check_ins as f64;
+            let share = coverage::share(Total { value: all - lacking.value, ..lacking }.interval(), all)?;
+            (own.is_none() && (is_shown(lacking) || rest == 0 && coverage::is_nearly_all(share)))
+                .then_some(share)
+        };
+        let size = Notes::of(job).schema_size.filter(|_| needed.is_some());
+        let is_as_old = self.respondents.charged.iter().all(|it| it.job.slots.start <= job.slots.start);
+        Found {
+            silent,
+            can_answer: share(counted.all_but(|_| true))
+                .or_else(|| census.as_ref().and_then(|it| it.0.share(it.1))),
+            has_schema: size
+                .and_then(|size| share(counted.all_but(|it| it == size)))
+                .or_else(|| census.as_ref()?.0.share_with_schema_of(job)),
+            maybe_wiped: u64::from(self.is_late) * if is_as_old { rest } else { self.check_ins },
+            is_pending: is_pending || self.awaits_census,
+        }
     }
 }
 
@@ -264,16 +299,6 @@ impl Coverage {
         let none = (self.check_ins == 0).then(|| Total::sum([].into_iter()));
         none.or_else(|| self.censuses.first()?.of_day(region, days_ago, awaits_actions))
     }
-}
-
-/// The size of each schema that a job was made for which began before `end`, with the day on which the first such began.
-fn schemas_before(catalog: &Catalog, end: Slot) -> BTreeMap<i64, Day> {
-    let mut firsts = BTreeMap::new();
-    for job in catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.start < end) {
-        let (Some(size), day) = (Notes::of(job).schema_size, job.slots.start.day()) else { continue };
-        firsts.entry(size).and_modify(|first| *first = day.min(*first)).or_insert(day);
-    }
-    firsts
 }
 
 /// The least of some shares, if all are known.

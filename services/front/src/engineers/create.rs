@@ -35,6 +35,8 @@ const MAX_JOB_BYTES: usize = 40 << 20;
 const MAX_NAME_BYTES: usize = 100;
 /// Of one name. It bounds the schedule that a name's list of releases holds.
 const MAX_UNFINISHED_JOBS: usize = 4;
+/// A job may need one that measures coverage, and one that counts respondents.
+const MAX_MEASURING: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bounds the memory that jobs on their way in can take.
 pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
@@ -103,9 +105,13 @@ pub(super) async fn log(
     // Blobs are kept for good, so none is stored for a job that plainly has no room.
     shared.admit(&job).await?;
     store_lists(shared, lists).await?;
-    // This comes first, so that a request that fails in between and is repeated leaves the job with it.
-    let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
-    if let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.coverage_for(&needy))).await? {
+    // These come first, so that a request that fails in between and is repeated leaves the job with them.
+    for _ in 0..MAX_MEASURING {
+        let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
+        let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.measuring_for(&needy))).await?
+        else {
+            break;
+        };
         if !replaced.is_empty() {
             shared.ledger.change(&Change::RetireJobs(replaced)).await.map_err(ledger_down)?;
             shared.catch_up().await?;
@@ -271,7 +277,8 @@ impl Neighbours {
 
     /// Takes `job`, which was admitted, as logged, and with it any that it needs.
     pub fn add(&mut self, job: Arc<CheckedJob>) {
-        if let Some(coverage) = self.coverage_for(&job) {
+        for _ in 0..MAX_MEASURING {
+            let Some(coverage) = self.measuring_for(&job) else { break };
             self.retire(&coverage.replaced);
             self.add(coverage.job);
         }
@@ -298,7 +305,7 @@ impl Neighbours {
                     .into(),
             ));
         }
-        if let Some(coverage) = self.coverage_for(job) {
+        if let Some(coverage) = self.measuring_for(job) {
             let mut with_it = self.clone();
             with_it.retire(&coverage.replaced);
             with_it.admit(&coverage.job).map_err(|why| {

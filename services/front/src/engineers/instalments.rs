@@ -158,16 +158,18 @@ impl<'a> Instalments<'a> {
         let [shown, hidden] = [true, false].map(|it| phone_days(those(it), region));
         if let Some((shown, hidden)) = shown.zip(hidden) {
             // All the late phones may be this cohort's.
-            most = most.min(hidden.high);
-            if shown.low > 0.0 {
-                if self.has_all_phones {
-                    likely = (hidden.value * uploads / shown.value).min(under_thresholds);
-                    most = most.min(hidden.high * uploads / shown.low);
-                }
-                if let Some(unsent) = self.unsent(day, region) {
-                    likely += f64::from(self.has_all_phones) * unsent.value * uploads / shown.value;
-                    most += unsent.high * uploads / shown.low;
-                }
+            let mut late = hidden.high;
+            if shown.low > 0.0 && self.has_all_phones {
+                likely = (hidden.value * uploads / shown.value).min(under_thresholds);
+                late = late.min(hidden.high * uploads / shown.low);
+            }
+            // A phone that sent the day on time sends its late actions in later instalments, with no phone-days.
+            if !self.of(day).any(|(_, it)| it.coverage.awaits_actions) {
+                most = most.min(late);
+            }
+            if let Some(unsent) = self.unsent(day, region).filter(|_| shown.low > 0.0) {
+                likely += f64::from(self.has_all_phones) * unsent.value * uploads / shown.value;
+                most += unsent.high * uploads / shown.low;
             }
         }
         Interval { value: likely, low: 0.0, high: likely.max(UNSEEN_PHONES_AT_MOST * most) }
@@ -323,6 +325,43 @@ mod tests {
         // Both count every warning, and the late phones are about 200 of each.
         let [prompt, waiting] = ["COUNT(*)", "COUNTIF(was_blocked IN (0, 1))"].map(mean);
         assert!((prompt - waiting).abs() < 50, "{prompt}, {waiting}");
+    }
+
+    /// Every phone is on time. On each of the next six days, 220 of them report two more of that day's warnings.
+    #[test]
+    fn a_day_allows_for_the_late_actions_in_withheld_instalments() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, threshold = 400) \
+                   event_date, region, COUNTIF(was_reported) AS n FROM warnings WHERE region = 'IN' GROUP BY ALL";
+        let job = query::compile("a", sql, &Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (job, [_, census]) = (job.check_for(false).unwrap(), selecting("COUNT(*)"));
+        let report = |day: u32| {
+            let release = |job: &CheckedJob, rows| Release {
+                salt: Hash::default(),
+                job: job.id(),
+                slots: Day(day).slots(),
+                rows,
+            };
+            let row = |cohort: u64, values: &[i64]| Row { cohort: cohort.into(), values: values.into() };
+            let on_time = [200_000, 0, 0, 0, 0, 0, 0];
+            let covered = [&[200_000, 25 * 200_000, 0][..], &on_time, &on_time].concat();
+            let measured = release(&census, vec![row(0, &covered), row(250, &covered)]);
+            let coverage = Coverage {
+                check_ins: 200_000,
+                denominator: Denominator::PhoneDays,
+                censuses: vec![Arc::new(Census::of(&census, &measured).unwrap())],
+                awaits_actions: days::awaits_actions(&job, None),
+                ..Coverage::default()
+            };
+            let context = Context { can_answer: Some(coverage::ALL), coverage, ..Context::default() };
+            let domains: Vec<_> = job.dimensions.iter().map(|it| it.domain.clone()).collect();
+            let first = release(&job, vec![row(0, &[1000, 1000, 1000, 0])]);
+            label(&job, &domains, &first, Hash::default(), context).unwrap()
+        };
+        let reports: Vec<_> = (1..=MAX_DAYS_AGO).map(report).collect();
+        let releases: Vec<_> = reports.iter().map(|it| (&job, it)).collect();
+        let day = sum(&releases, &[], Some(&[]), Selection { to: Some(24), ..Selection::default() }).unwrap();
+        let count = day.rows[0].estimates[1];
+        assert!(!count.at_least && count.high >= 1000 + 6 * 220 * 2, "{count:?}");
     }
 
     #[test]

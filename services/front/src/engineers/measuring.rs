@@ -1,9 +1,9 @@
-//! Which job is to measure coverage for a new job. No I/O.
+//! Which jobs are to measure coverage and count respondents for a new job. No I/O.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use protocol::{CheckedJob, Day, Hash, Job};
-use query::{Schema, coverage};
+use query::{Schema, coverage, respondents};
 use question::Notes;
 
 use super::create::Neighbours;
@@ -12,7 +12,7 @@ const NAME: &str = "coverage";
 /// Jobs of a name that have not begun, and will not within so many hours, measure nothing for today's jobs.
 const SOON: u32 = 7 * 24;
 
-/// A job that measures coverage, and is still to be logged.
+/// A job that measures coverage or counts respondents, and is still to be logged.
 pub(super) struct Measuring {
     pub job: Arc<CheckedJob>,
     /// Those for earlier schemas that have not begun. They are retired, and it takes their place.
@@ -20,10 +20,16 @@ pub(super) struct Measuring {
 }
 
 impl Neighbours {
+    /// The next that `job` needs, of at most two.
+    pub(super) fn measuring_for(&self, job: &Job) -> Option<Measuring> {
+        let respondents = || Some(Measuring { job: self.respondents_for(job)?, replaced: BTreeSet::new() });
+        self.coverage_for(job).or_else(respondents)
+    }
+
     /// If `job` needs one, and the deployment has none for its present schema that will go on. It follows one for an earlier
     /// schema when that one's term ends. If it cannot, the earlier one goes on, and `job` does without.
-    pub(super) fn coverage_for(&self, job: &Job) -> Option<Measuring> {
-        let schema: Schema = coverage::matters_to(job).then(|| (self.schema)())??;
+    fn coverage_for(&self, job: &Job) -> Option<Measuring> {
+        let schema: Schema = coverage::needs_newer_sdk(job).then(|| (self.schema)())??;
         let present: Vec<_> = self.renewing.iter().filter(|it| self.measures_soon(it)).collect();
         let regions = Vec::from_iter(coverage::regions(&schema));
         if present
@@ -37,13 +43,8 @@ impl Neighbours {
         };
         let is_new = |term: &Arc<CheckedJob>| !self.retired.contains(&term.id());
         let Some(last) = present.into_iter().min_by_key(|it| it.slots.end) else {
-            let mut name = NAME.to_owned();
-            while name == job.name || self.jobs.iter().any(|it| it.name == name) {
-                name.push('_');
-            }
-            // One that was retired cannot be logged again, but a first one can start a day later.
-            let days = self.earliest.min(job.slots.start).max(self.now).0.div_ceil(24)..;
-            let job = days.map_while(|day| term(&name, Day(day))).find(is_new)?;
+            let name = self.unused_name(NAME, job);
+            let job = self.first_days(job).map_while(|day| term(&name, day)).find(is_new)?;
             return Some(Measuring { job, replaced: BTreeSet::new() });
         };
         // A renewal stays, since the term before it would not be renewed a second time.
@@ -60,6 +61,44 @@ impl Neighbours {
         let mut without = self.clone();
         without.retire(&replaced);
         without.admit(&job).is_ok().then_some(Measuring { job, replaced })
+    }
+
+    /// If `job` needs one, and the deployment has none that will do.
+    fn respondents_for(&self, job: &Job) -> Option<Arc<CheckedJob>> {
+        Notes::of(job).schema_size?;
+        let is_long = respondents::is_long(job);
+        let mut present = if is_long { &self.jobs } else { &self.renewing }.iter();
+        if present.any(|it| respondents::serves(it, job) && (is_long || self.begins_soon(it))) {
+            return None;
+        }
+        let schema = (self.schema)()?;
+        let term = |day: Day| {
+            let term = respondents::job_for(job, day, &schema)?;
+            Job { name: self.unused_name(&term.name, job), ..term }.check(self.trust()).ok().map(Arc::new)
+        };
+        // A long job's can begin only with that job.
+        let days = self.first_days(job).take(if is_long { 1 } else { usize::MAX });
+        let found = days.map_while(term).find(|it| !self.retired.contains(&it.id()));
+        found.filter(|it| respondents::serves(it, job) && (is_long || self.begins_soon(it)))
+    }
+
+    /// Those on which a job that measures `job` can begin. One that was retired cannot be logged again, but the same can start
+    /// a day later.
+    fn first_days(&self, job: &Job) -> impl Iterator<Item = Day> {
+        (self.earliest.min(job.slots.start).max(self.now).0.div_ceil(24)..).map(Day)
+    }
+
+    fn unused_name(&self, wanted: &str, job: &Job) -> String {
+        let mut name = wanted.to_owned();
+        while name == job.name || self.jobs.iter().any(|it| it.name == name) {
+            name.push('_');
+        }
+        name
+    }
+
+    /// Whether `last` or a term before it is under way, or soon will be.
+    fn begins_soon(&self, last: &Arc<CheckedJob>) -> bool {
+        self.jobs.iter().chain([last]).any(|it| it.name == last.name && it.slots.start <= self.now.plus(SOON))
     }
 
     /// Takes these jobs as withdrawn.

@@ -5,7 +5,7 @@ use query::{
     Caveat, Estimated, Estimator, Interval, Total, coverage,
     days::{self, ByDay},
 };
-use question::{Formula, Measure, Notes, Question, Term, Value, domain_name};
+use question::{CHECK_INS, Formula, Measure, Notes, Question, Term, Value, domain_name};
 
 use super::silent::Cause;
 use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, ReleaseReport};
@@ -19,6 +19,8 @@ pub(crate) struct Columns {
     /// The dimension that holds the region.
     pub region: Option<usize>,
     pub by_day: Option<ByDay>,
+    /// Whether each check-in that answers is in the `uploads` of one cohort, unless that is withheld.
+    has_every_answer: bool,
     /// For each, the release's column that it comes from.
     sources: Vec<usize>,
     /// For each of the release's columns, whether it is only a lower bound.
@@ -78,6 +80,12 @@ pub fn label_rows(
         totals: Vec::new(),
         left_out: Vec::new(),
     };
+    if columns.has_every_answer && hours_missed == 0 {
+        let rows = release.rows.iter().map(level_and_totals).filter(|it| it.0 == 0);
+        let answered = Total::sum(rows.map(|it| it.1[0]));
+        let others = Total { value: report.coverage.check_ins as f64 - answered.value, ..answered };
+        report.coverage.silent.limit_to(release.slots, others);
+    }
     report.set_shares(job, can_answer);
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
@@ -106,7 +114,7 @@ pub fn label_rows(
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
     report.withheld = (!job.is_opaque()).then(withheld);
-    report.apply(&columns.notes, |_, _| None);
+    report.apply(job, &columns.notes, |_, _| None);
     Some(report)
 }
 
@@ -139,6 +147,7 @@ impl Columns {
             names,
             region: question.as_ref().and_then(|it| it.dimension_of(job, coverage::REGION)),
             by_day: ByDay::of(job),
+            has_every_answer: question.as_ref().is_some_and(|it| it.from == CHECK_INS && it.filter.is_none()),
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
@@ -289,7 +298,7 @@ impl ReleaseReport {
 
     /// Sets the share of phones that can answer its `job`, from what is `measured`, and the caveats that go by shares.
     fn set_shares(&mut self, job: &Job, measured: Option<Interval>) {
-        self.can_answer = if coverage::matters_to(job) { measured } else { Some(coverage::ALL) };
+        self.can_answer = if coverage::needs_newer_sdk(job) { measured } else { Some(coverage::ALL) };
         if !self.can_answer.is_some_and(coverage::is_nearly_all) {
             self.caveats.push(Caveat::OlderSdks);
         }
@@ -454,6 +463,29 @@ mod tests {
             assert_eq!([0, 1].map(|at| report.rows[at].measures_at_least == [0]), expected, "{number}");
             let sum = crate::api::sum(&[(&job, &report)], &[], Some(&[]), Default::default()).unwrap();
             assert_eq!(sum.rows[0].measures_at_least == [0], expected == [true; 2], "the sum of {number}");
+        }
+    }
+
+    #[test]
+    fn an74_a_lower_bound_times_a_column_that_is_never_negative_is_one_in_a_sum_over_that_column() {
+        for (number, expected) in [
+            ("n * score", true),
+            ("n * (score + 1)", true),
+            ("n * (score - 4)", true),
+            ("n / score", true),
+            ("n * (score - 6)", false),
+        ] {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1) \
+                 score, COUNT(*) AS n, {number} FROM warnings GROUP BY score"
+            );
+            let job = query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+            let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+            let rows = [2, 4].map(|at: u64| Row { cohort: at.into(), values: vec![400, 600] }).into();
+            let release = Release { salt: Hash::default(), job: job.id(), slots: Day(0).slots(), rows };
+            let report = label(&job, &domains, &release, Hash::default(), Context::default()).unwrap();
+            let sum = crate::api::sum(&[(&job, &report)], &[], Some(&[]), Default::default()).unwrap();
+            assert_eq!(sum.rows[0].measures_at_least == [0], expected, "{number}: {}", job.notes);
         }
     }
 

@@ -22,7 +22,7 @@ const SMALL_SHARE: f64 = 0.1;
 /// How many check-ins of a release or a sum did not answer its job.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Silent {
-    /// By the day of the census that measured them.
+    /// By the hours in which they were measured.
     counts: BTreeMap<(Cause, Slots), Total>,
     /// Whether some apps may have an older schema, and nothing measures how many.
     pub(super) has_uncounted_apps: bool,
@@ -33,7 +33,7 @@ pub struct Silent {
 pub(super) enum Cause {
     /// It skips the job that measures coverage too, so it has no phone-days.
     Sdk,
-    /// It answers that job, but its app has an older schema than this one, or has wiped its meter since this one began.
+    /// Any other cause, such as an older schema or a meter that was wiped since this job began, or one that is not known.
     App,
 }
 
@@ -48,31 +48,33 @@ impl Silent {
     /// Adds the share of `check_ins` that skip `census`, whose day had so many `uploads`.
     pub(super) fn add_skipping(&mut self, cause: Cause, census: &Census, uploads: u64, check_ins: u64) {
         if let Some(share) = census.share_skipping(uploads) {
-            self.add((cause, census.slots), share.scaled(check_ins as f64));
+            self.add(cause, census.slots, share.scaled(check_ins as f64));
         }
     }
 
-    /// Adds the share of `check_ins` whose apps may be older than the schema of this `size`.
-    ///
-    /// A census counts newer apps with the older ones. So if the day's `own` shows some, those that were taken `before` the
-    /// schema grew are asked too. Apps are not downgraded, so the least of these shares is enough.
-    /// Returns whether any measured that schema or a newer one.
-    pub(super) fn add_old_apps(
-        &mut self,
-        size: i64,
-        own: Option<&Census>,
-        before: &[Census],
-        check_ins: u64,
-    ) -> bool {
-        let measured = |census: &Census| Some((census.slots, census.share_maybe_older_than(size)?));
-        let own = own.and_then(measured);
-        let least = || {
-            own.into_iter()
-                .chain(before.iter().filter_map(measured))
-                .min_by(|a, b| a.1.value.total_cmp(&b.1.value))
+    /// Adds a `count` that was measured in these `slots`. Counts from one release share its noise.
+    pub(super) fn add(&mut self, cause: Cause, slots: Slots, count: Total) {
+        let more = |sum: &mut Total| {
+            sum.value += count.value;
+            sum.variance = (sum.variance.sqrt() + count.variance.sqrt()).powi(2);
         };
-        let found = own.filter(|it| !is_likely(it.1)).or_else(least);
-        found.map(|(day, share)| self.add((Cause::App, day), share.scaled(check_ins as f64))).is_some()
+        self.counts.entry((cause, slots)).and_modify(more).or_insert(count);
+    }
+
+    /// For a job that every phone which answers is counted in, once. It shows by itself that at most so many `phones` in these
+    /// `slots` did not, and that is used if it says more.
+    pub(super) fn limit_to(&mut self, slots: Slots, phones: Total) {
+        let all = Total::sum(self.counts.values().copied());
+        let says_more = match self.has_uncounted_apps {
+            true => !is_likely(phones),
+            false if self.counts.is_empty() => false,
+            // They may be in withheld cohorts, so they show no silent phones that nothing else does.
+            false => phones.interval().high < all.interval().high && (is_likely(all) || !is_likely(phones)),
+        };
+        if says_more {
+            *self = Self::default();
+            self.add(Cause::App, slots, phones);
+        }
     }
 
     /// Of several releases together.
@@ -80,7 +82,7 @@ impl Silent {
         let mut sum = Self::default();
         for part in parts {
             sum.has_uncounted_apps |= part.has_uncounted_apps;
-            part.counts.iter().for_each(|(key, count)| sum.add(*key, *count));
+            part.counts.iter().for_each(|(key, count)| sum.add(key.0, key.1, *count));
         }
         sum
     }
@@ -129,15 +131,6 @@ impl Silent {
     fn phones(&self, cause: Cause, is_wanted: impl Fn(Total) -> bool) -> Total {
         let those = self.counts.iter().filter(|(key, it)| key.0 == cause && is_wanted(**it));
         Total::sum(those.map(|(_, it)| *it))
-    }
-
-    /// Counts from one census share its noise.
-    fn add(&mut self, key: (Cause, Slots), count: Total) {
-        let more = |sum: &mut Total| {
-            sum.value += count.value;
-            sum.variance = (sum.variance.sqrt() + count.variance.sqrt()).powi(2);
-        };
-        self.counts.entry(key).and_modify(more).or_insert(count);
     }
 }
 
@@ -188,12 +181,12 @@ impl Allowance {
     }
 }
 
-fn is_likely(phones: Total) -> bool {
+pub(super) fn is_likely(phones: Total) -> bool {
     phones.value > LIKELY * phones.variance.sqrt()
 }
 
 /// Whether there surely are some of these phones.
-fn is_shown(phones: Total) -> bool {
+pub(super) fn is_shown(phones: Total) -> bool {
     phones.value > SURE * phones.variance.sqrt()
 }
 

@@ -92,7 +92,7 @@ pub fn sum(
                     .iter()
                     .any(|it| matches!(it, Caveat::WithheldCohorts | Caveat::Unlisted { .. }))
         });
-    report.apply(&notes, |term, labels| {
+    report.apply(job, &notes, |term, labels| {
         let is_it =
             |formula: &Formula| matches!(formula, Formula::Arithmetic(it) if it == term && it.is_additive());
         weighted.get(labels).filter(|_| is_whole)?

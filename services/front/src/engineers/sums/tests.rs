@@ -106,7 +106,8 @@ impl Jobs {
         let mut silent = Silent::default();
         silent.add_skipping(Cause::Sdk, &census, check_ins, check_ins);
         if Caveat::depends_on_apps(job) {
-            assert!(silent.add_old_apps(Notes::of(job).schema_size.unwrap(), Some(&census), &[], check_ins));
+            let old = census.share_maybe_older_than(Notes::of(job).schema_size.unwrap()).unwrap();
+            silent.add(Cause::App, census.slots, old.scaled(check_ins as f64));
         }
         let coverage = Coverage {
             silent,
@@ -404,4 +405,17 @@ fn no_rate_reaches_below_zero_however_little_of_a_retired_jobs_day_was_asked_for
     }
     let holds = |it: &Rate| (0.0..=60.0).contains(&it.interval.low) && it.interval.high >= 60.0;
     assert!(rates.len() > 12 && rates.iter().all(holds), "{rates:?}");
+}
+
+/// New installations send their events on the next day, so the first fleet's count is whole. The second has wiped phones, whose
+/// events are lost. Both send empty uploads. See journal/counting-respondents.md.
+#[test]
+#[should_panic(expected = "whole, and marked")]
+fn known_issue_an70b_new_installations_mark_no_count() {
+    let installed = Crowd { phones: 2000, warned: 0, can_answer: false, ..CALM };
+    let wiped = Crowd { warned: 2000, warnings: 10, ..installed };
+    let jobs = Jobs::grouped_by("region");
+    let [whole, short] = [installed, wiped].map(|it| jobs.week(&[CALM, it], 0));
+    assert_eq!(whole, short);
+    assert!(!whole[0].rows[0].estimates[1].at_least, "whole, and marked");
 }

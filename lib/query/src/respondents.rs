@@ -1,0 +1,146 @@
+//! How many check-ins of a release's own hours came from phones that can answer its job.
+//!
+//! [`coverage`](crate::coverage) is daily, counts newer apps with older ones, and begins afresh every 28 days. These jobs count
+//! the check-ins of each schema, in periods as short as a job's releases, and for as long as that job runs.
+//! See journal/counting-respondents.md.
+
+use std::collections::BTreeMap;
+
+use phone::coverage::SCHEMA_SIZE;
+use privacy::{Budget, Fraction, METER_DAYS};
+use protocol::{CheckedJob, Day, Dimension, Domain, Job, Release, ReleaseKind, Slots};
+use question::{Expr, Notes, Question, Value};
+
+use crate::{
+    Caveat, Schema, Total,
+    coverage::{self, THRESHOLD, of_every_check_in},
+    sampling::with_relative_noise,
+};
+
+/// For each 28 days. It takes 0.3% of what a phone allows.
+const BUDGET: Budget = Budget { epsilon: 0.24, delta: 1e-12 };
+/// So many sizes of schema have cohorts. The first and the last stand for all beyond them too.
+const SIZES: i64 = 4096;
+/// So many of them are below the size that the job was made for.
+const OLDER_SIZES: i64 = 1024;
+
+/// The check-ins of some hours, by their apps' schemas.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Respondents {
+    /// All of them, by the log.
+    pub check_ins: u64,
+    /// Those that answered, with their schema's size. A size that few have is withheld.
+    answers: Vec<(i64, Total)>,
+}
+
+/// The job that counts them for `measured`, unless that needs none. One that other jobs can share begins on the day `first`.
+pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
+    let (notes, hours) = (Notes::of(measured), period(measured));
+    let size =
+        notes.schema_size.filter(|_| measured.budget.is_some() && !coverage::is_measuring(measured))?;
+    if !(Caveat::depends_on_apps(measured) || hours < 24 || is_long(measured))
+        || !schema.fills_in(SCHEMA_SIZE)
+    {
+        return None;
+    }
+    let (slots, renews) = match is_long(measured) {
+        true => (measured.slots, notes.renews),
+        false => (Slots::starting(first.slots().start, 24 * METER_DAYS), true),
+    };
+    let notes = Notes {
+        owner: "tally".into(),
+        description: "How many check-ins have each schema, and so can answer other jobs".into(),
+        renews,
+        schema_size: Some(schema.size()),
+        ..Notes::default()
+    };
+    let (least, terms) =
+        (size.saturating_sub(OLDER_SIZES).max(0), f64::from(slots.days_touched()) / f64::from(METER_DAYS));
+    let domain = Domain::Range { first: least, count: SIZES as u64 };
+    let job = Job {
+        name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
+        question: question(least, least.checked_add(SIZES - 1)?).text(),
+        notes: notes.text(),
+        dimensions: vec![Dimension { column: SCHEMA_SIZE.into(), domain }],
+        counters: Vec::new(),
+        max_cohorts: 1,
+        k: THRESHOLD,
+        slots,
+        budget: Some(Budget { epsilon: BUDGET.epsilon * terms.sqrt(), delta: BUDGET.delta * terms }),
+        releases: vec![ReleaseKind::new(hours, Fraction::ONE)],
+    };
+    with_relative_noise(&job, &[1.0]).ok()
+}
+
+/// Whether `job` does for `measured` what [`job_for`]'s would, in its own term or a later one.
+pub fn serves(job: &Job, measured: &Job) -> bool {
+    let (own, notes) = (Notes::of(job), Notes::of(measured));
+    let lasts = match is_long(measured) {
+        true => job.slots == measured.slots && (own.renews || !notes.renews),
+        false => own.renews && !is_long(job) && job.slots.start == job.slots.start.day().slots().start,
+    };
+    lasts
+        && job.k <= THRESHOLD
+        && job.releases.iter().all(|it| it.length == period(measured))
+        && tells_apart(job, notes.schema_size)
+}
+
+/// Whether `job` counts them at all, and if a `size` is given, whether it tells that schema from all others.
+pub fn tells_apart(job: &Job, size: Option<i64>) -> bool {
+    sizes(job).is_some_and(|(least, most)| size.is_none_or(|it| least < it && it < most))
+}
+
+/// Whether a phone whose meter was wiped while `job` ran can be answering newer jobs for a day or more before it ends.
+pub fn is_long(job: &Job) -> bool {
+    job.slots.len() > 24 * METER_DAYS
+}
+
+impl Respondents {
+    /// Adds a `release` of a `job` that counts them, whose hours had so many `check_ins`.
+    pub fn add(&mut self, job: &CheckedJob, release: &Release, check_ins: u64) {
+        let Some(((least, most), scheduled)) = sizes(job).zip(job.scheduled(release.slots)) else { return };
+        let variance = scheduled.calibration.variances[0] as f64;
+        let rows = release.rows.iter().filter_map(|row| {
+            let size = least.checked_add_unsigned(row.cohort.number()?).filter(|it| *it <= most)?;
+            Some((size, Total { value: *row.values.first()? as f64, variance, cap: 1.0 }))
+        });
+        self.answers.extend(rows.collect::<BTreeMap<_, _>>());
+        self.check_ins = self.check_ins.saturating_add(check_ins);
+    }
+
+    /// Those that are not shown to have answered from a schema whose size `is_wanted`. Noise can make it negative.
+    pub fn all_but(&self, is_wanted: impl Fn(i64) -> bool) -> Total {
+        let answered = Total::sum(self.answers.iter().filter(|it| is_wanted(it.0)).map(|it| it.1));
+        Total { value: self.check_ins as f64 - answered.value, ..answered }
+    }
+}
+
+/// The most hours that divide a day, and of which each release of `job` is made.
+fn period(job: &Job) -> u32 {
+    let fits = |hours: &u32| {
+        let lengths = job.releases.iter().map(|it| it.length);
+        lengths.chain([24, job.slots.start.0]).all(|it| it.is_multiple_of(*hours))
+    };
+    (1..=24).rfind(fits).unwrap_or(1)
+}
+
+/// The least and the greatest size that have a cohort, if `job` counts respondents.
+fn sizes(job: &Job) -> Option<(i64, i64)> {
+    let [Dimension { column, domain: Domain::Range { first, count } }] = &job.dimensions[..] else {
+        return None;
+    };
+    let last = first.checked_add_unsigned(count.checked_sub(1)?)?;
+    let asks_it = || job.question.parse().is_ok_and(|it: Question| it == question(*first, last));
+    (column == SCHEMA_SIZE && job.counters.is_empty() && job.releases.len() == 1 && asks_it())
+        .then_some((*first, last))
+}
+
+fn question(least: i64, most: i64) -> Question {
+    let size = || Expr::column(SCHEMA_SIZE);
+    let within = Expr::Case(vec![
+        (size().between(None, Some(least)), Expr::Value(Value::Integer(least))),
+        (size().between(Some(most), None), Expr::Value(Value::Integer(most))),
+        (Expr::ONE, size()),
+    ]);
+    of_every_check_in().selecting(SCHEMA_SIZE, within)
+}

@@ -1,0 +1,188 @@
+//! A count is whole only if the phones of its own hours are shown to answer its job. The phones are whole, and the aggregators real.
+
+use std::fs;
+
+use deployment::Options;
+use front::api::Lack;
+use phone::{Limits, Schema};
+use protocol::{Hash, Job};
+use query::Caveat;
+use question::Notes;
+
+use crate::{
+    admission::{START, Stage},
+    lacks::{check_in_with, create, create_measured, first, log, read, settle, start},
+    running::persist,
+    site::eventually,
+};
+
+/// Old apps cannot record a score of 5, so they skip it.
+const LOW_SCORES: &str = "COUNT(*), COUNTIF(score < 7) FROM warnings";
+
+#[derive(Clone, Copy)]
+enum App {
+    /// It lacks a score, and `language`.
+    Old,
+    Own,
+    Newer,
+    /// It skips every job, as a new installation and a wiped phone do.
+    Silent,
+}
+
+impl App {
+    fn schema(self) -> String {
+        match self {
+            Self::Old => Schema::EXAMPLE
+                .replace("from = 5\nto = 9\nexpect = [15, ", "from = 6\nto = 9\nexpect = [")
+                .replace(r#"name = "language""#, r#"name = "other""#),
+            Self::Own | Self::Silent => Schema::EXAMPLE.into(),
+            Self::Newer => Schema::EXAMPLE.replace("from = 5\n", "from = 4\n"),
+        }
+    }
+}
+
+/// So many hours after the start, three phones with each of these `apps` upload a warning each.
+async fn check_in(stage: &Stage, hours: u32, job: Hash, apps: &[App]) {
+    for app in apps {
+        let limits = if matches!(app, App::Silent) { Limits::default() } else { Limits::for_tests() };
+        check_in_with(&app.schema(), stage, START.plus(hours), job, limits, "ios", &[1; 3]).await;
+    }
+}
+
+/// The schema grows, and a job is made for it that starts so many `hours` after the start.
+async fn grow(stage: &Stage, hours: u32) {
+    fs::write(stage.site.path("grown.toml"), App::Newer.schema()).unwrap();
+    eventually(|| stage.site.run("schema apply grown.toml"));
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1) {LOW_SCORES}");
+    let schema = App::Newer.schema().parse().unwrap();
+    log(stage, query::compile("later", &sql, &schema, START.plus(hours)).unwrap()).await;
+}
+
+fn lacking(count: i64) -> (i64, bool, Vec<Lack>) {
+    (count, true, vec![Lack::Phones])
+}
+
+fn whole(count: i64) -> (i64, bool, Vec<Lack>) {
+    (count, false, Vec::new())
+}
+
+/// `earlier` is as an earlier compiler made it, with no schema in its notes.
+#[tokio::test(flavor = "multi_thread")]
+async fn an71_a_job_on_check_ins_lacks_the_apps_that_skip_it() {
+    let stage = start().await;
+    let what = "COUNT(*) AS n, COUNTIF(language = 'pt') FROM check_ins";
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 3) {what}");
+    let job = query::compile("earlier", &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();
+    log(&stage, Job { notes: Notes { schema_size: None, ..Notes::of(&job) }.text(), ..job }).await;
+    create(&stage, "all", "days = 3", "COUNT(*) AS n FROM check_ins").await;
+    let job = create(&stage, "n", "days = 3", what).await;
+    for (day, other) in [App::Old, App::Newer, App::Silent].into_iter().enumerate() {
+        check_in(&stage, 24 * day as u32 + 12, job, &[App::Own, other]).await;
+    }
+    settle(&stage, START.plus(72), &["earlier", "all", "n"]).await;
+    let days = |name: &str| [1, 2, 3].map(|day| first(&read(&stage, &format!("get {name} {day}"))));
+    for name in ["n", "earlier"] {
+        assert_eq!(days(name), [lacking(3), whole(6), lacking(3)], "{name}");
+    }
+    assert_eq!(days("all"), [whole(6), whole(6), lacking(3)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
+    let stage = start().await;
+    let job = create_measured(&stage, "six", "days = 3, releases = '6h'", LOW_SCORES).await;
+    check_in(&stage, 13, job, &[App::Own, App::Own]).await;
+    check_in(&stage, 31, job, &[App::Own, App::Old]).await;
+    settle(&stage, START.plus(36), &["six"]).await;
+    let early = read(&stage, "get six 6");
+    assert_eq!((first(&early), early.coverage.has_schema.unwrap().value), (lacking(3), 0.5));
+    check_in(&stage, 38, job, &[App::Own, App::Silent]).await;
+    check_in(&stage, 61, job, &[App::Own, App::Own]).await;
+    settle(&stage, START.plus(72), &["six"]).await;
+    assert_eq!(read(&stage, "get six 6"), early, "that day's census has changed it");
+    let [skipped, healthy] = ["get six 7", "get six 11"].map(|it| read(&stage, it));
+    assert_eq!((first(&skipped), skipped.can_answer.unwrap().value), (lacking(3), 0.5));
+    assert_eq!((first(&healthy), healthy.caveats), (whole(6), vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an73_a_job_lacks_the_old_apps_that_join_after_the_schema_has_grown() {
+    let stage = start().await;
+    let job = create_measured(&stage, "n", "days = 2", LOW_SCORES).await;
+    check_in(&stage, 12, job, &[App::Own]).await;
+    grow(&stage, 24).await;
+    check_in(&stage, 36, job, &[App::Own, App::Old, App::Newer]).await;
+    settle(&stage, START.plus(48), &["n"]).await;
+    assert_eq!(["get n 1", "get n 2"].map(|it| first(&read(&stage, it))), [whole(3), lacking(6)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an75_no_job_lacks_the_apps_that_had_a_schema_before_its_first_job() {
+    let stage = start().await;
+    let job = create_measured(&stage, "n", "days = 2", LOW_SCORES).await;
+    check_in(&stage, 12, job, &[App::Own, App::Newer]).await;
+    grow(&stage, 24).await;
+    check_in(&stage, 36, job, &[App::Newer, App::Newer]).await;
+    settle(&stage, START.plus(48), &["n", "later"]).await;
+    for report in ["get n 1", "get n 2", "get later"].map(|it| read(&stage, it)) {
+        assert!(first(&report) == whole(6) && !report.rows[0].per_1000[0].at_least, "{report:?}");
+        assert!(!report.caveats.contains(&Caveat::SilentPhones), "{report:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an70_a_long_job_does_not_lack_for_good_the_new_installations_of_its_28th_day() {
+    let stage = start().await;
+    let job = create_measured(&stage, "long", "days = 56", "COUNT(*) AS n FROM warnings").await;
+    check_in(&stage, 27 * 24 + 12, job, &[App::Own, App::Silent]).await;
+    let renewal = async || stage.api.jobs().await.ok()?.into_iter().find(|it| it.renewal_of.is_some());
+    let renewal = persist(async || renewal().await.ok_or("it is not renewed")).await.id;
+    check_in(&stage, 28 * 24 + 12, renewal, &[App::Own, App::Own]).await;
+    settle(&stage, START.plus(29 * 24), &["long"]).await;
+    let long = read(&stage, "get long");
+    assert!(!long.rows[0].per_1000[0].at_least, "{long:?}");
+    assert_eq!((first(&long), long.caveats), (whole(6), vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_with_bounds_that_reads_a_newer_column_says_how_many_sdks_can_answer() {
+    let stage = start().await;
+    let what = "COUNT(*) AS n FROM warnings WHERE was_reported = 0";
+    let job = create(&stage, "n", "days = 1, max_groups_contributed = 1", what).await;
+    check_in(&stage, 12, job, &[App::Own, App::Silent]).await;
+    settle(&stage, START.plus(24), &["n"]).await;
+    let report = read(&stage, "get n");
+    assert!(
+        report.can_answer.unwrap().value == 0.5 && report.caveats.contains(&Caveat::OlderSdks),
+        "{report:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_for() {
+    let stage = Stage::start(Options::default()).await;
+    let jobs = [
+        ("plain", "days = 28", "COUNT(*) AS n FROM warnings", vec![]),
+        ("bounded", "max_groups_contributed = 1", LOW_SCORES, vec![]),
+        ("phones", "days = 28", "platform FROM check_ins GROUP BY 1", vec![("respondents-1d", 28)]),
+        ("daily", "days = 7", LOW_SCORES, vec![]),
+        ("six", "releases = '6h, 1d'", LOW_SCORES, vec![("respondents-6h", 28)]),
+        ("long", "days = 84", "COUNT(*) AS n FROM warnings", vec![("respondents-1d_", 84)]),
+        ("twin", "days = 84", LOW_SCORES, vec![]),
+    ];
+    let mut expected = Vec::new();
+    for (name, options, what, more) in jobs {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3, {options}) {what}");
+        fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+        eventually(|| stage.site.run(&format!("job create {name}.sql")));
+        for front in stage.fronts() {
+            persist(async || front.job(name).await).await;
+        }
+        expected.extend(more);
+        let all = persist(async || stage.api.jobs().await).await;
+        let found = all.iter().filter(|it| it.name.starts_with("respondents"));
+        let mut found = Vec::from_iter(found.map(|it| (it.name.as_str(), it.slots.len() / 24)));
+        found.sort_by_key(|it| expected.iter().position(|wanted| wanted == it));
+        assert_eq!(found, expected, "{name}");
+    }
+}
