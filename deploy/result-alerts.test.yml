@@ -80,3 +80,14 @@ tests:
         exp_alerts:
           - exp_labels: { name: waves, hours: "1", column: uploads, region: NG, severity: ticket }
             exp_annotations: { summary: "In waves, a cohort that was withheld is now clearly over the threshold." }
+
+  - name: a schema's rollout is no news
+    interval: 5m
+    input_series:
+      - { series: 'tally_result_threshold{name="respondents-1h",hours="1"}', values: 1200x310 }
+      - { series: 'tally_result{name="respondents-1h",hours="1",column="uploads",schema_size="8"}', values: 2000x300 9000x10 }
+      - { series: 'tally_result_low{name="respondents-1h",hours="1",column="uploads",schema_size="8"}', values: 1700x300 8700x10 }
+      - { series: 'tally_result_low{name="respondents-1h",hours="1",column="uploads",schema_size="9"}', values: _x300 8700x10 }
+    alert_rule_test:
+      - { alertname: TallyResultSpike, eval_time: 1510m }
+      - { alertname: TallyResultAppeared, eval_time: 1510m }

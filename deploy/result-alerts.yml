@@ -1,6 +1,7 @@
 # Rules on what phones report, for whoever watches for a wave of scams. They read /api/metrics, so they see only
 # released numbers. Copy them and change the factors to suit a job. See docs/company.md.
 # An outage piles uploads up, which looks like a wave. So a count must also rise by half for each 1,000 phone-days or check-ins.
+# The counts of respondents are left out, since each rollout of a schema is a wave in them.
 groups:
   - name: tally-results
     rules:
@@ -17,6 +18,7 @@ groups:
           unless on (name, hours, column) (
             tally_result_low{column="uploads"} and on (name, hours)
             tally_result_check_ins > 1.5 * avg_over_time(tally_result_check_ins[7d]))
+          unless on (name) tally_result{name=~"respondents-.*"}
         labels: { severity: ticket }
         annotations:
           summary: >-
@@ -33,6 +35,7 @@ groups:
             > on (name, hours) group_left max by (name, hours) (tally_result_threshold offset 3d)
             unless max without (instance, node) (last_over_time(tally_result_low{column="uploads"}[7d] offset 1h)))
           unless on (name, hours) tally_result_check_ins > 1.5 * avg_over_time(tally_result_check_ins[7d])
+          unless on (name) tally_result{name=~"respondents-.*"}
         labels: { severity: ticket }
         annotations:
           summary: >-

@@ -47,15 +47,19 @@ pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
 /// A `COALESCE` of the sum of a test was dropped too, which leaves the very job of a `COUNTIF`. That matters only if the test
 /// can be NULL, and only the `schema` says which columns are optional.
 pub(crate) fn may_sum_a_null_test(job: &Job, schema: &Schema) -> bool {
-    let is_test = |it: &&Expr| {
-        matches!(it, Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_))
+    let is_test = |expr: &&Expr| match expr {
+        // This is how a `COUNT` of a value is asked.
+        Expr::Between(_, None, None) => false,
+        Expr::Not(test) if matches!(&**test, Expr::In(_, none) if none.is_empty()) => false,
+        _ => matches!(expr, Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_)),
     };
-    let sums_one = |question: Question| {
-        summed(job, &question)
-            .filter(is_test)
-            .any(|it| is_ever_null(it, schema.columns(&question.from), question.filter.as_ref()))
+    let notes = Notes::of(job);
+    let sums_one = |mut question: Question| {
+        buckets(job, &notes).into_iter().for_each(|name| _ = question.select.remove(name));
+        let is_null = |it| is_ever_null(it, schema.columns(&question.from), question.filter.as_ref());
+        summed(job, &question).filter(is_test).any(is_null)
     };
-    Notes::of(job).compiler.is_none() && job.question.parse().is_ok_and(sums_one)
+    notes.compiler.is_none() && job.question.parse().is_ok_and(sums_one)
 }
 
 /// A test inside an `IF` or an `IS NULL` takes up a NULL, so the whole term does not show it.
@@ -68,13 +72,17 @@ fn tests_a_null(term: &Term, question: &Question) -> bool {
     })
 }
 
-fn may_be_tabulated(job: &Job, question: &Question, notes: &Notes) -> bool {
+/// The counters that are the buckets of percentiles.
+fn buckets<'a>(job: &'a Job, notes: &Notes) -> BTreeSet<&'a String> {
     let buckets = notes.measures.iter().flat_map(|measure| match &measure.formula {
         Formula::Percentile { buckets, .. } => &buckets[..],
         _ => &[],
     });
-    let buckets: BTreeSet<_> =
-        buckets.filter_map(|column| Some(&job.counters.get(column.checked_sub(1)?)?.name)).collect();
+    buckets.filter_map(|column| Some(&job.counters.get(column.checked_sub(1)?)?.name)).collect()
+}
+
+fn may_be_tabulated(job: &Job, question: &Question, notes: &Notes) -> bool {
+    let buckets = buckets(job, notes);
     // The notes have the range of each column that was tabulated, unless it is built in.
     let is_step = |expr: &Expr| match expr {
         Expr::Between(operand, Some(_), Some(_)) if matches!(&**operand, Expr::Column(name) if is_built_in_number(name)) => {

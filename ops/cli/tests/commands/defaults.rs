@@ -48,7 +48,10 @@ pub async fn served(stage: &Stage, path: &str) -> String {
 async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let id = stage.api.job("did").await.unwrap().summary.id;
     persist(async || stage.api.release("coverage", slots).await).await;
-    let report = persist(async || stage.api.release(id, slots).await).await;
+    let is_settled = |it: &ReleaseReport| !it.caveats.contains(&query::Caveat::CoveragePending);
+    let report =
+        persist(async || stage.api.release(id, slots).await.ok().filter(is_settled).ok_or("it is pending"))
+            .await;
     let verified: ReleaseReport =
         serde_json::from_str(&eventually(|| stage.site.run("release get did --json"))).unwrap();
     assert_eq!(verified, report);
