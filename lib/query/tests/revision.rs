@@ -1,7 +1,7 @@
 //! Jobs that were logged before the compiler's faults were mended.
 //!
-//! A front of `0a02a54c` compiled those in `first-revision.jsonl`. Each line says whether its job is right, wrong, right
-//! in a form that wrong ones have too, or wrong with no trace but the schema's optional column.
+//! A front of `0a02a54c` compiled those in `first-revision.jsonl`. Each line says whether its job is right, wrong, or right
+//! in a form that wrong ones have too.
 
 use protocol::Job;
 use query::{Caveat, Schema, compile};
