@@ -12,14 +12,15 @@
 //!
 //! A stamp is an empty directory, which cannot be linked, and is known by its inode number and time of creation. Android tells no such time.
 //! There it is an empty file, for which the SDK reserves space on the disk. A backup sees only an empty file, whenever it looks, so no copy has
-//! that space. Either kind outlasts a change of owner, mode or label. Where no space can be reserved, the file's time of last change must do.
+//! that space. Either kind outlasts a change of owner, mode or label. Where no space can be reserved, a time of last change must do.
+//! That stamp is a symbolic link if it can be, since a link has no mode to change.
 
 mod marks;
 
 use std::{
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     process,
     sync::Arc,
@@ -69,7 +70,7 @@ struct Identity {
     inode: u64,
     /// The number in its name.
     stamp: u64,
-    /// A directory's time of creation, or a file's time of last change.
+    /// A directory's time of creation, or else its time of last change.
     mark: u64,
 }
 
@@ -204,11 +205,21 @@ impl Folder {
             // After any error the mark will do. On a full disk the state, which is far larger, fails next.
             #[cfg(any(target_os = "android", target_os = "linux"))]
             rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, RESERVED).ok();
-            file
+            if has_reserved_space(&file.metadata()?) {
+                file
+            } else {
+                drop(file);
+                fs::remove_file(&path)?;
+                // A link cannot be opened, and is made durable with its folder.
+                match symlink(phone::File::State.name(), &path) {
+                    Ok(()) => self.handle.0.try_clone()?,
+                    Err(_) => File::create_new(&path)?,
+                }
+            }
         };
         file.sync_all()?;
         self.handle.0.sync_all()?;
-        let metadata = file.metadata()?;
+        let metadata = fs::symlink_metadata(&path)?;
         Ok(Identity { inode: metadata.ino(), stamp, mark: self.mark(&metadata)? })
     }
 
@@ -256,7 +267,7 @@ impl Folder {
     }
 
     fn is_gone(&self, &Identity { inode, stamp, mark }: &Identity) -> io::Result<bool> {
-        let stamp = match fs::metadata(self.path.join(stamp_name(stamp))) {
+        let stamp = match fs::symlink_metadata(self.path.join(stamp_name(stamp))) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
             found => found?,
         };
@@ -369,6 +380,9 @@ fn stamp_name(number: u64) -> String {
 /// A backup that is made of hard links holds a file itself, so a stamp's space is durably freed before it loses its name.
 fn destroy(stamp: &Path) -> io::Result<()> {
     let metadata = fs::symlink_metadata(stamp)?;
+    if metadata.is_symlink() {
+        return fs::remove_file(stamp);
+    }
     if !metadata.is_file() {
         return fs::remove_dir(stamp).or_else(|_| fs::remove_dir_all(stamp));
     }
@@ -390,7 +404,7 @@ fn nanoseconds(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
 }
 
-/// In nanoseconds. This is only the last resort, since a change of a healthy phone's files' owner, mode or label alters it too.
+/// In nanoseconds. This is only the last resort, since a change of a healthy phone's files' owner or label alters it too.
 fn last_changed(file: &Metadata) -> u64 {
     Duration::new(file.ctime().try_into().unwrap_or(0), file.ctime_nsec() as u32).as_nanos() as u64
 }

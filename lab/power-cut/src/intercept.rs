@@ -74,7 +74,9 @@ pub fn step_through<T: Send>(
     let calls = [
         &syncs[..],
         &[SYS_openat, SYS_write, SYS_pwrite64, SYS_ftruncate, SYS_fallocate, SYS_fchmodat],
-        &[SYS_mkdirat, SYS_linkat, SYS_unlinkat, SYS_renameat2],
+        &[SYS_mkdirat, SYS_linkat, SYS_symlinkat, SYS_unlinkat, SYS_renameat2],
+        #[cfg(target_arch = "x86_64")]
+        &[SYS_symlink],
         #[cfg(target_arch = "x86_64")]
         &[SYS_open, SYS_chmod, SYS_mkdir, SYS_link, SYS_unlink, SYS_rmdir, SYS_rename, SYS_renameat],
     ];

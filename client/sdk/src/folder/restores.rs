@@ -104,7 +104,7 @@ impl Run {
     fn back_up(&self) {
         let mut backups = self.backups.lock().unwrap();
         let describe = |name: String| {
-            let it = fs::metadata(self.path("tally").join(&name)).unwrap();
+            let it = fs::symlink_metadata(self.path("tally").join(&name)).unwrap();
             (name, it.ino(), it.len(), it.blocks())
         };
         let listing: Listing = names(&self.path("tally")).into_iter().map(describe).collect();
@@ -136,7 +136,9 @@ impl Run {
     /// Has the state name its stamp's present inode number, as if a copy of the stamp had got the old one.
     fn reuse_the_number(&self) {
         let Some([identity, _]) = self.claim().read_identities().unwrap() else { return };
-        let Ok(stamp) = fs::metadata(self.path("tally").join(stamp_name(identity.stamp))) else { return };
+        let Ok(stamp) = fs::symlink_metadata(self.path("tally").join(stamp_name(identity.stamp))) else {
+            return;
+        };
         let path = self.path("tally/state");
         let mut state = fs::read(&path).unwrap();
         let at = state.len() - IDENTITY_BYTES;
@@ -193,6 +195,13 @@ fn names(folder: &Path) -> Vec<String> {
 }
 
 fn copy(from: &Path, to: &Path) {
+    // A symbolic link cannot be written into, nor be written into a file.
+    if to.is_symlink() || from.is_symlink() && to.exists() {
+        return;
+    }
+    if let Ok(target) = fs::read_link(from) {
+        return symlink(target, to).unwrap();
+    }
     if from.is_dir() { fs::create_dir_all(to) } else { fs::write(to, fs::read(from).unwrap()) }.unwrap();
 }
 
@@ -256,17 +265,25 @@ fn no_kill_or_failed_call_makes_a_state_look_restored_or_stops_the_next_write() 
     });
 }
 
-#[test]
-#[should_panic(expected = "it passes for a restore")]
-fn known_issue_k4f_a_change_of_mode_is_harmless_where_a_stamp_has_only_its_time_of_last_change() {
+/// Whether a state is believed after `command`, where its stamp has only its time of last change.
+fn is_believed_without_a_mark_after(command: &str) -> bool {
     let run = Run::new(System::DoesNeither, false);
     assert!(run.write("state", None));
-    let stamp = names(&run.path("tally")).into_iter().find(|name| name.starts_with(STAMP)).unwrap();
-    let stamp = run.path("tally").join(stamp);
-    let changed = || last_changed(&fs::metadata(&stamp).unwrap());
-    let made = changed();
-    while changed() == made {
-        fs::set_permissions(&stamp, Permissions::from_mode(0o600)).unwrap();
+    run.wait_for_a_tick();
+    let mut shell = process::Command::new("sh");
+    assert!(shell.args(["-c", command]).current_dir(&run.parent).status().unwrap().success());
+    run.believed().is_some()
+}
+
+#[test]
+fn k4f_a_change_of_mode_is_harmless_where_a_stamp_has_only_its_time_of_last_change() {
+    for command in ["chmod -R go= tally", "chmod 600 tally/*", "touch tally/*"] {
+        assert!(is_believed_without_a_mark_after(command), "{command}");
     }
-    assert!(run.believed().is_some(), "it passes for a restore");
+}
+
+#[test]
+#[should_panic(expected = "it passes for a restore")]
+fn known_issue_k4fb_a_change_of_owner_is_harmless_where_a_stamp_has_only_its_time_of_last_change() {
+    assert!(is_believed_without_a_mark_after("chown -R $(id -u) tally"), "it passes for a restore");
 }
