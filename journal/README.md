@@ -787,6 +787,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PV8b: an updated phone held a whole answer back a month later](bug-pv8b-narrow-charges-from-before-an-update.md)
 - [PH70: after the upgrade, an opt-out or a reinstall cost a phone its token](bug-ph70-a-token-of-the-earlier-issuer.md)
 - [PH72: with no home, the vault moved with the app's data](bug-ph72-the-vault-moved-with-its-folder.md)
+- [K4f: a change of mode passed for a restore](bug-k4f-a-change-of-mode.md)
+- [PH56b: a well-quoted note with "1,200" in it was refused](bug-ph56b-prose-with-a-number.md)
 - [JN19: days without a launch were left out of rates](bug-jn19-days-without-a-launch.md)
 - [AP70, AP16b: making room deleted a model that the app needed](bug-ap70-a-model-was-deleted-in-vain.md)
 - [AP52b: a run with no network used up the day's retries](bug-ap52b-a-run-without-a-network-took-the-retries.md)

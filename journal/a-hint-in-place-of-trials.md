@@ -40,3 +40,6 @@ The wait for a token that an earlier issuer signed follows an opt-out, a restore
 We first kept that wait, and [later ended it](bug-ph70-a-token-of-the-earlier-issuer.md).
 
 **PH71.** With no names, one lost answer is enough for an honest issuer to get Alice's request from Bob. To draw a new request for each try, and find the signed one by its hint, would end that. But in an outage of the issuer, three days of tries would push the signed secret out of the vault, and a shared run has no time for the second request. We did not build it. `known_issue_ph71_` shows it.
+
+It has no whole fix while the account is unnamed. Alice's request got no answer, and the app fetches again. In one history it does so for Alice, and the issuer has signed her request. In the other, Bob has signed in. The phone sees no difference, since the app's `Https` adds the credential.
+If the run has room for one request, or the issuer is of an earlier release, only the same bytes get Alice her token. Those are the bytes that Bob must not send.

@@ -291,6 +291,21 @@ fn a_well_quoted_note_may_have_a_comma_in_each_of_two_lines() {
 }
 
 #[test]
+fn ph56b_a_line_of_a_note_is_no_row_if_it_would_have_words_for_a_number() {
+    let site = site_with("", "COUNTIF(score >= 5) AS high FROM warnings");
+    for prose in [
+        "score,note,phone\n9,\"Regards, Bob\nPay 1,200 now\",ann\n9,ok,bob\n",
+        "phone,note,score\nann,\"Pay 1,200 now\nRegards, Bob\",9\nbob,ok,9\n",
+    ] {
+        assert_eq!(truth(&tried_on(&site, prose, "")), json!({ "": [2] }), "{prose}");
+    }
+    for score in ["9", " 9.0", "", "NULL"] {
+        let rows = format!("phone,note,score\nann,\"x,{score}\nbob,y\",9\n");
+        refuses(&site, rows, "in row 1: a quotation mark is not closed");
+    }
+}
+
+#[test]
 fn was_blocked_and_was_reported_follow_from_the_action_unless_the_file_has_them() {
     let counts = "COUNTIF(was_blocked = 1) AS blocked, COUNTIF(was_reported = 1) AS reported FROM warnings";
     let site = site_with("", counts);

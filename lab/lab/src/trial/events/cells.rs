@@ -189,3 +189,8 @@ fn integer(text: &str) -> Option<i64> {
     let number = text.replace(',', ".").parse::<f64>().ok()?;
     (number.fract() == 0.0 && number.abs() < 2f64.powi(53)).then_some(number as i64)
 }
+
+/// Whether some column of integers would take `cell`.
+pub fn may_be_an_integer(cell: &[u8]) -> bool {
+    str::from_utf8(cell).map(bare).is_ok_and(|text| NULLS.contains(&text) || integer(text).is_some())
+}

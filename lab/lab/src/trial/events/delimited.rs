@@ -21,6 +21,8 @@ const TOP_ROWS: usize = 50;
 pub struct Delimited {
     rows: Rows,
     heading: Vec<String>,
+    /// The places of the job's columns that hold integers.
+    integers: Vec<usize>,
     /// How many rows were above it.
     titles: u64,
     /// The line at which the latest row ended.
@@ -66,7 +68,9 @@ impl Delimited {
             "it is neither Parquet nor CSV with a heading that names one of the table's columns; it begins {:.60}",
             format!("{:?}", names(&heading).join(","))
         );
-        Ok(Some(Self { rows, heading: names(&heading), titles: titles as u64, line: line(&heading), top }))
+        let (line, heading) = (line(&heading), names(&heading));
+        let integers = (0..heading.len()).filter(|at| known.integers.contains(&heading[*at])).collect();
+        Ok(Some(Self { rows, heading, integers, titles: titles as u64, line, top }))
     }
 
     fn next(&mut self, row: &mut ByteRecord) -> Result<bool> {
@@ -84,7 +88,7 @@ impl Delimited {
     }
 
     fn check(&mut self, row: &ByteRecord, width: usize) -> Result<()> {
-        self.rows.check_is_one(row, width)?;
+        self.rows.check_is_one(row, width, &self.integers)?;
         // `csv` passes over blank lines, and they are how DuckDB writes NULL if it has no other column.
         let has_gap = line(row) > replace(&mut self.line, line(row)) + 1;
         ensure!(

@@ -1,7 +1,7 @@
 //! Which of a file's columns holds what.
 
 use anyhow::{Context, Result, bail, ensure};
-use phone::{Action, Column, HOURS_AGO, coverage::EVENT_DATE};
+use phone::{Action, Column, HOURS_AGO, Values, coverage::EVENT_DATE};
 
 use super::{
     Options,
@@ -36,22 +36,28 @@ pub struct Layout {
 }
 
 /// The names by which a heading is recognised: those that it must have, the table's others, and common words.
-pub struct KnownNames([Vec<String>; 3]);
+pub struct KnownNames {
+    kinds: [Vec<String>; 3],
+    /// Those of the job's columns that hold integers.
+    pub integers: Vec<String>,
+}
 
 impl KnownNames {
     /// For a job that `reads` some columns of a `table`.
     pub fn new(options: &Options, table: &[&Column], reads: &[&Column]) -> Self {
         let given = [&options.phone_column, &options.time_column].into_iter().flatten();
-        Self([
+        let kinds = [
             given.chain(reads.iter().map(|it| &it.name)).map(|it| plain_name(it)).collect(),
             table.iter().map(|it| plain_name(&it.name)).collect(),
             ["phone", "time", "table"].iter().chain(TIME_NAMES).map(|it| plain_name(it)).collect(),
-        ])
+        ];
+        let integers = reads.iter().filter(|it| matches!(it.values, Values::Range { .. }) && !is_date(it));
+        Self { kinds, integers: integers.map(|it| plain_name(&it.name)).collect() }
     }
 
     /// How many of each kind a row has. A common word may well be a value, so the greatest of these is the heading's.
     pub fn among(&self, row: &[String]) -> [usize; 3] {
-        self.0.each_ref().map(|kind| kind.iter().filter(|it| row.contains(it)).count())
+        self.kinds.each_ref().map(|kind| kind.iter().filter(|it| row.contains(it)).count())
     }
 }
 

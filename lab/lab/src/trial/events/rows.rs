@@ -10,7 +10,7 @@ use csv::{ByteRecord, Reader, ReaderBuilder};
 use encoding_rs::Encoding;
 use memchr::{memchr2, memchr3, memmem};
 
-use super::file::Bytes;
+use super::{cells::may_be_an_integer, file::Bytes};
 
 const MAX_ROW_BYTES: u64 = 4 << 20;
 /// Follows the text, as a row of its own. `csv` lets a quotation run to the end, which shows by its swallowing this.
@@ -73,7 +73,8 @@ impl Rows {
 
     /// Refuses a row of which two lines would each be a row of this `width`, as between two stray quotation marks. The commas of
     /// prose, which have spaces after them, are not taken for delimiters, unless something else speaks for a stray mark.
-    pub fn check_is_one(&self, row: &ByteRecord, width: usize) -> Result<()> {
+    /// A line that would have words where `integers` belong is no row.
+    pub fn check_is_one(&self, row: &ByteRecord, width: usize, integers: &[usize]) -> Result<()> {
         if memchr2(b'\n', b'\r', row.as_slice()).is_none() {
             return Ok(());
         }
@@ -81,6 +82,9 @@ impl Rows {
         let is_row = |line: &[u8], may_be_spaced: bool| {
             let mut cells = Vec::from_iter(line.split(|it| *it == self.delimiter));
             while cells.len() > width && cells.pop_if(|it| it.trim_ascii().is_empty()).is_some() {}
+            if cells.len() == width && integers.iter().any(|at| !may_be_an_integer(cells[*at])) {
+                return false;
+            }
             let of_prose =
                 cells[1..].iter().filter(|cell| self.delimiter != b'\t' && cell.starts_with(b" ")).count();
             // One cell of several may begin with a space.
