@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Access, Configuration, Document, Gateway, Grant, Group, Issuer};
 
+/// At a front's status port, the operator may `GET` the list of its [copies](DirectoryCopy) here.
+pub const COPIES_PATH: &str = "/v1/directory/copies";
+
 /// The ledger's directory, as its disks hold it. The order of the fields is part of that format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {

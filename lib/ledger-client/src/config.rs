@@ -71,9 +71,9 @@ impl Ledger {
         self.post("/v1/directory/copies", protocol::encode(copy)).await.map(drop)
     }
 
-    /// Has an import that waits for such a copy go on without. Only the operator may.
-    pub async fn give_up_directory(&self) -> Result<(), LedgerError> {
-        self.post("/v1/directory/lost", Vec::new()).await.map(drop)
+    /// Has an import that waits for such copies take these, and go on without any more. Only the operator may.
+    pub async fn give_last_copies(&self, copies: &[DirectoryCopy]) -> Result<(), LedgerError> {
+        self.post("/v1/directory/lost", protocol::encode(&copies)).await.map(drop)
     }
 
     /// Asks for a named change. A retirement is witnessed when this returns. The others are only committed, since those

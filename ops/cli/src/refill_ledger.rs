@@ -26,7 +26,11 @@ pub struct Args {
 pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     let deployment = folder.open()?;
     if settings_lost {
-        deployment.ledger()?.give_up_directory().await.context("see `tally status`")?;
+        import_fronts_copies(&deployment, |front, why| {
+            eprintln!("Doing without the settings on {front}: {why:#}");
+            Ok(())
+        })
+        .await?;
         say!(
             "The ledger goes on with the settings that it has. To list the later groups again, run `tally group add`."
         );
@@ -41,16 +45,13 @@ pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
         .flatten()
         .flat_map(|it| it.note.as_deref().into_iter().chain(it.stalled.as_deref()).chain(it.waiting_for()));
     if notes.any(|note| note.contains(ledger::AWAITS_EVERY_FRONT)) {
-        for front in nodes.iter().filter(|node| node.role == Role::Front) {
-            operator.status(front).await.with_context(|| {
-                format!(
-                    "{} may have the newest settings: start it, or do without it with --settings-lost",
-                    front.name
-                )
-            })?;
-        }
-        deployment.ledger()?.give_up_directory().await.context("see `tally status`")?;
-        say!("Every front runs, so the ledger goes on with the newest settings that they have.");
+        import_fronts_copies(&deployment, |front, why| {
+            Err(why.context(format!(
+                "{front} may have the newest settings: start it on this release, or do without it with --settings-lost"
+            )))
+        })
+        .await?;
+        say!("The ledger has every front's copy of the settings, and goes on with the newest.");
         return Ok(());
     }
     let published = statuses.iter().flatten().map(|status| status.log_size.unwrap_or(0)).min().unwrap_or(0);
@@ -79,6 +80,25 @@ pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     );
     say!("It goes on once three witnesses have cosigned no more than that: see `tally status`.");
     Ok(())
+}
+
+/// Takes the fronts' copies of release 0.1's settings to the ledger, which a front may be unable to reach. It stops if `on_missing`
+/// fails for one that gives none.
+async fn import_fronts_copies(
+    deployment: &Deployment,
+    on_missing: impl Fn(&str, anyhow::Error) -> Result<()>,
+) -> Result<()> {
+    let (mut fronts, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
+    fronts.retain(|node| node.role == Role::Front);
+    let answers = join_all(fronts.iter().map(|front| operator.directory_copies(front))).await;
+    let mut copies = Vec::new();
+    for (front, answer) in fronts.iter().zip(answers) {
+        match answer {
+            Ok(theirs) => copies.extend(theirs),
+            Err(why) => on_missing(&front.name, why)?,
+        }
+    }
+    deployment.ledger()?.give_last_copies(&copies).await.context("see `tally status`")
 }
 
 /// The checkpoint at `url` or else at the first front, and its entries from number `from` on.

@@ -44,15 +44,22 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
     let served = phones.clone();
-    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, move || {
-        spares
-            .problem()
-            .into_iter()
-            .chain(settings.problem().map(str::to_owned))
-            .chain(sign_in.provider().err().map(|why| why.detail))
-            .chain(crate::gateway::problem(&served))
-            .collect()
-    });
+    let status = status::router(
+        mirror,
+        spares.clone(),
+        vitals.clone(),
+        phones.gateway.keys(),
+        certificates,
+        move || {
+            spares
+                .problem()
+                .into_iter()
+                .chain(settings.problem().map(str::to_owned))
+                .chain(sign_in.provider().err().map(|why| why.detail))
+                .chain(crate::gateway::problem(&served))
+                .collect()
+        },
+    );
     let identity = config.callers.identity(config.token.plain_text());
     tokio::spawn(serve_as(status_listener, identity, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));

@@ -76,7 +76,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/refill", post(refill))
         .route("/v1/config/held", get(configuring::held))
         .route(ledger_client::REVOCATIONS_PATH, post(crate::revocations::take_order))
-        .route("/v1/directory/lost", post(directory::give_up))
+        .route("/v1/directory/lost", post(directory::take_last_copies))
         .route("/v1/backlog", get(missing_releases));
     callers
         .guard(&[Front, Aggregator, Issuer], confirmed(for_followers))

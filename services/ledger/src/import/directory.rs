@@ -1,7 +1,7 @@
 //! Finding the old ledger's directory: the groups, weights, API tokens and schema that it kept beside its log.
 //!
 //! An old folder has it, if that folder reaches the end of the log. Otherwise fronts have copies, which they give to any
-//! proposer. Nothing here says how many fronts there are, so the import then waits for the operator's word.
+//! proposer. Nothing here says how many fronts there are, so the import then waits for the operator, who brings every front's.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +14,7 @@ use axum::{
 use configuration::v0_1::{Directory, DirectoryCopy};
 use futures_util::future::join_all;
 use protocol::{decode, encode};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::sleep;
 use transport::{Party, Problem, read_body};
 
@@ -31,8 +31,8 @@ const WAITING: &str = "no replica's disk has the latest groups, API tokens and s
                        without them";
 /// What the ledger waits for once it has a copy of the settings of release 0.1 that may not be the newest.
 pub const AWAITS_EVERY_FRONT: &str = "no replica's disk has the latest groups, API tokens and schema of release 0.1, and a front \
-                                      that is down may have a newer copy than those that run: start every front on its own disk, \
-                                      and run `tally refill-ledger`";
+                                      that is down may have a newer copy than those that run: start every front on its own disk \
+                                      and on this release, and run `tally refill-ledger`";
 
 /// What a proposer has been given since it started.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,7 +54,11 @@ pub(crate) fn fronts_routes() -> Router<Arc<Node>> {
     Router::new().route("/v1/directory", get(ask_for_copies)).route("/v1/directory/copies", post(take_copy))
 }
 
-pub(crate) async fn give_up(node: Shared) -> Result<(), Problem> {
+/// The operator's word comes with the fronts' copies, so that whoever hears of the one has the others.
+pub(crate) async fn take_last_copies(node: Shared, body: Body) -> Result<(), Problem> {
+    for copy in read_copies::<Vec<DirectoryCopy>>(body).await? {
+        merge(&node, Party::Operator, copy)?;
+    }
     let is_waiting = matches!(node.standing().obstacle, Some(Obstacle::Waiting(why)) if [WAITING, AWAITS_EVERY_FRONT].contains(&&*why));
     node.imported.given.send_modify(|given| given.is_all |= is_waiting);
     let not_waiting =
@@ -109,9 +113,16 @@ async fn ask_for_copies(node: Shared) -> Problem {
 }
 
 async fn take_copy(node: Shared, Extension(caller): Extension<Party>, body: Body) -> Result<(), Problem> {
-    let copy = decode::<DirectoryCopy>(&read_body(body, MAX_COPY_BYTES, BODY_TIMEOUT).await?);
-    let copy =
-        copy.map_err(|why| Problem::bad_request("malformed", why))?.verified(node.config.peer_seed.bytes());
+    merge(&node, caller, read_copies(body).await?)
+}
+
+async fn read_copies<T: Serialize + DeserializeOwned>(body: Body) -> Result<T, Problem> {
+    decode(&read_body(body, MAX_COPY_BYTES, BODY_TIMEOUT).await?)
+        .map_err(|why| Problem::bad_request("malformed", why))
+}
+
+fn merge(node: &Node, caller: Party, copy: DirectoryCopy) -> Result<(), Problem> {
+    let copy = copy.verified(node.config.peer_seed.bytes());
     let copy =
         copy.ok_or_else(|| caller.may_not("give back a directory that did not come from this ledger"))?;
     node.imported.given.send_modify(|given| given.copies.get_or_insert_default().amend(copy));

@@ -93,20 +93,44 @@ fn rs3_a_fronts_old_copy_is_not_imported_while_a_newer_one_may_come() {
     });
 }
 
+/// Has the front dial the ledger in vain while `work` runs, and then demands the token that only its disk knew.
+fn assert_its_token_is_kept_though_the_front_is_cut_off(
+    old: &Fixture,
+    cluster: &Cluster,
+    work: impl FnOnce(),
+) {
+    let moves = old.site.deployment().machine("front-1").path().join(transport::MOVES_FILE);
+    let ledgers = cluster.with_role(Role::Ledger).map(|it| it.node().address(deployment::Service::Main));
+    fs::write(&moves, String::from_iter(ledgers.map(|it| format!("{it} 127.0.0.1:1\n")))).unwrap();
+    work();
+    let config: Configuration = serde_json::from_value(old.json("config show")).unwrap();
+    assert!(config.document.tokens.contains_key(&Hash::of(old.token("kept").as_bytes())), "it is dropped");
+    fs::write(&moves, "").unwrap();
+    eventually(|| old.site.run(&format!("schema show --token {}", old.token("kept"))));
+}
+
 #[test]
-fn known_issue_nd71_the_newer_copy_of_a_front_that_is_cut_off_from_the_ledger_is_ignored() {
+fn nd71_the_newer_copy_of_a_front_that_is_cut_off_from_the_ledger_is_imported() {
     with_fixture(|old| {
         let cluster = after_an_old_copy(old);
-        let moves = old.site.deployment().machine("front-1").path().join(transport::MOVES_FILE);
-        let ledgers = cluster.with_role(Role::Ledger).map(|it| it.node().address(deployment::Service::Main));
-        fs::write(&moves, String::from_iter(ledgers.map(|it| format!("{it} 127.0.0.1:1\n")))).unwrap();
-        start_the_fronts_and_go_on(old, &cluster);
-        old.json("config show");
-        fs::write(&moves, "").unwrap();
-        // This test runs itself again, so it asserts the wrong outcome in place of `should_panic`.
-        eventually(|| match old.site.run(&format!("schema show --token {}", old.token("kept"))) {
-            Err(said) if said.contains("does not know that token") => Ok(()),
-            said => Err(format!("{said:?}")),
+        assert_its_token_is_kept_though_the_front_is_cut_off(old, &cluster, || {
+            start_the_fronts_and_go_on(old, &cluster);
+        });
+    });
+}
+
+#[test]
+fn nd71_settings_that_are_said_to_be_lost_are_still_taken_from_a_front_that_answers() {
+    with_fixture(|old| {
+        let cluster = lose_the_ledgers_disks(old);
+        assert_its_token_is_kept_though_the_front_is_cut_off(old, &cluster, || {
+            cluster.process("front-1").unwrap().start().unwrap();
+            until_status_blames(&old.site, &["tally refill-ledger --settings-lost"]);
+            let front = old.site.node("front-1");
+            let operator = deployment::Operator::new(&old.site.deployment()).unwrap();
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            eventually(|| runtime.block_on(operator.status(&front)).map_err(|why| why.to_string()));
+            eventually(|| old.site.run("refill-ledger --settings-lost"));
         });
     });
 }
