@@ -23,8 +23,6 @@ That alone left the test failing. The holder also trusted a confirmation for thr
 
 **Test.** `lg2_*` in the ledger's `cluster`, which was the expected failure. **Cost.** One more connection to a silent keeper. A witness still has five seconds to cosign, and the operator's round five, so round trips of about that long still stop them.
 
-## What is left
-That limit was wrong. An independent test of `c0738741` put two witnesses 2.3 s and 3 s away, and `tally build publish` failed six times of six (ND72). At 1.5 s it took 23 s. At 3 s a revocation took effect and was not logged, and witnessed time stood for 53 s after the leader died.
-By reading, a command's five seconds must cover the commit that is under way and its own. `lg2_*` retries, where the expected failure had demanded one append in 25 s, and so passes. `known_issue_nd72_`, in `commands`, demands that the command work at once.
+That limit was wrong, and [commands still failed](bug-nd72-far-keepers-failed-commands.md).
 
 Beside it, `kd26_` shows that the ledger connects and logs with all its witnesses 700 ms away. KD26's check-ins were not played again.

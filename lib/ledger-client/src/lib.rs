@@ -25,7 +25,7 @@
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
 //! | `POST /v1/directory/copies` | The body is a front's [copy](configuration::v0_1::DirectoryCopy) of release 0.1's settings, for the import |
-//! | `POST /v1/directory/lost` | The operator's word that the import is to go on without any more of those |
+//! | `POST /v1/directory/lost` | From the operator: a list of those, with which the import is to go on |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
@@ -55,10 +55,12 @@ pub use crate::{
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
-/// How long a replica waits for appended entries to be witnessed before it says 503.
+/// How long a replica waits for appended entries to be witnessed before it says 503, unless its keepers are far away.
 pub const APPEND_WAIT: Duration = Duration::from_secs(2);
 /// How long a replica waits for a round at the keepers before it says 503.
 pub const ROUND_WAIT: Duration = Duration::from_secs(5);
+/// The longest that either wait grows while the keepers answer, but are far away.
+pub const LONGEST_ROUND_WAIT: Duration = Duration::from_secs(15);
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
 /// The largest file of a model that phones in the field download.
@@ -134,7 +136,7 @@ impl Ledger {
         )
     }
 
-    /// For the operator's token. His appends follow a round at the keepers, so they are given longer.
+    /// For the operator's token. His requests follow a round at the keepers, so they are given longer.
     pub fn for_operator(self) -> Self {
         Self(self.0, Caller::Operator)
     }
@@ -197,10 +199,10 @@ impl Ledger {
     /// Stores `blob` for good, and returns its name.
     pub async fn put_blob(&self, shelf: Visibility, blob: Bytes) -> Result<Hash, LedgerError> {
         let timeout = APPEND_WAIT + MARGIN + Duration::from_secs((blob.len() / BLOB_BYTES_PER_SECOND) as u64);
-        self.0
-            .call(Method::PUT, &format!("/v1/blobs/{}", shelf.name()), blob.clone(), timeout)
-            .await?
-            .ok()?;
+        // A public one is first charged to a quota, at the keepers.
+        let longest = timeout + if shelf == Visibility::Public { LONGEST_ROUND_WAIT } else { Duration::ZERO };
+        let path = format!("/v1/blobs/{}", shelf.name());
+        self.0.call_patiently(Method::PUT, &path, blob.clone(), timeout, longest).await?.ok()?;
         Ok(Hash::of(&blob))
     }
 
@@ -290,6 +292,7 @@ impl Ledger {
     /// For a request that a replica answers only after a round at the keepers, or several if it changes anything.
     async fn confirmed(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {
         let (usual, rounds) = if method == Method::GET { (MARGIN, 2) } else { (APPEND_WAIT + MARGIN, 5) };
+        let rounds = rounds + if matches!(self.1, Caller::Operator) { 2 } else { 0 };
         Ok(self
             .0
             .call_patiently(method, path, body.into(), usual, usual + rounds * ROUND_WAIT)

@@ -1,21 +1,25 @@
 //! Where a witness or a keeper is called.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use tlog::MAX_NOTE_BYTES;
+use tokio::sync::watch;
 use transport::{Bytes, CallError, Client, Method, Response};
 
 use crate::{Error, bad_answer};
 
 /// For each request. It covers one synced write on a slow disk.
 const TIMEOUT: Duration = Duration::from_secs(5);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     client: Client,
     address: String,
     prefix: String,
+    /// How long the last request took, or zero if it failed.
+    round_trip: watch::Sender<Duration>,
 }
 
 impl Endpoint {
@@ -26,6 +30,7 @@ impl Endpoint {
             client: client.with_response_limit(MAX_NOTE_BYTES),
             address: address.to_owned(),
             prefix: prefix.trim_end_matches('/').to_owned(),
+            round_trip: watch::Sender::default(),
         }
     }
 
@@ -33,8 +38,16 @@ impl Endpoint {
         Self { client: self.client.with_response_limit(bytes), ..self }
     }
 
+    /// A far server is given three round trips, which allows for a new connection.
+    pub fn timeout(&self) -> Duration {
+        (3 * *self.round_trip.borrow()).clamp(TIMEOUT, LONGEST_TIMEOUT)
+    }
+
     pub async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Response, CallError> {
-        self.client.call(method, &self.address, &format!("{}/{path}", self.prefix), body, TIMEOUT).await
+        let (asked, path) = (Instant::now(), format!("{}/{path}", self.prefix));
+        let answer = self.client.call(method, &self.address, &path, body, self.timeout()).await;
+        self.round_trip.send_replace(if answer.is_ok() { asked.elapsed() } else { Duration::ZERO });
+        answer
     }
 
     pub async fn json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

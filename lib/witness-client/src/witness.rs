@@ -114,6 +114,11 @@ impl Witness {
         }
     }
 
+    /// How long its next request will be given. That is longer for a far witness.
+    pub fn timeout(&self) -> Duration {
+        self.endpoint.timeout()
+    }
+
     /// How it has answered lately.
     pub fn heard(&self) -> Heard {
         self.heard.borrow().clone()

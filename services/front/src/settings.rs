@@ -135,6 +135,11 @@ impl Settings {
         self.held.borrow().confirmed.map(|(began, _)| began)
     }
 
+    /// How long the ledger took to confirm it.
+    pub fn confirmation_took(&self) -> Duration {
+        self.held.borrow().confirmed.map_or(Duration::ZERO, |(began, ended)| ended - began)
+    }
+
     /// Looks at whom this front heeds, if that is known.
     pub fn access<T>(&self, look: impl FnOnce(&Access) -> T) -> Option<T> {
         self.current().document.access(self.old_file.powers.as_ref().map(|it| &*it.node)).map(look)

@@ -12,7 +12,7 @@ use axum::{
 };
 use bytes::Bytes;
 use configuration::{Change, Configuration, Swap, from_wire, to_wire, v0_1::Directory};
-use ledger_client::{APPEND_WAIT, Reading};
+use ledger_client::Reading;
 use protocol::{Entry, Hash, encode};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -104,8 +104,9 @@ async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
     if node.read(|state| state.config.current().version == previous).map_err(unavailable)? {
         // Commit point.
         node.propose(Command::Swap { previous, entries }).await.map_err(unavailable)?;
+    } else {
+        confirmed(node).await?;
     }
-    confirmed(node).await?;
     node.read(|state| state.config.took_effect(&version)).map_err(unavailable)
 }
 
@@ -179,7 +180,8 @@ pub(crate) async fn confirmed(node: &Node) -> Result<Configuration, Problem> {
 async fn until_witnessed(node: &Node) -> Result<(), Problem> {
     let head = node.read(State::checkpoint).map_err(unavailable)?;
     let covered = node.wait_for(|state| (state.published_size() >= head.size).then(|| state.holds(&head)));
-    let is_witnessed = timeout(APPEND_WAIT, covered).await.unwrap_or(Ok(false)).map_err(unavailable)?;
+    let is_witnessed =
+        timeout(node.witnessing_wait(), covered).await.unwrap_or(Ok(false)).map_err(unavailable)?;
     is_witnessed.then_some(()).ok_or_else(not_witnessed)
 }
 

@@ -38,9 +38,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
 const RENEW_STALE_EVERY: Duration = Duration::from_secs(5);
 /// How often, between rounds, the witnesses are asked whether they are there.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
-/// How long a round waits for a quorum.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
-/// How much longer it waits for a better one, if there is something wrong with the first one's clocks.
+/// How much longer a round waits for a better quorum, if there is something wrong with the first one's clocks.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
 /// The pause after a failure. For a witness that goes on failing, it doubles up to the longest.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
@@ -231,7 +229,8 @@ impl Cosigning {
             let (clock, agreed) = clocks(node);
             Reference { last_witnessed, clock, agreed, reckoned, credible }.choose(answers, need)
         };
-        if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
+        let patience = self.witnesses.iter().map(Witness::timeout).max().unwrap_or_default();
+        if !wait_for_answers(&mut answers, need, patience).await {
             return Err(self.no_quorum(round));
         }
         let mut choice = choose();

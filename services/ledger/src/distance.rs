@@ -21,6 +21,8 @@ const PATH: &str = "/distance";
 const SLOW: Duration = Duration::from_millis(500);
 /// How many times quicker a peer must be.
 const FACTOR: u32 = 4;
+/// With keepers that are further away than this, taking over is slow for any proposer.
+const NEAR: Duration = Duration::from_secs(1);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,6 +41,12 @@ pub(crate) async fn give_way_while_far(node: &Node) -> Infallible {
             None => duty.done(),
         }
     }
+}
+
+/// Whether any peer reaches a quorum of the keepers quickly.
+pub(crate) async fn is_any_peer_near(node: &Node) -> bool {
+    let asked = node.heard_peers().into_iter().map(|peer| peer.ask::<Option<Duration>>(PATH, &(), NEAR));
+    FuturesUnordered::from_iter(asked).any(|answer| ready(matches!(answer, Ok(Some(_))))).await
 }
 
 async fn nearer_peer(node: &Node) -> Option<String> {

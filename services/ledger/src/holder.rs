@@ -61,6 +61,7 @@ impl Holder {
         log.machine.begin_with(draft.chain.clone());
         let mut holder = Self { log, head, proposed: Head::default(), draft };
         holder.propose_head();
+        holder.charge(node).await?;
         holder.commit(node).await.map(|()| holder)
     }
 
@@ -70,9 +71,7 @@ impl Holder {
         node.queue.send_replace(Some(sender));
         async move {
             loop {
-                // Far keepers take as long over the next confirmation as over the last.
-                let delay = (2 * node.last_commit_took.borrow().saturating_sub(CONFIRM_EVERY)).min(MAX_DELAY);
-                node.elect(|election, now| election.confirm(self.log.machine.ballot().number, now + delay));
+                self.note_confirmation(node);
                 node.keeper_problems.send_replace(problems(node, &self.log));
                 let waiting = self.wait(&mut queue).await.into_iter().filter(|it| !it.reply.is_closed());
                 let judge =
@@ -83,14 +82,21 @@ impl Holder {
                 if crate::turns::must_show_life(node) {
                     self.propose_head();
                 }
-                let began = Instant::now();
+                if self.charge(node).await? {
+                    self.note_confirmation(node);
+                }
                 self.commit(node).await?;
-                node.last_commit_took.send_replace(began.elapsed());
                 for (is_accepted, reply) in verdicts {
                     _ = reply.send(Outcome::new(is_accepted, &self.draft));
                 }
             }
         }
+    }
+
+    fn note_confirmation(&self, node: &Node) {
+        // Far keepers take as long over the next confirmation as over the last.
+        let delay = (2 * node.last_commit_took.borrow().saturating_sub(CONFIRM_EVERY)).min(MAX_DELAY);
+        node.elect(|election, now| election.confirm(self.log.machine.ballot().number, now + delay));
     }
 
     /// The next proposals, or none after a while. Keepers that lag catch up meanwhile.
@@ -112,16 +118,21 @@ impl Holder {
         self.head.machine.append(self.proposed.to_bytes()).expect("a head is short");
     }
 
-    /// Commits the draft, and then brings this proposer's copy up to it.
-    async fn commit(&mut self, node: &Node) -> Result<(), Deposed> {
+    /// Proposes the draft's head, and commits it now if it charges a quota, so that no crash leaves entries that were not charged for.
+    async fn charge(&mut self, node: &Node) -> Result<bool, Deposed> {
         let is_charged = self.draft.head.quotas != self.proposed.quotas;
         if self.draft.head != self.proposed {
             self.propose_head();
         }
         if is_charged {
-            // First, so that no crash leaves entries that were not charged for.
             with_keepers(node, &mut self.head, Leader::outcome).await?;
         }
+        Ok(is_charged)
+    }
+
+    /// Commits the draft, once it is [charged](Self::charge), and then brings this proposer's copy up to it.
+    async fn commit(&mut self, node: &Node) -> Result<(), Deposed> {
+        let began = Instant::now();
         for entry in self.draft.chain.entries(self.log.machine.end().length) {
             self.log.machine.append(entry.clone()).expect("the log's entries are shorter than a register's");
         }
@@ -130,6 +141,7 @@ impl Holder {
             with_keepers(node, &mut self.log, Leader::outcome),
             with_keepers(node, &mut self.head, Leader::outcome)
         )?;
+        node.last_commit_took.send_replace(began.elapsed());
         let is_same =
             |copy: &State| copy.checkpoint() == self.draft.checkpoint() && copy.head == self.draft.head;
         let is_shown = node.read_copy(is_same) || node.change_copy(|copy| copy.catch_up_with(&self.draft));

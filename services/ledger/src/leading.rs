@@ -32,6 +32,9 @@ use crate::{
 /// While entries are missing. Whoever has them may come up at any moment.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// Far keepers make a takeover last so long. To pass the lead to a peer that is no nearer would only begin it again.
+const LONGEST_TAKEOVER: Duration = Duration::from_secs(60);
+
 pub(crate) struct Leading {
     pub cosigning: Cosigning,
     pub keepers: Keepers,
@@ -206,15 +209,24 @@ impl Leading {
     /// would send the lead in search of a proposer that shares their error.
     async fn give_way_while_cut_off(&self, node: &Node) -> Infallible {
         let (mut duty, mut logged) = (node.duty("reach a quorum of witnesses"), Complaints::default());
+        let mut unobstructed_at = Instant::now();
         loop {
             sleep(LOOK_AGAIN_AFTER).await;
-            let stall = node.stalled.borrow().clone();
-            match (node.standing().obstacle, stall) {
+            let (obstacle, stall) = (node.standing().obstacle, node.stalled.borrow().clone());
+            if obstacle.is_none() {
+                unobstructed_at = Instant::now();
+            }
+            match (obstacle, stall) {
                 (Some(obstacle), _) => {
                     if logged.is_due(&obstacle.to_string(), Instant::now()) {
                         tracing::warn!("{obstacle}");
                     }
-                    duty.failed("it commits nothing");
+                    if matches!(obstacle, Obstacle::Refusing(_))
+                        || unobstructed_at.elapsed() >= LONGEST_TAKEOVER
+                        || crate::distance::is_any_peer_near(node).await
+                    {
+                        duty.failed("it commits nothing");
+                    }
                 }
                 (None, Some(stall)) if self.cosigning.is_shunned().await => duty.failed(stall),
                 _ => duty.done(),

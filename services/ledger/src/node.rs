@@ -65,6 +65,8 @@ pub(crate) struct Node {
     pub keepers: register::Keepers,
     /// While it holds the registers.
     pub last_commit_took: watch::Sender<Duration>,
+    /// How long the holder took over the last command from this proposer, or question.
+    pub last_command_took: watch::Sender<Duration>,
     /// Held while a named change to the configuration is made.
     pub changing: Arc<tokio::sync::Mutex<()>>,
     /// While this proposer leads: what keeps its checkpoints from being witnessed.
@@ -201,6 +203,7 @@ impl Node {
             seats: config.seats()?,
             keepers: leading.keepers.clone(),
             last_commit_took: watch::Sender::default(),
+            last_command_took: watch::Sender::default(),
             changing: Arc::default(),
             key_failures: watch::Sender::default(),
             keeper_problems: watch::Sender::default(),

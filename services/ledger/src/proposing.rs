@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, extract, routing::post};
+use ledger_client::{APPEND_WAIT, LONGEST_ROUND_WAIT, ROUND_WAIT};
 use protocol::encode;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 use tokio::{
     sync::oneshot,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use transport::Problem;
 
@@ -20,7 +21,6 @@ use crate::{
 };
 
 const PATH: &str = "/commands";
-const PATIENCE: Duration = ledger_client::ROUND_WAIT;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// A command for the holder, or only the question whether it still is that.
@@ -59,12 +59,23 @@ impl Node {
     /// Has `command` judged by [`State::accept`] after all that is committed, and returns the verdict once its effect is
     /// committed and can be read here. After an error it may still take effect.
     pub async fn propose(&self, command: Command) -> Result<bool, Unavailable> {
-        self.submit(Some(command)).await
+        self.submit(Some(command), ROUND_WAIT).await
+    }
+
+    /// As [`propose`](Self::propose), for a caller that must hear within [`APPEND_WAIT`] if there is no holder.
+    pub async fn propose_entries(&self, command: Command) -> Result<bool, Unavailable> {
+        self.submit(Some(command), APPEND_WAIT).await
+    }
+
+    /// How long to wait for committed entries to be witnessed. Their cosigning and the commit of its checkpoint may each wait for
+    /// one that is under way, so far keepers take up to four times as long as over a command.
+    pub fn witnessing_wait(&self) -> Duration {
+        (4 * *self.last_command_took.borrow()).clamp(APPEND_WAIT, LONGEST_ROUND_WAIT)
     }
 
     /// Waits until all that was committed before this call can be read here.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
-        self.submit(None).await.map(drop)
+        self.submit(None, ROUND_WAIT).await.map(drop)
     }
 
     /// `None` unless this proposer holds the registers, and still does after the commit.
@@ -74,7 +85,8 @@ impl Node {
         outcome.await.ok()
     }
 
-    async fn submit(&self, command: Option<Command>) -> Result<bool, Unavailable> {
+    /// It gives up after `patience`, unless the keepers go on confirming a holder. They are then only far away.
+    async fn submit(&self, command: Option<Command>, patience: Duration) -> Result<bool, Unavailable> {
         let mut standings = self.standings();
         let insist = async {
             loop {
@@ -86,25 +98,36 @@ impl Node {
                     _ = standings.changed().await;
                     continue;
                 };
+                let sent = Instant::now();
                 let outcome = tokio::select! {
                     outcome = self.send_to(holder, &command) => outcome,
                     () = async { _ = standings.wait_for(|now| now.leader != leader).await } => continue,
                 };
                 match outcome {
                     Some(it) => {
+                        self.last_command_took.send_replace(sent.elapsed());
                         return self.wait_for(|state| it.shows_in(state).then_some(it.is_accepted)).await;
                     }
                     None => sleep(RETRY_AFTER).await,
                 }
             }
         };
-        let why_not = |_| self.standing().obstacle.map_or(Unavailable::NoHolder, Unavailable::Obstructed);
-        timeout(PATIENCE, insist).await.map_err(why_not)?
+        let until_unheld = async {
+            sleep(patience).await;
+            _ = self.standings().wait_for(|it| it.ballot.is_none()).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = insist => outcome,
+            _ = timeout(LONGEST_ROUND_WAIT, until_unheld) => {
+                Err(self.standing().obstacle.map_or(Unavailable::NoHolder, Unavailable::Obstructed))
+            }
+        }
     }
 
     async fn send_to(&self, holder: usize, command: &Option<Command>) -> Option<Outcome> {
         match self.peers.iter().find(|peer| peer.rank == holder) {
-            Some(peer) => peer.ask(PATH, command, PATIENCE).await.ok()?,
+            Some(peer) => peer.ask(PATH, command, LONGEST_ROUND_WAIT).await.ok()?,
             None => self.queue_here(command.clone()).await,
         }
     }

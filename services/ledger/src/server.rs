@@ -15,7 +15,7 @@ use axum::{
     routing::{get, post, put},
 };
 use bytes::Bytes;
-use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, FOLLOW_WAIT, MAX_BLOB_BYTES, Visibility};
+use ledger_client::{BLOB_SIZE_HEADER, FOLLOW_WAIT, MAX_BLOB_BYTES, Visibility};
 use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use tlog::Hash;
 use tokio::{task::spawn_blocking, time::timeout};
@@ -176,13 +176,13 @@ async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Pro
             return Ok(true);
         }
         // Commit point. Whatever happens next, some leader will have the entries witnessed.
-        let taken = node.propose(command).await?;
-        if taken {
-            node.wait_for(|state| all_witnessed(state).then_some(())).await?;
+        if !node.propose_entries(command).await? {
+            return Ok(false);
         }
-        Ok(taken)
+        let witnessed = node.wait_for(|state| all_witnessed(state).then_some(true));
+        timeout(node.witnessing_wait(), witnessed).await.unwrap_or(Ok(false))
     };
-    if timeout(APPEND_WAIT, commit_and_wait).await == Ok(Ok::<_, Unavailable>(true)) {
+    if commit_and_wait.await == Ok(true) {
         return Ok(());
     }
     Err(match node.standing().obstacle {

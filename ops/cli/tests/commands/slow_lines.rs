@@ -176,12 +176,15 @@ fn a_token_is_revoked_though_two_witnesses_are_over_a_second_away() {
 }
 
 #[test]
-#[ignore = "a known issue, which takes two minutes to show"]
-#[should_panic(expected = "tally build publish")]
-fn known_issue_nd72_a_build_is_published_though_two_witnesses_are_three_seconds_away() {
+fn nd72_each_command_works_at_once_though_two_witnesses_are_three_seconds_away() {
     let stage = Stage::serving("");
     Line::Far(Duration::from_secs(3)).lay(&stage, Role::Ledger, "ledger.toml", &["witness-1", "witness-2"]);
     stage.skip_hours(1);
     fs::write(stage.site.path("build"), "another build").unwrap();
     stage.site.ok("build publish build --commit two");
+    stage.site.ok("token revoke reader");
+    for replica in stage.cluster.with_role(Role::Ledger) {
+        let log = fs::read_to_string(replica.log_path()).unwrap();
+        assert!(!log.contains("it commits nothing"), "a takeover was cut short:\n{log}");
+    }
 }

@@ -17,13 +17,8 @@ use tokio::{
 use transport::{Problem, StatusCode, read_body};
 
 use super::{
-    BODY_TIMEOUT, Shared,
-    auth::Caller,
-    compute, ledger_down,
-    measuring::Measuring,
-    parse_document,
-    publish::{LOG_TIMEOUT, not_witnessed},
-    turns::Turns,
+    BODY_TIMEOUT, Shared, auth::Caller, compute, ledger_down, measuring::Measuring, parse_document,
+    publish::not_witnessed, turns::Turns,
 };
 use crate::{
     api::{JobReport, looks_like_id, move_long_lists_out},
@@ -146,7 +141,7 @@ async fn append(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<J
         tracing::info!(id, name, token, "created a job");
         shared.describe(&job.id().to_string())
     };
-    timeout(LOG_TIMEOUT, logging).await.unwrap_or_else(|_| {
+    timeout(shared.log_timeout(), logging).await.unwrap_or_else(|_| {
         tracing::warn!(id, name, token, "a job is not witnessed yet, and may still be logged");
         Err(obstacle)
     })

@@ -17,7 +17,9 @@ use super::{ASKING, BODY_TIMEOUT, Shared, ledger_down, read_document};
 use crate::api::{NewBuild, Published, Stored};
 
 /// Long enough to outlast an election in the ledger.
-pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(20);
+const LOG_TIMEOUT: Duration = Duration::from_secs(20);
+/// Less than a caller waits.
+const LONGEST_LOG_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Anyone can send an endorsement again, and each that is not logged yet costs a connection to the ledger.
 static ENDORSING: Semaphore = Semaphore::const_new(4);
@@ -90,6 +92,11 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
 }
 
 impl Shared {
+    /// How long to wait for the ledger. With far keepers, a write takes several times as long as a read.
+    pub(super) fn log_timeout(&self) -> Duration {
+        (10 * self.groups.settings.confirmation_took()).clamp(LOG_TIMEOUT, LONGEST_LOG_TIMEOUT)
+    }
+
     /// Waits until this front knows all that the ledger had acknowledged, through any front, before the call. Without it, a
     /// change would be worked out from a log and a configuration that may be of any age.
     pub(super) async fn catch_up(&self) -> Result<(), Problem> {
@@ -116,7 +123,7 @@ impl Shared {
                 changed.await;
             }
         };
-        timeout(LOG_TIMEOUT, catching_up).await.or(Err(obstacle))
+        timeout(self.log_timeout(), catching_up).await.or(Err(obstacle))
     }
 
     async fn require_unretired(&self, id: &Hash, what: &str) -> Result<(), Problem> {
@@ -167,7 +174,7 @@ impl Shared {
                 }
             }
         };
-        timeout(LOG_TIMEOUT, logging).await.map_err(|_| obstacle)?
+        timeout(self.log_timeout(), logging).await.map_err(|_| obstacle)?
     }
 }
 

@@ -75,7 +75,9 @@ async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_thre
     let (cluster, delay) = with_one_proposer().await;
     delay.send_replace(Duration::from_secs(3));
     let operator = cluster.ledger().for_operator();
-    eventually("an append", async || operator.append(&entries([1])).await.ok()).await;
+    // Until the ledger has measured its lines, far keepers look like silent ones. From then on, one try must do.
+    eventually("a confirmed repeat", async || operator.append(&entries([0])).await.ok()).await;
+    operator.append(&entries([1])).await.unwrap();
 }
 
 #[tokio::test]
