@@ -43,8 +43,7 @@ The ledger [dates a lost seal](bug-rc11-a-fast-clock-dates-a-lost-seal.md) by a 
 
 **Tests.** `receipts::rc8_*` in `nodes` failed before. Four `stories::rc8_*` in `model-check` give the shortest orders of steps for the two rules, and its random schedules run this code. The exhaustive searches leave clearing out: with it, one had not ended after nine minutes and 3 GB.
 
-About 8,300 of the larger set of schedules were played, and none lost a batch that is promised. Seeds 6639 and 9413 fail, which ends their threads: a sealer that was told to do without a dead store is still at work three seconds later.
-Both finish within nine more. Whether this change slowed them, or only drew other schedules, was not traced.
+About 8,300 of the larger set of schedules were played, and none lost a batch that is promised. Seeds 6639 and 9413 failed, [by a mistake of the model's](bug-mc1-the-model-timed-a-sealers-copying.md).
 
 **Cost.** One more round trip to two keepers, for each writer and each restart. Keepers of earlier releases clear nobody.
 

@@ -33,6 +33,14 @@ fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
     play(0..120);
 }
 
+/// Each leaves a sealer over fifty batches that only one live store has.
+#[test]
+fn a_sealer_with_many_batches_to_copy_never_pauses_and_finishes() {
+    for seed in [6639, 9413] {
+        assert!(World::play(seed).counts.contains_key("ticks of long copying"), "seed {seed} is too easy");
+    }
+}
+
 #[test]
 #[ignore = "it takes minutes: run `make model-check`"]
 fn larger_numbers_of_schedules() {
@@ -44,10 +52,7 @@ fn larger_numbers_of_schedules() {
 fn play(seeds: Range<u64>) {
     let mut totals = BTreeMap::new();
     for seed in seeds.clone() {
-        let mut world = World::new(seed);
-        world.run(FAULTS_LAST, true);
-        world.recover();
-        world.judge();
+        let world = World::play(seed);
         world.counts.iter().for_each(|(what, count)| *totals.entry(*what).or_insert(0) += count);
     }
     println!("seeds {seeds:?}: {totals:?}");
@@ -109,10 +114,20 @@ struct World {
     /// Those that reached the ledger before their segment's first slot was finished.
     marks: Vec<Vote>,
     finished: Vec<Contents>,
+    /// When a sealer last gave a store a batch that it lacked.
+    last_copied: Time,
     counts: BTreeMap<&'static str, u64>,
 }
 
 impl World {
+    fn play(seed: u64) -> Self {
+        let mut world = Self::new(seed);
+        world.run(FAULTS_LAST, true);
+        world.recover();
+        world.judge();
+        world
+    }
+
     fn new(seed: u64) -> Self {
         let nodes = if seed % 5 == 4 { 5 } else { 3 };
         let kinds = [Forgetting::KeepersAndFewStores, Forgetting::StoresAndOneKeeperAtATime, Forgetting::All];
@@ -143,6 +158,7 @@ impl World {
             saved: BTreeMap::new(),
             marks: Vec::new(),
             finished: Vec::new(),
+            last_copied: 0,
             counts: BTreeMap::new(),
         };
         (0..nodes).for_each(|node| world.start(node));
@@ -183,6 +199,11 @@ impl World {
             self.count("excused");
             self.processes.values_mut().for_each(|it| it.writer.excuse(NodeId(dead.unwrap() as u32)));
             self.run(SILENCE, false);
+            // Copying takes three round trips a batch, and the faults decide how many there are. So it may go on, but never pause.
+            while self.ledger.finished_below() <= present && self.now < self.last_copied + PATIENCE {
+                self.count("ticks of long copying");
+                self.run(TICK, false);
+            }
         }
         assert!(self.ledger.finished_below() > present, "seed {}: a slot never finishes", self.seed);
         let has_fates = |process: &Process| process.appended.keys().all(|name| !owed.contains(name));
@@ -455,7 +476,12 @@ impl World {
                 None
             }
             (Server::Store(store), _) => {
-                matches!(request, Request::Put(.., Purpose::Copy)).then(|| self.count("copied"));
+                if let Request::Put(_, name, _, Purpose::Copy) = request {
+                    self.count("copied");
+                    if !self.stores[store].0.0.contains_key(name) {
+                        self.last_copied = self.now;
+                    }
+                }
                 Some(self.stores[store].0.serve(request))
             }
             (Server::Keeper(seat), _) => Some(ask_keeper(&mut self.keepers[seat].0, request)),
