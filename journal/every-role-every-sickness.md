@@ -24,7 +24,7 @@ Check-ins went on in every case. The status did not do as well.
 ## What it does not show
 - An old release runs on today's files, and so stops or is refused at once. `make upgrade-test` mixes releases that work.
 - Lone keepers are tried only with nodes.
-- While the first front is frozen, a command waits a minute for it before it goes to the second. To ask both would repeat long exports and uploads, so that was left.
+- While the first front was frozen, a command waited a minute for it. [That was mended later](bug-fr1-a-command-waited-out-a-frozen-front.md).
 
 ## Outages on nodes
 `make outages` now plays its faults on nodes too. Two causes were not named first there. With two witnesses down, the status began with the nodes that waited for them. A node's full disk came last, since a node does not exit as a replica does. Both now come first.

@@ -39,6 +39,27 @@ impl Replicas {
         &self.addresses
     }
 
+    /// Prefers the next address for as long as the preferred one gives no answer of any kind to a `HEAD` of `path` within `patience`.
+    /// That spares a call whose timeout must be long, and which is too dear to make twice, the wait for a frozen server.
+    pub async fn pass_over_silent(&self, path: &str, patience: Duration) {
+        for _ in 1..self.addresses.len() {
+            let index = self.preferred.load(Relaxed);
+            if self
+                .client
+                .call(Method::HEAD, &self.addresses[index], path, Bytes::new(), patience)
+                .await
+                .is_ok()
+            {
+                return;
+            }
+            self.pass_over(index);
+        }
+    }
+
+    fn pass_over(&self, index: usize) {
+        _ = self.preferred.compare_exchange(index, (index + 1) % self.addresses.len(), Relaxed, Relaxed);
+    }
+
     /// Tries the address that last worked, and moves on until one gives an answer that [holds for all](Response::holds_for_all),
     /// at most once round. Each try has the whole `timeout`. If none does, a 503 is returned first, since a later try may
     /// succeed there, and any other refusal in preference to an error, because it says why.
@@ -93,9 +114,7 @@ impl Replicas {
                 }
             }
             // Noted at once, so that other calls gain by it even if this one is dropped.
-            turn.inspect(|turn| {
-                _ = self.preferred.compare_exchange(*turn, (turn + 1) % count, Relaxed, Relaxed)
-            });
+            turn.inspect(|turn| self.pass_over(*turn));
         }
     }
 }

@@ -128,3 +128,13 @@ fn a_relay_that_stops_finishes_a_download_that_outlasts_its_last_request() {
         })
     });
 }
+
+/// The client would wait for the first front for far longer than this test does.
+#[test]
+fn a_command_does_not_wait_out_a_frozen_first_front() {
+    let stage = Stage::serving("--fronts 2");
+    stage.cluster.process("front-1").unwrap().pause();
+    let api = stage.site.deployment().api(front::api::Role::Reader).unwrap().with_timeout(10 * PATIENCE);
+    let jobs = stage.runtime.block_on(async { tokio::time::timeout(PATIENCE, api.jobs()).await });
+    jobs.expect("it waits for the frozen front").unwrap();
+}

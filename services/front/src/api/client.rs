@@ -8,6 +8,7 @@ use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, decode, encode};
 use query::Schema;
 use rustls::ClientConfig;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::OnceCell;
 use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode};
 
 use super::{
@@ -17,6 +18,8 @@ use super::{
 
 /// Longer than a front waits for the ledger, so that its reason arrives.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// A front that cannot answer the simplest request in this time is tried last.
+const SILENCE: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 
 /// A client of any of a deployment's fronts. It moves to the next when one is down.
@@ -24,6 +27,8 @@ const MAX_ANSWER_BYTES: usize = 1 << 30;
 pub struct Client {
     fronts: Replicas,
     timeout: Duration,
+    /// Set once silent fronts have been passed over, before the first call.
+    has_chosen: Arc<OnceCell<()>>,
 }
 
 /// Why a call failed.
@@ -68,12 +73,13 @@ impl Client {
     /// A client of the fronts at these `host:port` addresses. See [`platform::tls_client`].
     pub fn new(fronts: Vec<String>, tls: Arc<ClientConfig>, token: BearerToken) -> Self {
         let client = transport::Client::tls(tls).with_token(token).with_response_limit(MAX_ANSWER_BYTES);
-        Self { fronts: Replicas::new(client, fronts), timeout: TIMEOUT }
+        Self { fronts: Replicas::new(client, fronts), timeout: TIMEOUT, has_chosen: Arc::default() }
     }
 
     /// The same with no token, for the requests that need none.
     pub fn anonymous(fronts: Vec<String>, tls: Arc<ClientConfig>) -> Self {
-        Self { fronts: Replicas::new(transport::Client::tls(tls), fronts), timeout: TIMEOUT }
+        let fronts = Replicas::new(transport::Client::tls(tls), fronts);
+        Self { fronts, timeout: TIMEOUT, has_chosen: Arc::default() }
     }
 
     /// Gives each front this long to answer, in place of a minute.
@@ -257,6 +263,9 @@ impl Client {
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, Error> {
+        if self.timeout > SILENCE {
+            self.has_chosen.get_or_init(|| self.fronts.pass_over_silent("/api/openapi.yaml", SILENCE)).await;
+        }
         let answer = self.fronts.call(method, path, body, self.timeout).await?.ok();
         Ok(answer.map_err(|problem| Problem { detail: brief(&problem.detail), ..problem })?.body)
     }
