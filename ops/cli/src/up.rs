@@ -13,8 +13,6 @@ const POLL: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 /// After this, a whole cluster that is not ready is reported, and left running.
 const READY_WITHIN: Duration = Duration::from_secs(60);
-/// One machine cannot tell when the rest are ready. A role that dies this soon is taken to be set up wrongly.
-const SETTLED_AFTER: Duration = Duration::from_secs(5);
 /// Doubles while a node keeps dying. A start that outlasts the longest pause resets it.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -44,7 +42,14 @@ pub async fn run(args: Args) -> Result<()> {
                 processes.iter().for_each(|process| process.dismiss_unless_among(&nodes));
                 Ok(Vec::new())
             };
-            until_told_to_stop(&processes, settle(&processes), follow).await
+            // Nobody may be watching, and a role whose disk fails must not take the others with it. So no death is an error.
+            let announce = async {
+                for process in &processes {
+                    say!("Started {}. Its log is {}", process.node().name, process.log_path().display());
+                }
+                Ok(())
+            };
+            until_told_to_stop(&processes, announce, follow).await
         }
         None => {
             let cluster = Cluster::new(args.folder.open()?, binaries)?;
@@ -64,8 +69,8 @@ fn machine_folder(folder: &Folder, name: Option<&str>) -> Result<Option<MachineF
     }
 }
 
-/// Until `startup` is over, a death is an error: a port in use or a missing key does not heal by waiting.
-/// Afterwards `follow` dismisses the nodes that have gone, and gives those that have come.
+/// It ends if `startup` fails. After that it restarts the nodes that die,
+/// and `follow` dismisses the nodes that have gone, and gives those that have come.
 async fn until_told_to_stop<'a>(
     first: &'a [Process],
     startup: impl Future<Output = Result<()>>,
@@ -125,18 +130,6 @@ fn source_commit() -> String {
     let recorded = env::current_exe()
         .and_then(|tally| fs::read_to_string(tally.with_file_name("../share/tally/COMMIT")));
     recorded.map_or("\"$(git rev-parse HEAD)\"".into(), |commit| commit.trim().into())
-}
-
-async fn settle(processes: &[Process]) -> Result<()> {
-    let started = Instant::now();
-    for process in processes {
-        say!("Started {}. Its log is {}", process.node().name, process.log_path().display());
-    }
-    while started.elapsed() < SETTLED_AFTER {
-        processes.iter().try_for_each(Process::check_alive)?;
-        sleep(POLL).await;
-    }
-    Ok(())
 }
 
 /// Until it is dismissed.

@@ -237,15 +237,23 @@ impl Process {
 
     fn command(&self, binaries: &Binaries) -> Result<Command> {
         let (role, log_path) = (self.node.role, self.log_path());
-        fs::create_dir_all(log_path.with_file_name(""))?;
-        let log = File::options().create(true).append(true).open(&log_path);
-        let log = log.with_context(|| format!("cannot write to {}", log_path.display()))?;
+        let log = fs::create_dir_all(log_path.with_file_name(""))
+            .and_then(|()| File::options().create(true).append(true).open(&log_path));
         let mut command = Command::new(&binaries.tally);
         command.args(["run", role.name()]).arg(self.folder.config(role));
         if role == Role::Aggregator && !self.folder.own_build().exists() {
             command.arg("--aggregator").arg(&binaries.aggregator);
         }
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.stdin(Stdio::null()).process_group(0);
+        match log {
+            Ok(log) => _ = command.stdout(log.try_clone()?).stderr(log),
+            // A front or a relay serves without its disk.
+            Err(why) => eprintln!(
+                "{} logs here, since it cannot write to {}: {why}",
+                self.node.name,
+                log_path.display()
+            ),
+        }
         Ok(command)
     }
 

@@ -99,6 +99,32 @@ fn a_node_that_dies_is_started_again_and_votes_again() {
 }
 
 #[test]
+fn op80_a_role_that_cannot_start_stops_no_other_on_its_machine_and_returns_by_itself() {
+    let site = Site::empty();
+    let mut topology: Topology = read_toml(&repository("examples/topology.toml")).unwrap();
+    let hosts = Vec::from_iter(topology.machines.iter().map(|_| deployment::Loopback::reserve().unwrap()));
+    topology.machines.iter_mut().zip(&hosts).for_each(|(machine, host)| machine.address = host.address());
+    fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
+    site.ok("init --topology topology.toml");
+    let (folder, sick) = (site.deployment().machine("server-a"), site.node("server-a/aggregator"));
+    let data = folder.data(sick.role);
+    fs::create_dir_all(data.with_file_name("")).unwrap();
+    // No folder can be made where a file is.
+    [&data, &folder.path().join("logs")].into_iter().for_each(|path| fs::write(path, "").unwrap());
+
+    let mut up = site.start("up --machine server-a");
+    up.wait_for("Started server-a/aggregator again.");
+    let operator = deployment::Operator::new(&site.deployment()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let answers =
+        |node| eventually(|| runtime.block_on(operator.status(node)).map_err(|why| why.to_string()));
+    let nodes = folder.nodes().unwrap();
+    nodes.iter().filter(|node| node.role != sick.role).for_each(|node| _ = answers(node));
+    fs::remove_file(&data).unwrap();
+    answers(&sick);
+}
+
+#[test]
 fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() {
     let site = Site::empty();
     let mut topology: Topology = read_toml(&repository("examples/topology.toml")).unwrap();
