@@ -17,6 +17,7 @@ impl Survey {
     pub async fn give_up_releases(&mut self) -> Result<Vec<ReleaseEntry>> {
         let mut holders = self.deployment.topology()?.nodes();
         holders.retain(|node| matches!(node.role, Role::Front | Role::Ledger | Role::Aggregator));
+        holders.retain(|node| !self.is_removed_node(node));
         for (node, status) in
             holders.iter().zip(Operator::new(&self.deployment)?.patient_statuses(&holders).await)
         {

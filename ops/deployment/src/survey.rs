@@ -302,14 +302,12 @@ impl Survey {
 
     /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
     pub(crate) async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
-        let hosts = self
-            .group(group)?
-            .machines
-            .iter()
-            .flat_map(Machine::nodes)
-            .filter(|node| node.group == Some(group))
-            .map(|node| node.address(crate::Service::Main))
-            .collect();
+        let mut nodes = Vec::from_iter(self.group(group)?.machines.iter().flat_map(Machine::nodes));
+        nodes.retain(|node| node.group == Some(group));
+        if nodes.iter().all(|node| self.is_removed_node(node)) {
+            return Ok(true);
+        }
+        let hosts = nodes.iter().map(|node| node.address(crate::Service::Main)).collect();
         let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts);
         let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
@@ -318,6 +316,13 @@ impl Survey {
         Ok(held
             .zip(index)
             .is_some_and(|(held, index)| held.log_size > index && !held.numbers.contains(&entry.numbers)))
+    }
+
+    /// Whether `node` is of a triple that was removed, and that a restore has put back in the topology. It can never serve
+    /// again, or hand anything over.
+    pub(crate) fn is_removed_node(&self, node: &crate::Node) -> bool {
+        node.writes_segments()
+            && node.group.is_some_and(|group| self.config.document.removed.contains(&group))
     }
 
     pub(crate) fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {

@@ -51,6 +51,32 @@ fn a_backup_from_before_both_a_new_group_and_a_rotation_is_rotated_and_then_rebu
 }
 
 #[test]
+fn op83_a_removed_triple_that_a_restore_brings_back_holds_up_no_giving_up() {
+    let stage = Stage::serving("--tokens off --core segments --groups 2");
+    stage.copy("tally-local", "backup");
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, releases = '1h', start = 'next hour') \
+               COUNT(*) AS uploads FROM check_ins";
+    fs::write(stage.site.path("hourly.sql"), sql).unwrap();
+    stage.insist("job create hourly.sql");
+    stage.skip_hours(8);
+    stage.insist("status");
+    stage.insist("group drain 0");
+    for _ in 0..4 {
+        stage.skip_hours(18);
+        stage.insist("status");
+    }
+    stage.insist("group remove 0");
+
+    stage.restore("backup");
+    stage.insist("build publish --commit abc123");
+    let removed = stage.cluster.present().filter(|it| it.node().group == Some(protocol::GroupId(0)));
+    removed.for_each(deployment::Process::kill);
+    stage.insist("release give-up");
+    stage.insist("group remove 0");
+    stage.recover(|| stage.site.run("status"));
+}
+
+#[test]
 fn op74_a_group_that_is_in_no_backup_is_named_before_its_first_day() {
     let stage = Stage::serving("");
     stage.copy("tally-local", "backup");
