@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use deployment::{
-    Deployment, MachineFolder, Node, Operator, Role, admit_chip, move_machine, replace_machine,
+    Core, Deployment, MachineFolder, Node, Operator, Role, admit_chip, move_machine, replace_machine,
     set_written_off, update_machine, written_off_but_back,
 };
 use protocol::{Catalog, LogPosition};
@@ -129,6 +129,15 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     let machine =
         machine.with_context(|| format!("no machine is named {name}; `tally status` lists them"))?;
     let has_replicas = machine.nodes().iter().any(|node| node.role.is_replicated());
+    let (folder, has_node) = (deployment.machine(name), machine.nodes().iter().any(Node::writes_segments));
+    if has_node && address.is_none_or(|it| it == machine.address) && folder.awaits_number()? {
+        deployment.renumber_lost_node(name).await?;
+        let file = folder.path().join(Core::Segments.host_file());
+        say!("The node on {name} has its number. Copy {} there, and it will start.", file.display());
+        return Ok(());
+    }
+    // A node's number is logged, so a machine that is needed to bring the ledger back gets that afterwards.
+    let must_wait = has_node && machine.ledger.is_some() && is_ledger_silent(deployment).await?;
     if has_replicas && address.is_none() {
         let nodes = machine.nodes();
         let answers = Operator::new(deployment)?.patient_statuses(&nodes).await;
@@ -141,10 +150,13 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     }
     if has_replicas {
         silent_replicas(deployment, name).await?;
-        if machine.nodes().iter().any(Node::writes_segments) {
+        if has_node && !must_wait {
             deployment.renumber_lost_node(name).await?;
         }
         let kept = replace_machine(deployment, name)?;
+        if must_wait {
+            folder.withhold_number()?;
+        }
         say!("What was left of the old {name} is in {}.", kept.display());
         if set_written_off(deployment, name, false)? && address.is_none() {
             say!(
@@ -160,10 +172,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         say!("elsewhere; none needs a restart. If public/ gives its address, hand that out again.");
     }
     if machine.witness_key.is_none() {
-        say!(
-            "Copy {} to the new machine, and run `tally up` on it.",
-            deployment.machine(name).path().display()
-        );
+        say!("Copy {} to the new machine, and run `tally up` on it.", folder.path().display());
         say!("It lacks any setting that was made only on the old machine.");
     }
     if machine.aggregator.is_some() && deployment.trial_endorsers()?.is_empty() {
@@ -175,7 +184,17 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     if machine.nodes().iter().any(|node| node.role == Role::Issuer) {
         say!("Stop the old issuer for good: whichever starts last shuts the other out.");
     }
+    if must_wait {
+        say!("No replica of the ledger runs, so its node has no number yet, and cannot start.");
+        say!("Once one does, run `tally machine replace {name}` again.");
+    }
     Ok(())
+}
+
+async fn is_ledger_silent(deployment: &Deployment) -> Result<bool> {
+    let mut replicas = deployment.topology()?.nodes();
+    replicas.retain(|node| node.role == Role::Ledger);
+    Ok(Operator::new(deployment)?.patient_statuses(&replicas).await.iter().all(Result::is_err))
 }
 
 async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf, absolute},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use deployment::{Core, Role, kept_build, read_toml};
 use protocol::{Hash, Trust};
 use serde::de::DeserializeOwned;
@@ -92,6 +92,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn run_node(config: tee_emulator::Config) -> Result<()> {
     let host: node::NodeConfig = read_host(&config)?;
+    ensure!(
+        host.id != deployment::NO_NUMBER,
+        "this node has no number yet: once the ledger runs, give `tally machine replace {}` again",
+        host.machine
+    );
     wait_for_room(&host.folder, &host.listen_host, || host.callers.identity(host.token.plain_text())).await?;
     let launcher = std::sync::Arc::new(launcher::KeptBuilds::new(config.clone(), &host.folder)?);
     on_one_thread(async move || node::run(host, read_trust(&config)?, launcher).await).await

@@ -24,6 +24,9 @@ const NUMBERS_PER_GROUP: u32 = 1000;
 const TEST_SILENCE_MS: u64 = 3000;
 const TEST_RESERVE_BYTES: u64 = 4 << 20;
 
+/// In the file of a node that is still to be given its number. No node has it.
+pub const NO_NUMBER: NodeId = NodeId(0);
+
 const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The triples as they were first made.
@@ -94,6 +97,18 @@ impl Deployment {
     pub async fn renumber_lost_node(&self, machine: &str) -> Result<()> {
         let id = self.configure(|config| renumber(&mut config.document, machine)).await?;
         self.machine(machine).edit_host(json!({ "id": id }))
+    }
+}
+
+impl MachineFolder {
+    /// Keeps its node from starting until it is [renumbered](Deployment::renumber_lost_node).
+    pub fn withhold_number(&self) -> Result<()> {
+        self.edit_host(json!({ "id": NO_NUMBER }))
+    }
+
+    /// Whether that has been done.
+    pub fn awaits_number(&self) -> Result<bool> {
+        Ok(self.read_host::<NodeConfig>()?.id == NO_NUMBER)
     }
 }
 

@@ -2,12 +2,15 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Deployment, Loopback, Shape, Topology};
+use deployment::{Binaries, Cluster, Deployment, Loopback, Process, Role, Shape, Topology};
 use platform::ClockPlan;
 use protocol::{Catalog, Day, Hash, Slot};
 use rustix::process::{Signal, kill_process};
 
-use crate::site::{Site, TALLY, eventually, has_row};
+use crate::{
+    site::{Site, TALLY, eventually, has_row},
+    stage::Stage,
+};
 
 const DAY: Day = Day(21_915);
 
@@ -250,19 +253,50 @@ fn a_front_and_a_witness_move_to_new_addresses() {
 }
 
 #[test]
-#[ignore = "a known issue, which takes half a minute to show"]
-#[should_panic(expected = "the ledger cannot be reached")]
-fn known_issue_op72_a_server_with_a_node_moves_although_the_whole_ledger_was_lost_with_it() {
-    let (site, elsewhere) = (Site::empty(), Loopback::reserve().unwrap());
-    let shape = Shape { core: deployment::Core::Segments, ..Shape::default() };
+fn op72_servers_with_nodes_move_although_the_whole_ledger_was_lost_with_them() {
+    let (site, elsewhere) = (Site::with_a_clock_at_noon(), Loopback::reserve().unwrap());
+    let shape = Shape { core: deployment::Core::Segments, tokens: true, relays: 1, ..Shape::default() };
     let mut topology = Topology::local(shape, &site.loopback.address());
     let mut replicas = Vec::from_iter(topology.machines.extract_if(.., |it| it.ledger.is_some())).into_iter();
     for server in topology.machines.iter_mut().filter(|it| it.aggregator.is_some()) {
         server.ledger = replicas.next().unwrap().ledger;
     }
     fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
-    site.ok("init --topology topology.toml");
-    site.ok(&format!("machine replace aggregator-0-1 --address {}", elsewhere.address()));
+    site.ok("init --topology topology.toml --test-clock clock.json");
+    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let Stage { cluster, site, runtime, phones } = Stage::of(site, cluster);
+    let servers = Vec::from_iter(cluster.with_role(Role::Aggregator).map(|it| it.node().machine.clone()));
+    cluster.present().filter(|it| servers.contains(&it.node().machine)).for_each(Process::kill);
+    let replace = |name: &str| site.ok(&format!("machine replace {name} --address {}", elsewhere.address()));
+    let moved = |name: &str, role| {
+        let mut nodes = site.deployment().topology().unwrap().nodes().into_iter();
+        let node = nodes.find(|it| it.machine == name && it.role == role).unwrap();
+        let process = Process::new(node, site.deployment().machine(name), Binaries::beside(TALLY));
+        process.start().unwrap();
+        process
+    };
+
+    assert!(replace(&servers[0]).contains("no number yet"));
+    site.fails(
+        &format!("run aggregator tally-local/machines/{}/aggregator.toml", servers[0]),
+        "no number yet",
+    );
+    let mut running = vec![moved(&servers[0], Role::Ledger)];
+    eventually(|| site.run("config show"));
+    assert!(site.ok(&format!("machine replace {}", servers[0])).contains("has its number"));
+    running.push(moved(&servers[0], Role::Aggregator));
+    for name in &servers[1..] {
+        assert!(!replace(name).contains("no number yet"));
+        running.extend([Role::Ledger, Role::Aggregator].map(|role| moved(name, role)));
+    }
+    let config = runtime.block_on(site.deployment().configuration()).unwrap();
+    assert_eq!(Vec::from_iter(config.document.nodes().map(|(id, _)| id)), [4, 5, 6]);
+    assert_eq!(config.document.lost_nodes, [1, 2, 3].into());
+
+    // The open hour was lost with every store.
+    let stage = Stage { cluster, site, runtime, phones };
+    stage.skip_hours(2);
+    stage.check_in();
 }
 
 #[test]
