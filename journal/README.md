@@ -700,6 +700,12 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD6: phones sealed for an hour that the ledger had closed as lost](bug-kd6-sealing-for-a-lost-hour.md)
 - [LG1, DL1: a wrong `peer_seed` brought back the first configuration](bug-lg1-a-wrong-seed-brought-back-the-first-configuration.md)
 - [LG2, DL6, RS10: slow witnesses stopped revocations, releases and the import](bug-lg2-slow-witnesses.md)
+- [ND72: commands failed while the keepers were seconds away](bug-nd72-far-keepers-failed-commands.md)
+- [ND71: the import went on without a front that ran, but was cut off](bug-nd71-a-cut-off-fronts-settings.md)
+- [OP80: one role that could not start stopped its whole machine](bug-op80-one-role-stopped-its-machine.md)
+- [OP83: a removed triple that a restore brought back held up its releases for ever](bug-op83-a-removed-triple-came-back.md)
+- [FR1: a command waited out a frozen first front](bug-fr1-a-command-waited-out-a-frozen-front.md)
+- [MC1: the model gave a sealer three seconds for any amount of copying](bug-mc1-the-model-timed-a-sealers-copying.md)
 - [LG3, LG5, LG8, LG10, LG11, RS8, RS13, RC4, DL10, ED11: small faults around one sick machine](bug-lg3-sick-peers-that-went-unheeded.md)
 - [LG30: one leader's full disk took a sound job off the offers](bug-lg30-a-full-disk-took-a-job-off-the-offers.md)
 - [LG4: a flipped bit at the issuer ended the refilling of its copies](bug-lg4-a-flipped-bit-ended-the-refilling.md)
@@ -798,7 +804,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [FL10: three kinds of test that assumed too much](bug-fl10-three-tests-that-assumed-too-much.md)
 - [FL11: the fleet guessed which events an upload carried](bug-fl11-the-fleet-guessed-what-was-carried.md)
 - [FL12: the tour of `outside` stuck on a busy machine](bug-fl12-the-tour-stuck-on-a-busy-machine.md)
-- [OP72: replacing a node's machine needs the ledger that only that command can move](bug-op72-the-ledger-that-only-it-can-move.md)
+- [OP72: replacing a node's machine needed the ledger that only that command can move](bug-op72-the-ledger-that-only-it-can-move.md)
 - [OP75: no rotation once a relay's folder had been handed away](bug-op75-a-relays-folder-was-handed-away.md)
 - [RC72: a retired job's later releases are said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
