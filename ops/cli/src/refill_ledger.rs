@@ -27,7 +27,7 @@ pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     let deployment = folder.open()?;
     if settings_lost {
         import_fronts_copies(&deployment, |front, why| {
-            eprintln!("Doing without the settings on {front}: {why:#}");
+            eprintln!("The settings on {front} cannot be fetched, and are not waited for: {why:#}");
             Ok(())
         })
         .await?;
