@@ -171,7 +171,8 @@ Where a later decision replaced part of a page, this index says so.
 - [Checking from outside](checking-from-outside.md)
 - [Checking the promises after 0.1](promise-checks.md), and [before it](promise-checks-of-0.1.md)
 - [An independent check under faults](an-independent-fault-check.md)
-- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by [the page on reliability](../docs/reliability.md).
+- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by the next.
+- [The fault check of `1fee673`](the-fault-check-of-1fee673.md)
 - [A keyring that is older than its log](a-keyring-older-than-its-log.md)
 - [Earlier fault runs](earlier-fault-runs.md)
 
@@ -787,6 +788,12 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PV8: with typical noise and long releases, busy phones held whole answers back](bug-pv8-long-releases-hold-answers-back.md)
 - [PH30. Two accounts on one device still send the same token request (PH8 is only partly fixed; plain use)](bug-ph30-a-409-links-two-accounts.md)
 - [A hint in place of trials (PH8, PH30, PH52)](a-hint-in-place-of-trials.md)
+- [PH6b: an update of both the SDK and the schema put the old rows in a denominator](bug-ph6b-rows-of-an-earlier-sdk.md)
+- [KD3b: an action that the user came back to was never sent](bug-kd3b-an-action-that-came-back.md)
+- [AP16c: an attached model that had no room was downloaded every day](bug-ap16c-an-attached-model-came-daily.md)
+- [PV8b: an updated phone held a whole answer back a month later](bug-pv8b-narrow-charges-from-before-an-update.md)
+- [PH70: after the upgrade, an opt-out or a reinstall cost a phone its token](bug-ph70-a-token-of-the-earlier-issuer.md)
+- [PH72: with no home, the vault moved with the app's data](bug-ph72-the-vault-moved-with-its-folder.md)
 - [JN19: days without a launch were left out of rates](bug-jn19-days-without-a-launch.md)
 - [AP70, AP16b: making room deleted a model that the app needed](bug-ap70-a-model-was-deleted-in-vain.md)
 - [AP52b: a run with no network used up the day's retries](bug-ap52b-a-run-without-a-network-took-the-retries.md)
@@ -806,7 +813,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [FL12: the tour of `outside` stuck on a busy machine](bug-fl12-the-tour-stuck-on-a-busy-machine.md)
 - [OP72: replacing a node's machine needed the ledger that only that command can move](bug-op72-the-ledger-that-only-it-can-move.md)
 - [OP75: no rotation once a relay's folder had been handed away](bug-op75-a-relays-folder-was-handed-away.md)
-- [RC72: a retired job's later releases are said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
+- [RC72: a retired job's later releases were said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
+- [CS40 to CS42: open pages went stale, and a difference had two sets of ends](bug-cs40-open-pages-went-stale.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
 - [FL14: tests wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)
 - [FL13: an outage left less than an hour to retry in](bug-fl13-less-than-an-hour-of-grace.md)

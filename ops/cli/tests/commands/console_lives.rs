@@ -5,6 +5,7 @@ use std::fs;
 use futures_util::future::join_all;
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone, Warning};
 use protocol::Hash;
+use tokio::task::JoinHandle;
 
 use crate::{
     admission::{START, Stage},
@@ -104,6 +105,10 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
             in_a_browser("lives.test.js", &settings);
         })
     };
+    let until_open = async |watching: &JoinHandle<()>| {
+        let is_open = || fs::remove_file(&opened).is_ok() || watching.is_finished();
+        persist(async || is_open().then_some(()).ok_or("no page is open")).await;
+    };
     let retire = async |name: &str| _ = persist(async || stage.api.retire_job(name).await).await;
 
     check_in(&stage, 0, daily).await;
@@ -111,18 +116,17 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
     browse("first day").await.unwrap();
 
     let watching = browse("second day");
-    persist(async || {
-        (fs::exists(&opened).unwrap() || watching.is_finished()).then_some(()).ok_or("no page is open")
-    })
-    .await;
+    until_open(&watching).await;
     check_in(&stage, 1, daily).await;
     end(&stage, 1).await;
     watching.await.unwrap();
 
     check_in(&stage, 2, daily).await;
-    for name in ["weekly", "dated"] {
-        retire(name).await;
-    }
+    let watching = browse("noon");
+    until_open(&watching).await;
+    stage.advance_to(START.plus(61)).await;
+    watching.await.unwrap();
+    retire("dated").await;
     browse("retired").await.unwrap();
     let other = "event_date, region, COUNT(*) AS n FROM warnings GROUP BY ALL";
     let other = create(&stage, "dated", "days = 1, start = '2030-01-04'", other).await;
