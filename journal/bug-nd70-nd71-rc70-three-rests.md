@@ -4,4 +4,4 @@
 
 | Id | How it shows | Cause | The fix to try | Test |
 |---|---|---|---|---|
-| ND71 | In an upgrade from 0.1 on empty disks, the front with the newest settings runs, but is cut off from the ledger. Its later tokens are dropped | `tally refill-ledger` asks only whether each front runs | The ledger says how many fronts have given copies. A front of 0.1 cannot say so itself | `known_issue_nd71_*` in `commands` |
+| ND71 | In an upgrade from 0.1 on empty disks, the front with the newest settings runs, but is cut off from the ledger. Its later tokens are dropped | `tally refill-ledger` asks only whether each front runs | [It is fixed](bug-nd71-a-cut-off-fronts-settings.md), in another way | `nd71_*` in `commands` |

@@ -13,13 +13,17 @@ use question::{
     Question, Term, Value,
 };
 
-use crate::{coalesce::is_made_null, nulls::may_be_null};
+use crate::{
+    Schema,
+    coalesce::is_made_null,
+    nulls::{is_ever_null, may_be_null},
+};
 
 const REVISION: u32 = 2;
 
 /// `job`, naming this revision if it must.
-pub(crate) fn stamped(job: Job) -> Job {
-    match may_be_miscompiled(&job) {
+pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
+    match may_be_miscompiled(&job) || may_sum_a_null_test(&job, schema) {
         true => Job { notes: Notes { compiler: Some(REVISION), ..Notes::of(&job) }.text(), ..job },
         false => job,
     }
@@ -40,6 +44,24 @@ pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
         })
 }
 
+/// A `COALESCE` of the sum of a test was dropped too, which leaves the very job of a `COUNTIF`. That matters only if the test
+/// can be NULL, and only the `schema` says which columns are optional.
+pub(crate) fn may_sum_a_null_test(job: &Job, schema: &Schema) -> bool {
+    let is_test = |expr: &&Expr| match expr {
+        // This is how a `COUNT` of a value is asked.
+        Expr::Between(_, None, None) => false,
+        Expr::Not(test) if matches!(&**test, Expr::In(_, none) if none.is_empty()) => false,
+        _ => matches!(expr, Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_)),
+    };
+    let notes = Notes::of(job);
+    let sums_one = |mut question: Question| {
+        buckets(job, &notes).into_iter().for_each(|name| _ = question.select.remove(name));
+        let is_null = |it| is_ever_null(it, schema.columns(&question.from), question.filter.as_ref());
+        summed(job, &question).filter(is_test).any(is_null)
+    };
+    notes.compiler.is_none() && job.question.parse().is_ok_and(sums_one)
+}
+
 /// A test inside an `IF` or an `IS NULL` takes up a NULL, so the whole term does not show it.
 fn tests_a_null(term: &Term, question: &Question) -> bool {
     term.nodes().into_iter().any(|node| match node {
@@ -50,13 +72,17 @@ fn tests_a_null(term: &Term, question: &Question) -> bool {
     })
 }
 
-fn may_be_tabulated(job: &Job, question: &Question, notes: &Notes) -> bool {
+/// The counters that are the buckets of percentiles.
+fn buckets<'a>(job: &'a Job, notes: &Notes) -> BTreeSet<&'a String> {
     let buckets = notes.measures.iter().flat_map(|measure| match &measure.formula {
         Formula::Percentile { buckets, .. } => &buckets[..],
         _ => &[],
     });
-    let buckets: BTreeSet<_> =
-        buckets.filter_map(|column| Some(&job.counters.get(column.checked_sub(1)?)?.name)).collect();
+    buckets.filter_map(|column| Some(&job.counters.get(column.checked_sub(1)?)?.name)).collect()
+}
+
+fn may_be_tabulated(job: &Job, question: &Question, notes: &Notes) -> bool {
+    let buckets = buckets(job, notes);
     // The notes have the range of each column that was tabulated, unless it is built in.
     let is_step = |expr: &Expr| match expr {
         Expr::Between(operand, Some(_), Some(_)) if matches!(&**operand, Expr::Column(name) if is_built_in_number(name)) => {
@@ -127,12 +153,17 @@ fn has_remains_of_an_escape(question: &Question, notes: &Notes) -> bool {
     )
 }
 
-/// A `COALESCE` of such a sum was dropped, and an `IS NULL` never held. A sum of a test cannot be told from a `COUNTIF`.
+/// A `COALESCE` of such a sum was dropped, and an `IS NULL` never held.
 fn sums_values_that_may_be_null(job: &Job, question: &Question) -> bool {
-    job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(|adds| {
-        let adds = if let Expr::First(_, inner) = adds { inner } else { adds };
+    summed(job, question).any(|adds| {
         matches!(adds, Expr::Column(_) | Expr::Case(_)) && may_be_null(adds, &|it| !is_built_in_number(it))
     })
+}
+
+/// What a row adds to each counter, if it is among those that are counted.
+fn summed<'a>(job: &'a Job, question: &'a Question) -> impl Iterator<Item = &'a Expr> {
+    let all = job.counters.iter().filter_map(|it| question.select.get(&it.name));
+    all.map(|adds| if let Expr::First(_, inner) = adds { inner } else { adds })
 }
 
 fn labels(notes: &Notes) -> impl Iterator<Item = &Expr> {
