@@ -1,8 +1,10 @@
-# Four suspected faults in changing groups
+# OP84, and three more suspected faults in changing groups
 
 An independent test of `ae1dd5fa` listed these, mostly from reading.
 
-## New nodes beside a last triple that was stopped, and not removed
+## OP84: new nodes beside a last triple that was stopped, and not removed
+A later independent test found this one too, with the same result.
+
 **How it showed.** The only triple was drained, and stopped once `tally group list` allowed that. The keepers restarted, and nodes were added. Releases then waited for the old stores, and `group remove` refused.
 After `tally machine lost`, which the status advised, the present hour was lost for every group.
 
