@@ -33,10 +33,10 @@ fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
     play(0..120);
 }
 
-/// Each leaves a sealer over fifty batches that only one live store has.
+/// Each leaves a sealer more batches to copy than it can in a silence.
 #[test]
 fn a_sealer_with_many_batches_to_copy_never_pauses_and_finishes() {
-    for seed in [6639, 9413] {
+    for seed in [4202, 5981] {
         assert!(World::play(seed).counts.contains_key("ticks of long copying"), "seed {seed} is too easy");
     }
 }
