@@ -789,6 +789,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [PH72: with no home, the vault moved with the app's data](bug-ph72-the-vault-moved-with-its-folder.md)
 - [K4f: a change of mode passed for a restore](bug-k4f-a-change-of-mode.md)
 - [PH56b: a well-quoted note with "1,200" in it was refused](bug-ph56b-prose-with-a-number.md)
+- [AP84: the SDK copied a credential into a message for logs](bug-ap84-a-credential-in-a-message.md)
 - [JN19: days without a launch were left out of rates](bug-jn19-days-without-a-launch.md)
 - [AP70, AP16b: making room deleted a model that the app needed](bug-ap70-a-model-was-deleted-in-vain.md)
 - [AP52b: a run with no network used up the day's retries](bug-ap52b-a-run-without-a-network-took-the-retries.md)

@@ -111,7 +111,13 @@ private class Connection(
 
     private fun exchange(request: Request, address: String, client: OkHttpClient): Response {
         val message = okhttp3.Request.Builder().url("https://$address${request.path}").header("User-Agent", "tally")
-        credential?.let { message.header("Authorization", "Bearer ${it().trim()}") }
+        credential?.invoke()?.trim()?.let { text ->
+            // OkHttp would refuse it too, with the credential in its message, and apps log that.
+            if (text.any { it !in ' '..'~' }) {
+                throw HttpsException.NoResponse("the credential has a line break, or another character that no header can hold")
+            }
+            message.header("Authorization", "Bearer $text")
+        }
         request.body?.let { message.post(RequestBody.create(MediaType.parse(request.contentType), it)) }
         val (call, body) = client.newCall(message.build()) to ByteArrayOutputStream()
         mayHaveLeft = false

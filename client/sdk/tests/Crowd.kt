@@ -44,6 +44,9 @@ fun checkInNow(tally: Tally, issuer: Https): DailyWork {
 fun live(deployment: Deployment, credential: String) {
     val folder = folder()
     val (lossy, issuer) = LosingReceipts(deployment.https()) to checkNotNull(deployment.issuer { credential })
+    val wrapped = checkNotNull(deployment.issuer { "wrapped\nsecret" })
+    val refusal = "${runCatching { wrapped.send(Request("/", null, "", 0u)) }.exceptionOrNull()}"
+    check("line break" in refusal && "secret" !in refusal) { "AP84: $refusal" }
     val events = Events(folder, deployment, lossy)
     events.tally.optIn()
     events.tally.testBackdateInstallation()

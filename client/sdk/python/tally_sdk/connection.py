@@ -73,7 +73,11 @@ class _Connection(Https):
         if request.body is not None:
             headers["Content-Type"] = request.content_type
         if self._credential is not None:
-            headers["Authorization"] = f"Bearer {self._credential().strip()}"
+            credential = self._credential().strip()
+            # `http.client` would refuse it too, with the credential in its message, and apps log that.
+            if not (credential.isascii() and credential.isprintable()):
+                raise HttpsError.NoResponse("the credential has a line break, or another character that no header can hold")
+            headers["Authorization"] = f"Bearer {credential}"
         with self._lock:
             if time.monotonic() - self._last_used > _IDLE_SECONDS:
                 self._close()

@@ -140,6 +140,8 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
         persist(async || Some(app(task)).filter(|said| said.starts_with(words)).ok_or(words)).await
     };
     assert!(app(&["fetch-tokens", "nonsense"]).starts_with("unissued"));
+    let said = app(&["fetch-tokens", "wrapped\nsecret"]);
+    assert!(said.contains("line break") && !said.contains("secret"), "AP84: {said}");
     app(&["warn"]);
     assert!(app(&["check-in"]).starts_with("no-token"));
     app(&["warn"]);
