@@ -52,10 +52,10 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
     assert!(site.ok("job create @examples/jobs/what-people-did.sql").contains("logged already"));
     let ids = |list: String| list.lines().map(|line| line[..8].to_owned()).collect::<Vec<_>>();
     let jobs = ids(site.ok("job list"));
-    assert_eq!(jobs.len(), 1 + 1 + 3, "a heading, the job that measures coverage, and these");
-    assert!(has_row(&site.ok(&format!("job show {}", jobs[2])), "epsilon 0.00 spent, 3.20 left"));
+    assert_eq!(jobs.len(), 1 + 3 + 3, "a heading, the jobs that measure coverage and respondents, and these");
+    assert!(has_row(&site.ok(&format!("job show {}", jobs[3])), "epsilon 0.00 spent, 3.20 left"));
     let json = |line| serde_json::from_str::<serde_json::Value>(&site.ok(line)).unwrap();
-    assert_eq!(json("job list --json")[1]["id"], json("job show warnings-by-region --json")["summary"]["id"]);
+    assert_eq!(json("job list --json")[2]["id"], json("job show warnings-by-region --json")["summary"]["id"]);
     assert!(has_row(&site.ok("release list what-people-did"), "1d open"));
     site.fails("release get what-people-did 1", "still open");
     let status = eventually(|| site.run("status"));
@@ -96,6 +96,32 @@ fn a_node_that_dies_is_started_again_and_votes_again() {
         eventually(|| site.run("status"));
     }
     site.ok("model publish --version 1 @models/1");
+}
+
+#[test]
+fn op80_a_role_that_cannot_start_stops_no_other_on_its_machine_and_returns_by_itself() {
+    let site = Site::empty();
+    let mut topology: Topology = read_toml(&repository("examples/topology.toml")).unwrap();
+    let hosts = Vec::from_iter(topology.machines.iter().map(|_| deployment::Loopback::reserve().unwrap()));
+    topology.machines.iter_mut().zip(&hosts).for_each(|(machine, host)| machine.address = host.address());
+    fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
+    site.ok("init --topology topology.toml");
+    let (folder, sick) = (site.deployment().machine("server-a"), site.node("server-a/aggregator"));
+    let data = folder.data(sick.role);
+    fs::create_dir_all(data.with_file_name("")).unwrap();
+    // No folder can be made where a file is.
+    [&data, &folder.path().join("logs")].into_iter().for_each(|path| fs::write(path, "").unwrap());
+
+    let mut up = site.start("up --machine server-a");
+    up.wait_for("Started server-a/aggregator again.");
+    let operator = deployment::Operator::new(&site.deployment()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let answers =
+        |node| eventually(|| runtime.block_on(operator.status(node)).map_err(|why| why.to_string()));
+    let nodes = folder.nodes().unwrap();
+    nodes.iter().filter(|node| node.role != sick.role).for_each(|node| _ = answers(node));
+    fs::remove_file(&data).unwrap();
+    answers(&sick);
 }
 
 #[test]

@@ -17,13 +17,8 @@ use tokio::{
 use transport::{Problem, StatusCode, read_body};
 
 use super::{
-    BODY_TIMEOUT, Shared,
-    auth::Caller,
-    compute, ledger_down,
-    measuring::Measuring,
-    parse_document,
-    publish::{LOG_TIMEOUT, not_witnessed},
-    turns::Turns,
+    BODY_TIMEOUT, Shared, auth::Caller, compute, ledger_down, measuring::Measuring, parse_document,
+    publish::not_witnessed, turns::Turns,
 };
 use crate::{
     api::{JobReport, looks_like_id, move_long_lists_out},
@@ -35,6 +30,8 @@ const MAX_JOB_BYTES: usize = 40 << 20;
 const MAX_NAME_BYTES: usize = 100;
 /// Of one name. It bounds the schedule that a name's list of releases holds.
 const MAX_UNFINISHED_JOBS: usize = 4;
+/// A job may need one that measures coverage, and one that counts respondents.
+const MAX_MEASURING: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bounds the memory that jobs on their way in can take.
 pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
@@ -103,9 +100,13 @@ pub(super) async fn log(
     // Blobs are kept for good, so none is stored for a job that plainly has no room.
     shared.admit(&job).await?;
     store_lists(shared, lists).await?;
-    // This comes first, so that a request that fails in between and is repeated leaves the job with it.
-    let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
-    if let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.coverage_for(&needy))).await? {
+    // These come first, so that a request that fails in between and is repeated leaves the job with them.
+    for _ in 0..MAX_MEASURING {
+        let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
+        let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.measuring_for(&needy))).await?
+        else {
+            break;
+        };
         if !replaced.is_empty() {
             shared.ledger.change(&Change::RetireJobs(replaced)).await.map_err(ledger_down)?;
             shared.catch_up().await?;
@@ -146,7 +147,7 @@ async fn append(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<J
         tracing::info!(id, name, token, "created a job");
         shared.describe(&job.id().to_string())
     };
-    timeout(LOG_TIMEOUT, logging).await.unwrap_or_else(|_| {
+    timeout(shared.log_timeout(), logging).await.unwrap_or_else(|_| {
         tracing::warn!(id, name, token, "a job is not witnessed yet, and may still be logged");
         Err(obstacle)
     })
@@ -271,7 +272,8 @@ impl Neighbours {
 
     /// Takes `job`, which was admitted, as logged, and with it any that it needs.
     pub fn add(&mut self, job: Arc<CheckedJob>) {
-        if let Some(coverage) = self.coverage_for(&job) {
+        for _ in 0..MAX_MEASURING {
+            let Some(coverage) = self.measuring_for(&job) else { break };
             self.retire(&coverage.replaced);
             self.add(coverage.job);
         }
@@ -298,7 +300,7 @@ impl Neighbours {
                     .into(),
             ));
         }
-        if let Some(coverage) = self.coverage_for(job) {
+        if let Some(coverage) = self.measuring_for(job) {
             let mut with_it = self.clone();
             with_it.retire(&coverage.replaced);
             with_it.admit(&coverage.job).map_err(|why| {
