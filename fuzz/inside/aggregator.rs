@@ -68,7 +68,7 @@ impl Opener {
     /// Opens, counts and answers a batch.
     pub fn take(&self, batch: &[Bytes]) -> Vec<Outcome> {
         let mut opened = self.enclave.open(0, &[self.key].into(), self.sealing_key, batch).unwrap();
-        let count = |command| Some(self.enclave.count(0, command).unwrap().verdicts);
+        let count = |command| Some(self.enclave.count(0, command).unwrap().0.verdicts);
         let verdicts = opened.commands.iter().map(count).collect();
         for (place, receipt) in self.enclave.write_receipts(&opened.receipt_keys, verdicts).unwrap() {
             opened.outcomes[place] = Outcome::Receipt(receipt);
@@ -113,6 +113,9 @@ impl Node {
         for id in [SealingKeyId::of_batches, SealingKeyId::of_checkpoints] {
             keyring.sealing_keys.insert(id(&terms.public, terms.slots.start.day()), seed.into());
         }
+        let day = terms.slots.start.day();
+        let ratchet = parse(&encode(&(day, seed))).unwrap();
+        keyring.ratchets.insert(SealingKeyId::of_checkpoints(&terms.public, day), ratchet);
         keyring
             .upload_keys
             .insert(terms.public, Arc::new(UploadKey { terms: terms.clone(), seed: seed.into(), secret }));
