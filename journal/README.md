@@ -814,6 +814,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [JN24: nodes kept the counts of releases that were out](bug-jn24-released-counts-were-kept.md)
 - [ND70: keepers that restarted in turn, unnoticed, stopped receipts](bug-nd70-keepers-that-restart-unnoticed.md)
 - [OP84, and three more suspected faults in changing groups](bug-four-suspected-faults-in-changing-groups.md)
+- [OP86: the status passes while a Raft group cannot reach one keeper](bug-op86-a-keeper-that-a-group-cannot-reach.md)
 - [GU1, GU2: two gaps in giving up](bug-gu1-two-gaps-in-giving-up.md)
 - [JN14, JN34, JO12: stalls on starved cores](bug-jn14-jn34-jo12-stalls-on-starved-cores.md)
 - [FL10: three kinds of test that assumed too much](bug-fl10-three-tests-that-assumed-too-much.md)
