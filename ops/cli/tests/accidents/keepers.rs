@@ -65,6 +65,11 @@ async fn known_issue_op86_the_status_fails_while_a_group_can_spare_no_other_keep
     let stage = Stage::with_keepers().await;
     let keepers = stage.all(Role::Keeper);
     stage.block(&stage.all(Role::Aggregator), [keepers[0].node().address(deployment::Service::Main)]);
+    // So that no connection from before is left.
+    for aggregator in stage.all(Role::Aggregator) {
+        aggregator.restart().unwrap();
+        stage.recover().await;
+    }
     stage.save_some().await;
     // Nodes report such a keeper after ten seconds.
     tokio::time::sleep(std::time::Duration::from_secs(15)).await;
