@@ -30,3 +30,6 @@ Keepers that are restored together copy peers that are still starting, which are
 
 **Tests.** `receipts::nd70_*` in `nodes` pauses the nodes through eight restarts, and then restarts each. Four `stories::nd70_*` in `model-check` give the shortest orders of steps, and its random schedules run this code: 5,931 of the larger set were played, and none failed. The new calls change what each seed draws, so the test of long copying has two other seeds. The exhaustive searches leave it out, as they do clearing.
 `receipts::rc8_*` restarted each keeper once an upload was saved, when the last might not have caught up, and an idle node might not have noticed. It now waits for the keeper, and no longer depends on the node.
+
+That test also failed once in CI, at a load of 200, with its hour marked `unverified`. It moved the clock as soon as the ledger was back. A writer then had a test's three seconds, which are a real deployment's sixty, to seal its own segment before a peer did, who cannot vouch for it.
+The logs fit that, and do not name the sealer. It and `an_idle_writer_*` now move the clock only once every open segment names the keepers that are running, so that no peer has anything to seal in doubt.

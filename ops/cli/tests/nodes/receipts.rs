@@ -130,18 +130,22 @@ async fn two_nodes_restart_in_turn_beside_a_dead_one_and_give_receipts_while_the
     stage.save_some().await;
 }
 
-/// Returns as soon as every keeper has caught up. A witness is not ready until it has cosigned too, which needs the ledger.
-async fn restart_keeper(stage: &Stage, witness: &Process) {
-    witness.restart().unwrap();
+fn keepers(stage: &Stage) -> Keepers {
     let config = settings(&folder(stage, nodes(stage)[0]));
     let policy = stage.cluster.deployment().trust().unwrap().ledger.clone();
     let seats = witness_client::Seat::all(&config.keepers, &policy, &config.witnesses).unwrap();
     let seats =
         Vec::from_iter(seats.into_iter().map(|it| Seat { key: (&it.key).into(), address: it.address }));
-    let keepers =
-        Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
-            .unwrap();
-    for seat in 0..seats.len() {
+
+    Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
+        .unwrap()
+}
+
+/// Returns as soon as every keeper has caught up. A witness is not ready until it has cosigned too, which needs the ledger.
+async fn restart_keeper(stage: &Stage, witness: &Process) {
+    witness.restart().unwrap();
+    let keepers = keepers(stage);
+    for seat in 0..keepers.seats().count() {
         eventually("a keeper's return", async || {
             keepers.call(seat, &Request::Hello).await?;
             for request in [Request::Hello, Request::Lineage] {
@@ -207,6 +211,7 @@ async fn rc8_receipts_go_on_while_the_ledger_is_down_and_every_keeper_restarts_t
     cut_power(stage.all(Role::Ledger));
     restart_in_turn(&stage, &stage.all(Role::Witness).repeat(2)).await;
     stage.recover().await;
+    until_every_segment_names_all(&stage).await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
     assert!(!stage.is_unverified(1).await);
@@ -218,19 +223,23 @@ async fn an_idle_writer_vouches_for_its_segment_though_every_keeper_has_restarte
     stage.save_some().await;
     cut_power(stage.all(Role::Witness));
     stage.recover().await;
+    until_every_segment_names_all(&stage).await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
     assert!(!stage.is_unverified(1).await);
 }
 
+/// Every segment that names a keeper's earlier process is then sealed. Once the floor rises, a writer has only a test's three
+/// seconds for that, before a peer does it who cannot vouch for the end.
 async fn until_every_segment_names_all(stage: &Stage) {
+    let keepers = keepers(stage);
     eventually("three segments that name all", async || {
         let mut segments = segment::Segments::default();
         stage.log().await?.entries().iter().try_for_each(|entry| segments.push(entry))?;
-        let named = segments
-            .unsealed()
-            .map(|it| (it.open().keepers.iter().flatten().count(), it.open().stores.len()));
-        ensure!(named.eq([(4, 3); 3]), "some do not");
+        let stamps = keepers.ask_all(&Request::Hello, crate::stage::PATIENCE).await;
+        let running = Vec::from_iter(stamps.iter().map(|stamp| Some(stamp.as_ref()?.process)));
+        let named = segments.unsealed().map(|it| (&it.open().keepers, it.open().stores.len()));
+        ensure!(!running.contains(&None) && named.eq([(&running, 3); 3]), "some do not");
         Ok(())
     })
     .await;
